@@ -275,7 +275,7 @@ impl RecoveryActions {
         // A peer that gives nothing could go on offering newer checkpoints for ever.
         let repair_peers = peers
             .gossip(cx)
-            .filter(|&(peer, _)| !repairer.mute(cx).contains(peer));
+            .filter(|&(peer, _)| !peers.detector.unresponsive(cx).contains(peer));
         let offers = repair_peers.filter_map(|(_, gossip)| gossip.checkpoints[0]);
         // Prefer one that can be taken now. The commit point may not move again until this replica
         // counts.

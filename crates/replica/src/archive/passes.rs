@@ -470,6 +470,6 @@ fn is_lost(cx: &Context, around: Surroundings, obstacle: &Obstacle) -> bool {
         .any(|(_, peer)| peer.pruned_epochs <= obstacle.epoch.number);
     obstacle.is_conclusive()
         && !is_local(around, obstacle)
-        && around.peers.has_majority(cx)
+        && around.peers.detector.has_majority(cx)
         && !(is_kept && obstacle.has_entries)
 }

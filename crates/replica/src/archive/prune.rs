@@ -161,7 +161,7 @@ fn safe_epochs(checkpoints: &CheckpointSet, verified_epochs: u32) -> &[Epoch] {
 fn for_peers<'a>(cx: &Context, checkpoints: &'a CheckpointSet, peers: &Peers) -> Option<&'a Epoch> {
     let first_lacking = checkpoints
         .first_lacking()
-        .filter(|_| peers.has_majority(cx))?;
+        .filter(|_| peers.detector.has_majority(cx))?;
     // A peer that is catching up too has no more to give than this replica has.
     let sources = peers
         .gossip(cx)

@@ -17,6 +17,7 @@ use mendlog_store::{Address, BlockRef, Store};
 use mendlog_vsr::BootId;
 
 use crate::apply::CheckpointSet;
+use crate::cluster::failure_detector::is_recent;
 use crate::cluster::gossip::Gossip;
 use crate::context::Context;
 use crate::job::Finished;
@@ -125,7 +126,7 @@ impl Divergence {
     /// in its history.
     pub fn agreement(&self, cx: &Context, peer: ReplicaId, boot: BootId) -> Option<Agreement> {
         let (agreement, said_by, at) = self.peers[peer.index()].agreement?;
-        (said_by == boot && cx.now - at < cx.tuning.peer_timeout()).then_some(agreement)
+        (said_by == boot && is_recent(cx, at)).then_some(agreement)
     }
 
     /// Compares whatever a message shows of its sender's committed log.
@@ -204,7 +205,7 @@ impl Divergence {
         let lately = |peer: &ReplicaId| {
             self.peers[peer.index()]
                 .differs
-                .is_some_and(|(_, at)| cx.now - at < cx.tuning.peer_timeout())
+                .is_some_and(|(_, at)| is_recent(cx, at))
         };
         let peers: ReplicaSet = cx.peers().iter().filter(lately).collect();
         let indexes = peers

@@ -1,23 +1,32 @@
-//! The failure detector: how long a silent peer is waited for before a view change begins.
+//! The failure detector: the one place that says how well a peer is, and how long to wait for one.
 //!
-//! The wait is the configured timeout unless there is evidence for another:
+//! It sees every message that the replica accepts, and the outcome of every request for blocks.
+//! Other modules ask it:
+//!
+//! | Question | Method | Used for |
+//! |---|---|---|
+//! | Heard within the peer timeout? | [`reachable`](FailureDetector::reachable) | Quorum checks, and whose gossip counts |
+//! | Heard within a gossip period? | [`punctual`](FailureDetector::punctual) | Choosing relays and sources of blocks |
+//! | Heard, but not answering requests? | [`unresponsive`](FailureDetector::unresponsive) | Not waiting for a peer whose disk hangs |
+//!
+//! It also sets the timeouts of the protocol's election timer, in `mendlog_vsr`. The wait for a
+//! silent primary is the configured timeout, unless there is evidence for another:
 //!
 //! - **Shorter, in a steady cluster.** A view change takes a few round trips, so once a primary has
 //!   been silent for that long it is cheaper to replace it than to wait. This is the *suspicion
-//!   timeout*. It grows back to the timeout as the round trip grows, or as short silences turn out
-//!   to have been false alarms.
-//! - **Longer, when everything stalls.** The next primary is then no better than the last, and
-//!   replacing it only adds to the work. This is the *slack*. A minority that stalls gets none, and
-//!   is replaced as ever.
+//!   timeout*. It grows back to the full timeout as the round trip grows, or as short silences turn
+//!   out to be false alarms.
+//! - **Longer, when every replica stalls.** The next primary would be no better than the last, so
+//!   an *extra timeout* is added. Stalls of only a minority add nothing.
 //!
-//! Each replica learns from the silences that it sees, and gossips what it wants as
-//! [`WantedTimeouts`], so that all use the same wait. The protocol applies the result; nothing that
-//! is safe depends on it. See `docs/design/failure-detection.md`.
+//! Each replica learns from the silences that it sees, and gossips the result as
+//! [`WantedTimeouts`], so that all use the same wait. Safety never depends on this module. See
+//! `docs/design/failure-detection.md`.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Instant, ReplicaId, View};
+use mendlog_base::{Instant, ReplicaId, ReplicaSet, View};
 
 use crate::config::{FALSE_ALARMS_TO_BACK_OFF, STALLS_FOR_EXTRA_TIMEOUT, VIEW_CHANGE_ROUND_TRIPS};
 use crate::context::Context;
@@ -57,14 +66,45 @@ pub(crate) struct FailureDetector {
 
 #[derive(Default)]
 struct Peer {
-    /// When it was last heard on its present connection.
+    /// When its last message arrived.
     heard_at: Option<Instant>,
+    /// False if its connection has closed since then.
+    connected: bool,
+    requests: RequestHistory,
     /// When it was last our primary.
     followed_at: Instant,
     /// Silences that were long even for a peer that sends only gossip.
     stalls: Silences,
     /// What it last asked for, and when.
     wanted: Option<(WantedTimeouts, Instant)>,
+}
+
+impl Peer {
+    /// When its last message arrived, unless its connection has closed since.
+    fn heard_on_connection(&self) -> Option<Instant> {
+        self.heard_at.filter(|_| self.connected)
+    }
+}
+
+/// How a peer has handled this replica's requests for blocks. The requests to all peers are
+/// numbered in one sequence.
+#[derive(Clone, Copy, Default)]
+struct RequestHistory {
+    /// When it last let a request time out.
+    timed_out_at: Option<Instant>,
+    /// Since when it has answered no request in time.
+    late_since: Option<Instant>,
+    /// Whether a request has timed out with no response of any kind since it was sent.
+    unresponsive: bool,
+    /// The number of the newest request when it last responded.
+    responded_after: u64,
+}
+
+impl RequestHistory {
+    fn has_timed_out_recently(self, cx: &Context) -> bool {
+        self.timed_out_at
+            .is_some_and(|at| cx.now - at < cx.tuning.slow_peer_memory())
+    }
 }
 
 /// Recent silences that ended by themselves: when each ended, and how long it was.
@@ -111,7 +151,10 @@ impl FailureDetector {
         };
 
         let peer = &mut self.peers[from.index()];
-        if let Some(began) = peer.heard_at.replace(cx.now) {
+        let previous = peer.heard_on_connection();
+        peer.heard_at = Some(cx.now);
+        peer.connected = true;
+        if let Some(began) = previous {
             let silence = cx.now - began;
             if (tuning.stall_threshold()..tuning.outage_threshold()).contains(&silence) {
                 peer.stalls.0.push((cx.now, silence));
@@ -121,7 +164,7 @@ impl FailureDetector {
             }
         }
 
-        let mut heard = self.peers.each_ref().map(|peer| peer.heard_at);
+        let mut heard = self.peers.each_ref().map(Peer::heard_on_connection);
         heard.sort_unstable();
         let majority_heard_at = heard[PEERS - (cx.quorums.majority() - 1)];
         if let Some(began) = std::mem::replace(&mut self.majority_heard_at, majority_heard_at)
@@ -134,7 +177,7 @@ impl FailureDetector {
 
     /// A peer's connection has closed, so its silence from now on is no false alarm.
     pub fn disconnected(&mut self, peer: ReplicaId) {
-        self.peers[peer.index()].heard_at = None;
+        self.peers[peer.index()].connected = false;
     }
 
     /// Takes what a peer asks for in its gossip.
@@ -199,6 +242,118 @@ impl FailureDetector {
             as_primary: as_primary.as_micros() as u64,
         }
     }
+}
+
+/// Whether a peer is alive.
+impl FailureDetector {
+    /// The peers that have been heard within the peer timeout, and whose connection has not closed
+    /// since.
+    pub fn reachable(&self, cx: &Context) -> ReplicaSet {
+        self.heard_within(cx, cx.tuning.peer_timeout())
+    }
+
+    /// The reachable peers, and also those whose connection is reported to have closed. Such a
+    /// report may be about an older connection.
+    pub fn possibly_reachable(&self, cx: &Context) -> ReplicaSet {
+        self.select(cx, |peer| peer.heard_at.is_some_and(|at| is_recent(cx, at)))
+    }
+
+    /// The peers that have not missed even one round of gossip.
+    pub fn punctual(&self, cx: &Context) -> ReplicaSet {
+        self.heard_within(cx, cx.tuning.gossip_overdue())
+    }
+
+    /// Whether this replica and its reachable peers are a majority.
+    pub fn has_majority(&self, cx: &Context) -> bool {
+        self.reachable(cx).len() + 1 >= cx.quorums.majority()
+    }
+
+    /// Whether the peers that have fallen silent are a majority by themselves, and so may be
+    /// serving without this replica.
+    pub fn is_cut_off(&self, cx: &Context) -> bool {
+        let heard = self.heard_within(cx, cx.tuning.gossip_overdue() + self.extra_timeout(cx));
+        heard.len() + 1 < cx.quorums.witnesses()
+    }
+
+    /// The time since a peer's last message, if it has sent any.
+    pub fn silent_for(&self, cx: &Context, peer: ReplicaId) -> Option<Duration> {
+        Some(cx.now - self.peers[peer.index()].heard_at?)
+    }
+
+    fn heard_within(&self, cx: &Context, span: Duration) -> ReplicaSet {
+        self.select(cx, |peer| {
+            peer.heard_on_connection()
+                .is_some_and(|at| cx.now - at < span)
+        })
+    }
+
+    fn select(&self, cx: &Context, test: impl Fn(&Peer) -> bool) -> ReplicaSet {
+        cx.peers()
+            .iter()
+            .filter(|peer| test(&self.peers[peer.index()]))
+            .collect()
+    }
+}
+
+/// Whether a peer answers requests for blocks. One whose disk hangs, or which cannot hear this
+/// replica, still sends gossip and so stays reachable.
+impl FailureDetector {
+    /// Records a response. `newest_request` is the number of the last request sent to any peer.
+    pub fn on_response(&mut self, from: ReplicaId, newest_request: u64, is_in_time: bool) {
+        let history = &mut self.peers[from.index()].requests;
+        history.unresponsive = false;
+        history.responded_after = newest_request;
+        if is_in_time {
+            history.late_since = None;
+        }
+    }
+
+    /// Records that a peer has let the request with this number time out.
+    pub fn on_request_timeout(&mut self, cx: &Context, peer: ReplicaId, request: u64) {
+        let history = &mut self.peers[peer.index()].requests;
+        if history.late_since.is_none() || !history.has_timed_out_recently(cx) {
+            history.late_since = Some(cx.now);
+        }
+        history.timed_out_at = Some(cx.now);
+        history.unresponsive |= request > history.responded_after;
+    }
+
+    /// The peers that have recently let a request time out.
+    pub fn slow(&self, cx: &Context) -> ReplicaSet {
+        self.select(cx, |peer| peer.requests.has_timed_out_recently(cx))
+    }
+
+    /// The slow peers that have sent no response at all since that request.
+    pub fn unresponsive(&self, cx: &Context) -> ReplicaSet {
+        self.select(cx, |peer| {
+            peer.requests.unresponsive && peer.requests.has_timed_out_recently(cx)
+        })
+    }
+
+    /// The slow peers that have answered no request in time for at least `span`.
+    pub fn slow_for(&self, cx: &Context, span: Duration) -> ReplicaSet {
+        self.select(cx, |peer| {
+            peer.requests.has_timed_out_recently(cx)
+                && peer
+                    .requests
+                    .late_since
+                    .is_some_and(|at| cx.now - at >= span)
+        })
+    }
+
+    /// Whether so many peers have let requests time out after `since` that this replica's own links
+    /// must be at fault.
+    pub fn suspects_own_links(&self, cx: &Context, since: Instant) -> bool {
+        let timed_out = self.select(cx, |peer| peer.requests.timed_out_at > Some(since));
+        timed_out.len() >= cx.quorums.witnesses()
+    }
+}
+
+/// Whether something that a peer said at this time is still current. Modules that track peers whose
+/// messages the replica does not accept, such as those of another founding, apply the same peer
+/// timeout through this.
+pub(crate) fn is_recent(cx: &Context, heard_at: Instant) -> bool {
+    cx.now - heard_at < cx.tuning.peer_timeout()
 }
 
 /// Counts from one, and gives zero if there are too few.

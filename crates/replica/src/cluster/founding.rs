@@ -30,6 +30,7 @@ use mendlog_base::{Hash, Instant, ReplicaId, ReplicaSet, View};
 use mendlog_store::{Block, Disk, FileName, LedgerId};
 use mendlog_vsr::BootId;
 
+use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
 use crate::message::Body;
 use crate::recovery::LogOrigin;
@@ -542,7 +543,7 @@ impl Founder {
     fn claims(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Claim)> {
         cx.peers().iter().filter_map(move |peer| {
             let (claim, at) = self.claim_of(cx, peer)?;
-            (cx.now - at < cx.tuning.peer_timeout()).then_some((peer, claim))
+            is_recent(cx, at).then_some((peer, claim))
         })
     }
 

@@ -2,8 +2,6 @@
 //! depends on it being true or fresh; it decides whom to ask, and when to refuse or to step aside.
 //! What they say of their clocks travels with it, and is weighed in `clocks`.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Instant, Position, ReplicaId, ReplicaSet, View};
 use mendlog_state::Checkpoint;
@@ -11,7 +9,7 @@ use mendlog_vsr::{BootId, TrustLevel};
 
 use crate::archive::ArchiveGossip;
 use crate::cluster::clock::ClockSample;
-use crate::cluster::failure_detector::WantedTimeouts;
+use crate::cluster::failure_detector::{FailureDetector, WantedTimeouts, is_recent};
 use crate::context::Context;
 use crate::message::Body;
 use crate::{PeerStatus, Role};
@@ -79,6 +77,8 @@ impl Alarms {
 
 #[derive(Default)]
 pub(crate) struct Peers {
+    /// Says which peers are alive. Only their gossip counts.
+    pub detector: FailureDetector,
     peers: [Peer; ReplicaId::LIMIT as usize],
     told: Alarms,
     tell_at: Instant,
@@ -89,29 +89,24 @@ pub(crate) struct Peers {
 
 #[derive(Default)]
 struct Peer {
-    heard_at: Option<Instant>,
-    connected: bool,
     gossip: Option<Gossip>,
     gossiped_at: Instant,
 }
 
 impl Peers {
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
-        if !self.in_touch(cx).contains(from) {
-            self.tell_at = cx.now; // It has missed our gossip, and may need our clock before it can lead.
+        if !self.detector.reachable(cx).contains(from) {
+            // The peer has missed our gossip, and may need our clock sample before it can lead.
+            self.tell_at = cx.now;
         }
-        let peer = &mut self.peers[from.index()];
-        peer.heard_at = Some(cx.now);
-        peer.connected = true;
+        self.detector.hear(cx, from);
     }
 
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
+        self.detector.on_gossip(cx, from, gossip.timeouts);
         let peer = &mut self.peers[from.index()];
-        (peer.gossip, peer.gossiped_at) = (Some(gossip), cx.now);
-    }
-
-    pub fn disconnected(&mut self, peer: ReplicaId) {
-        self.peers[peer.index()].connected = false;
+        peer.gossip = Some(gossip);
+        peer.gossiped_at = cx.now;
     }
 
     /// Whether it is time to gossip, as it always is when an alarm has changed.
@@ -132,50 +127,19 @@ impl Peers {
         self.told
     }
 
-    pub fn in_touch(&self, cx: &Context) -> ReplicaSet {
-        self.heard_within(cx, cx.tuning.peer_timeout())
-    }
-
-    /// Those in touch, and those too that are said to have disconnected since. That may be old
-    /// news.
-    pub fn lately_heard(&self, cx: &Context) -> ReplicaSet {
-        let heard = |peer: &Peer| {
-            peer.heard_at
-                .is_some_and(|at| cx.now - at < cx.tuning.peer_timeout())
-        };
-        cx.peers()
-            .iter()
-            .filter(|peer| heard(&self.peers[peer.index()]))
-            .collect()
-    }
-
-    /// Those that have not missed a beat.
-    pub fn lively(&self, cx: &Context) -> ReplicaSet {
-        self.heard_within(cx, cx.tuning.gossip_overdue())
-    }
-
-    /// Whether so many have missed a beat that they could serve without us.
-    pub fn could_do_without_us(&self, cx: &Context, extra_timeout: Duration) -> bool {
-        self.heard_within(cx, cx.tuning.gossip_overdue() + extra_timeout)
-            .len()
-            + 1
-            < cx.quorums.witnesses()
-    }
-
-    pub fn has_majority(&self, cx: &Context) -> bool {
-        self.in_touch(cx).len() + 1 >= cx.quorums.majority()
-    }
-
     /// The latest from each peer that is in touch. Old news is left out, even if other messages
     /// arrive.
     pub fn gossip(
         &self,
         cx: &Context,
     ) -> impl Iterator<Item = (ReplicaId, &Gossip)> + Clone + use<'_> {
-        let (now, silence) = (cx.now, cx.tuning.peer_timeout());
-        let fresh = move |peer: &ReplicaId| now - self.peers[peer.index()].gossiped_at < silence;
-        let peers = self.in_touch(cx).iter().filter(fresh);
-        peers.filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
+        let reachable = self.detector.reachable(cx).iter();
+        let fresh: ReplicaSet = reachable
+            .filter(|peer| is_recent(cx, self.peers[peer.index()].gossiped_at))
+            .collect();
+        fresh
+            .iter()
+            .filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
     }
 
     /// The checkpoints that peers may be fetching, each by the number of its segments.
@@ -189,9 +153,6 @@ impl Peers {
 
     pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {
         let status = |replica: ReplicaId| {
-            let Peer {
-                heard_at, gossip, ..
-            } = &self.peers[replica.index()];
             let Gossip {
                 view,
                 role,
@@ -200,8 +161,8 @@ impl Peers {
                 missing_blocks,
                 alarms,
                 ..
-            } = (*gossip)?;
-            let silent_for = cx.now - (*heard_at)?;
+            } = self.peers[replica.index()].gossip?;
+            let silent_for = self.detector.silent_for(cx, replica)?;
             Some(PeerStatus {
                 replica,
                 silent_for,
@@ -214,14 +175,5 @@ impl Peers {
             })
         };
         cx.peers().iter().filter_map(status).collect()
-    }
-
-    fn heard_within(&self, cx: &Context, span: Duration) -> ReplicaSet {
-        let heard =
-            |peer: &Peer| peer.connected && peer.heard_at.is_some_and(|at| cx.now - at < span);
-        cx.peers()
-            .iter()
-            .filter(|peer| heard(&self.peers[peer.index()]))
-            .collect()
     }
 }

@@ -4,6 +4,8 @@
 pub(crate) mod clock;
 pub(crate) mod divergence;
 pub(crate) mod failure_detector;
+pub(crate) mod fitness;
 pub(crate) mod founding;
 pub(crate) mod gossip;
 pub(crate) mod health;
+mod pull_rate;

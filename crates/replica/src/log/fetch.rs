@@ -11,6 +11,7 @@ use mendlog_store::{Address, Batch, Block, BlockRef, Damage};
 use super::walk::ReadAhead;
 use super::{Walked, last_block, walk_back};
 use crate::Lane;
+use crate::cluster::failure_detector::FailureDetector;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::repair::{Cause, Repairer};
@@ -105,10 +106,12 @@ impl Fetch {
 
     /// Whether our own disk or our own links have kept it waiting for so long, and another would do
     /// better.
-    pub fn is_hung(&self, cx: &Context, repairer: &Repairer, limit: Duration) -> bool {
+    pub fn is_hung(&self, cx: &Context, detector: &FailureDetector, limit: Duration) -> bool {
         match self.stage {
             Stage::Reading(since) => cx.now - since > limit,
-            Stage::Asking => cx.now - self.began > limit && repairer.is_ill_served(cx, self.began),
+            Stage::Asking => {
+                cx.now - self.began > limit && detector.suspects_own_links(cx, self.began)
+            }
             Stage::Ready | Stage::Over(_) => false,
         }
     }

@@ -13,7 +13,6 @@
 mod block_server;
 mod check;
 mod fetch;
-mod pull_rate;
 mod puller;
 mod relay;
 mod tail;
@@ -31,7 +30,6 @@ use mendlog_vsr::Matched;
 pub(crate) use block_server::{BlockServer, Served};
 pub(crate) use check::Check;
 pub(crate) use fetch::Fetch;
-pub(crate) use pull_rate::PullRate;
 pub(crate) use puller::LogPuller;
 pub(crate) use relay::{Audience, RelayPicker, pass_on};
 pub(crate) use tail::Tail;

@@ -82,7 +82,7 @@ impl RelayPicker {
         if (batch.blocks().len() as u64) < cx.tuning.relay_blocks {
             return None;
         }
-        let (lively, last) = (peers.lively(cx), self.last.unwrap_or(cx.me));
+        let (lively, last) = (peers.detector.punctual(cx), self.last.unwrap_or(cx.me));
         let fit = audience
             .abreast
             .iter()
@@ -152,7 +152,7 @@ impl PendingRelays {
             return false;
         };
         let wait = cx.tuning.relay_timeout(self.usual);
-        if !peers.in_touch(cx).contains(relay) || cx.due(told_at + wait) {
+        if !peers.detector.reachable(cx).contains(relay) || cx.due(told_at + wait) {
             self.failed.insert(relay);
         }
         !self.failed.contains(relay)

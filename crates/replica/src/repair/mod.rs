@@ -23,19 +23,15 @@ mod sweep;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
+use block_repair::{BlockRepair, Stage};
+use from_archive::{ArchiveFetcher, ArchiveSearch};
+use mendlog_base::{Hash, Instant, Position, ReplicaId};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
-
-use block_repair::{BlockRepair, Stage};
-pub(crate) use block_repair::{Cause, Examined};
-pub(crate) use from_archive::FetchedFromArchive;
-use from_archive::{ArchiveFetcher, ArchiveSearch};
 use requests::{BlockRequests, RepairPeers};
-pub(crate) use scrub::Scrubber;
-pub(crate) use sweep::{ScanRange, StepId, Sweep, Swept};
 
 use crate::archive::Archiver;
+use crate::cluster::failure_detector::FailureDetector;
 use crate::cluster::gossip::Peers;
 use crate::config::{MAX_LOCAL_REREAD_JOBS, MAX_SEARCHES_FOR_PEERS, RECENT_REPAIRS};
 use crate::context::Context;
@@ -43,6 +39,11 @@ use crate::job::Finished;
 use crate::message::{Blocks, Body};
 use crate::superblock::Loss;
 use crate::{Event, Lane};
+
+pub(crate) use block_repair::{Cause, Examined};
+pub(crate) use from_archive::FetchedFromArchive;
+pub(crate) use scrub::Scrubber;
+pub(crate) use sweep::{ScanRange, StepId, Sweep, Swept};
 
 #[derive(Default)]
 pub(crate) struct Repairer {
@@ -249,17 +250,6 @@ impl Repairer {
         &self.summary
     }
 
-    /// The peers that have stopped answering requests for blocks, whatever else is heard of them.
-    pub fn mute(&self, cx: &Context) -> ReplicaSet {
-        self.asks.mute(cx)
-    }
-
-    /// Whether so many peers have left requests unanswered since then that our own links must be at
-    /// fault.
-    pub fn is_ill_served(&self, cx: &Context, since: Instant) -> bool {
-        self.asks.failed_since(since) >= cx.quorums.witnesses()
-    }
-
     /// For a candidate, once everyone has had a chance: the block and its ancestors, or `None` if
     /// it failed.
     pub fn collect(&mut self, block: &BlockRef) -> Option<Option<Vec<Block>>> {
@@ -288,7 +278,7 @@ impl Repairer {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        peers: &Peers,
+        peers: &mut Peers,
         primary: Option<ReplicaId>,
         archiver: &Archiver,
     ) {
@@ -304,18 +294,19 @@ impl Repairer {
             .values()
             .any(|want| want.cause == Cause::Candidacy);
         let in_touch = if is_standing {
-            peers.lately_heard(cx)
+            peers.detector.possibly_reachable(cx)
         } else {
-            peers.in_touch(cx)
+            peers.detector.reachable(cx)
         };
         self.end_searches_for_peers(cx);
-        self.asks.expire(cx, in_touch, &mut self.wants);
+        self.asks
+            .expire(cx, in_touch, &mut self.wants, &mut peers.detector);
         self.asks.repeat(cx);
         self.cannot_recompute = peers.told().full
             || peers
                 .gossip(cx)
                 .any(|(_, gossip)| gossip.alarms.lacks_entries());
-        let tardy = self.asks.late_for(cx, cx.tuning.table_loss_timeout());
+        let tardy = peers.detector.slow_for(cx, cx.tuning.table_loss_timeout());
         for (&block, want) in &mut self.wants {
             want.advance(cx, block, in_touch, tardy, archiver);
             if matches!(want.stage, Stage::ToExamine) && self.examining < MAX_LOCAL_REREAD_JOBS {
@@ -333,7 +324,9 @@ impl Repairer {
             &mut self.wants,
             RepairPeers {
                 in_touch,
-                lively: peers.lively(cx),
+                lively: peers.detector.punctual(cx),
+                slow: peers.detector.slow(cx),
+                unresponsive: peers.detector.unresponsive(cx),
                 primary,
             },
         ) {
@@ -342,7 +335,13 @@ impl Repairer {
         self.summarize();
     }
 
-    pub fn on_give(&mut self, cx: &mut Context, from: ReplicaId, give: Blocks) {
+    pub fn on_give(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        give: Blocks,
+        detector: &mut FailureDetector,
+    ) {
         self.review_at = cx.now;
         let Blocks {
             number,
@@ -386,7 +385,7 @@ impl Repairer {
             want.count_bytes(cx, copies.len() * BLOCK_SIZE);
             to_write.extend(want.add_damaged_copies(copies));
         }
-        self.asks.answered(from, number, &mut self.wants);
+        self.asks.answered(from, number, &mut self.wants, detector);
         self.write(cx, to_write);
     }
 

@@ -12,6 +12,7 @@ use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BlockRef};
 
 use super::block_repair::{BlockRepair, RepairPhase, Stage};
+use crate::cluster::failure_detector::FailureDetector;
 use crate::config::{
     BULK_REQUEST_BLOCKS, MAX_BLOCK_REQUESTS_PER_PEER, RequestSize, SMALL_RESPONSE_ANCESTORS,
     URGENT_REQUEST_BLOCKS,
@@ -23,7 +24,6 @@ use crate::message::{Body, RequestBlocks};
 pub(super) struct BlockRequests {
     outstanding: BTreeMap<u64, Outstanding>,
     numbered: u64,
-    repair_peers: [PeerScore; ReplicaId::LIMIT as usize],
 }
 
 /// Who there is to ask.
@@ -31,19 +31,9 @@ pub(super) struct BlockRequests {
 pub(super) struct RepairPeers {
     pub in_touch: ReplicaSet,
     pub lively: ReplicaSet,
+    pub slow: ReplicaSet,
+    pub unresponsive: ReplicaSet,
     pub primary: Option<ReplicaId>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct PeerScore {
-    /// When it last let a request run out. For a while after that, it is asked last.
-    failed_at: Option<Instant>,
-    /// Since when it has answered nothing in time.
-    late_since: Option<Instant>,
-    /// Whether it has given no answer at all since that request was made.
-    mute: bool,
-    /// How many requests had been made when it last answered.
-    answered_after: u64,
 }
 
 struct Outstanding {
@@ -52,13 +42,6 @@ struct Outstanding {
     ask: RequestBlocks,
     sent_at: Instant,
     until: Instant,
-}
-
-impl PeerScore {
-    fn is_shunned(self, cx: &Context) -> bool {
-        self.failed_at
-            .is_some_and(|at| cx.now - at < cx.tuning.slow_peer_memory())
-    }
 }
 
 /// Wants that can share a request.
@@ -138,7 +121,7 @@ impl BlockRequests {
                 let Some(source_peer) = self.choose(cx, kind, repair_peers) else {
                     break;
                 };
-                let awaited = !(kind.hurried && self.mute(cx).contains(source_peer));
+                let awaited = !(kind.hurried && repair_peers.unresponsive.contains(source_peer));
                 passed_over |= !awaited;
                 let blocks: Vec<BlockRef> = group.iter().map(|&(_, block, _)| block).collect();
                 if awaited || self.load(source_peer, kind) == 0 {
@@ -160,50 +143,20 @@ impl BlockRequests {
         passed_over
     }
 
-    pub fn mute(&self, cx: &Context) -> ReplicaSet {
-        let is_mute = |score: PeerScore| score.mute && score.is_shunned(cx);
-        cx.peers()
-            .iter()
-            .filter(|peer| is_mute(self.repair_peers[peer.index()]))
-            .collect()
-    }
-
     /// Whatever was asked for and is still wanted, the source peer does not have.
     pub fn answered(
         &mut self,
         source_peer: ReplicaId,
         number: u64,
         wants: &mut BTreeMap<BlockRef, BlockRepair>,
+        detector: &mut FailureDetector,
     ) {
-        let score = &mut self.repair_peers[source_peer.index()];
-        (score.mute, score.answered_after) = (false, self.numbered);
-        if self
-            .outstanding
-            .get(&number)
-            .is_some_and(|ask| ask.source_peer == source_peer)
-        {
-            score.late_since = None;
+        let request = self.outstanding.get(&number);
+        let is_in_time = request.is_some_and(|request| request.source_peer == source_peer);
+        detector.on_response(source_peer, self.numbered, is_in_time);
+        if is_in_time {
             self.close(number, ReplicaSet::NONE.with(source_peer), wants);
         }
-    }
-
-    /// The source peers that have answered nothing in time for so long.
-    pub fn late_for(&self, cx: &Context, span: Duration) -> ReplicaSet {
-        let is_late = |it: PeerScore| {
-            it.is_shunned(cx) && it.late_since.is_some_and(|at| cx.now - at >= span)
-        };
-        cx.peers()
-            .iter()
-            .filter(|peer| is_late(self.repair_peers[peer.index()]))
-            .collect()
-    }
-
-    /// How many source peers have let a request run out since then.
-    pub fn failed_since(&self, since: Instant) -> usize {
-        self.repair_peers
-            .iter()
-            .filter(|score| score.failed_at > Some(since))
-            .count()
     }
 
     /// A request whose source peer has fallen out of touch is probably lost, however long it was
@@ -213,17 +166,12 @@ impl BlockRequests {
         cx: &Context,
         in_touch: ReplicaSet,
         wants: &mut BTreeMap<BlockRef, BlockRepair>,
+        detector: &mut FailureDetector,
     ) {
         let is_over =
             |ask: &Outstanding| cx.now >= ask.until || !in_touch.contains(ask.source_peer);
         while let Some((&number, ask)) = self.outstanding.iter().find(|(_, ask)| is_over(ask)) {
-            let score = &mut self.repair_peers[ask.source_peer.index()];
-            score.late_since = score
-                .late_since
-                .filter(|_| score.is_shunned(cx))
-                .or(Some(cx.now));
-            score.failed_at = Some(cx.now);
-            score.mute |= number > score.answered_after;
+            detector.on_request_timeout(cx, ask.source_peer, number);
             self.close(number, ReplicaSet::NONE, wants);
         }
     }
@@ -277,24 +225,25 @@ impl BlockRequests {
         let RepairPeers {
             in_touch,
             lively,
+            slow,
+            unresponsive,
             primary,
         } = repair_peers;
-        let (untried, mute) = (in_touch.minus(kind.tried), self.mute(cx));
-        let is_shunned = |peer: ReplicaId| self.repair_peers[peer.index()].is_shunned(cx);
+        let untried = in_touch.minus(kind.tried);
         let rank = |peer: ReplicaId| {
             let is_primary = Some(peer) == primary;
             (
-                mute.contains(peer),
+                unresponsive.contains(peer),
                 !lively.contains(peer),
                 is_primary && !kind.urgent,
-                is_shunned(peer),
+                slow.contains(peer),
                 is_primary,
             )
         };
         let best = untried.iter().map(rank).min()?;
         let is_free = |peer| {
             self.load(peer, kind) < MAX_BLOCK_REQUESTS_PER_PEER
-                || kind.hurried && mute.contains(peer)
+                || kind.hurried && unresponsive.contains(peer)
         };
         let last = ReplicaId((self.numbered % cx.quorums.everyone().len() as u64) as u8);
         let free = untried

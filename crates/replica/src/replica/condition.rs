@@ -5,11 +5,12 @@ use std::time::Duration;
 use mendlog_base::{Head, Position};
 use mendlog_state::Manifest;
 use mendlog_store::{Address, BLOCK_SIZE};
-use mendlog_vsr::{Reason, RoleInfo};
+use mendlog_vsr::RoleInfo;
 
 use super::Replica;
 use crate::apply::{RecoveryAction, RecoveryActions, Situation};
 use crate::archive::Conditions;
+use crate::cluster::fitness::Condition;
 use crate::cluster::gossip::{Alarms, Gossip};
 use crate::{Event, FlowStatus, MemoryStatus, Rejection, Role, Status};
 
@@ -64,7 +65,7 @@ impl Replica {
             archive: self.archiver.status(&self.cx, checkpoints),
             clock: self.clocks.bounds(
                 &self.cx,
-                self.peers.in_touch(&self.cx),
+                self.peers.detector.reachable(&self.cx),
                 self.log.head().time,
             ),
             peer_clocks: self.clocks.peer_statuses(),
@@ -101,31 +102,31 @@ impl Replica {
     }
 
     pub(super) fn poll_condition(&mut self) {
-        let (commit, applied) = (self.log.commit(), self.applied());
-        self.health.poll(
-            &mut self.cx,
-            commit,
-            self.superblock_writer.durable().head,
-            applied,
-        );
+        self.health.poll(&mut self.cx);
+        let durable = self.superblock_writer.durable().head;
+        self.fitness
+            .observe_progress(&self.cx, self.log.commit(), durable, self.applied());
         if self
             .sequencer
             .as_ref()
             .is_some_and(|sequencer| sequencer.is_saturated())
         {
-            self.health.excuse_lateness();
+            self.fitness.excuse_lateness();
         }
         if self.active != self.node.active_view() {
-            (self.active, self.active_since) = (self.node.active_view(), self.cx.now);
-            self.fetch_hung &= self.active.is_none();
+            self.active = self.node.active_view();
+            self.active_since = self.cx.now;
+            if self.active.is_some() {
+                self.fitness.on_view_active();
+            }
         }
         let cx = &self.cx;
         let full = self.health.is_full(cx);
         self.alarms = Alarms {
             // One that is cut off cannot know that nobody has it.
-            lost: self.repairer.summary().loss.is_some() && self.peers.has_majority(cx),
+            lost: self.repairer.summary().loss.is_some() && self.peers.detector.has_majority(cx),
             awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
-                && self.peers.has_majority(cx),
+                && self.peers.detector.has_majority(cx),
             archive_lost: self.archiver.loss().is_some(),
             full,
             // Peers wait for a replica that says this, so one that cannot get on with it must not.
@@ -134,7 +135,10 @@ impl Replica {
                 && !self.health.must_not_grow(cx),
             fetching: (!self.applier.checkpoints.has_whole_checkpoint())
                 .then(|| self.applier.checkpoints.segments()),
-            unfit_to_lead: self.reason_not_to_lead().is_some(),
+            unfit_to_lead: self
+                .fitness
+                .reason_not_to_lead(cx, self.condition())
+                .is_some(),
             loading: self.applier.is_loading(cx),
         };
         if !self.awaited_loaders().is_empty() {
@@ -142,30 +146,11 @@ impl Replica {
             self.active_since = cx.now;
         }
         self.halt = self.reason_to_halt();
-        let is_cramped = full || self.halt == Some(Rejection::DisksFull);
-        self.cramped_since = is_cramped.then(|| self.cramped_since.unwrap_or(cx.now));
+        self.fitness
+            .observe_disk_full(cx, full || self.is_cluster_full());
         if self.peers.should_tell(&mut self.cx, self.alarms) {
             self.gossip();
             self.take_stock();
-        }
-    }
-
-    /// Why this replica would make a poor primary, if it would.
-    fn reason_not_to_lead(&self) -> Option<Reason> {
-        let (cx, heard_commit) = (&self.cx, self.log.heard_commit());
-        let keeps_up =
-            |applied: Head| heard_commit.blocks <= applied.blocks + cx.tuning.max_lag_blocks();
-        if self.retiring {
-            Some(Reason::Shutdown)
-        } else if self.health.is_full(cx) || self.halt == Some(Rejection::DisksFull) {
-            // Another may be in touch with more replicas that have room.
-            Some(Reason::DiskFull)
-        } else if !self.applier.applied().is_some_and(keeps_up) {
-            Some(Reason::Lagging)
-        } else if self.node.is_remote() || self.pull_rate.are_chronic() {
-            Some(Reason::PoorLinks)
-        } else {
-            self.health.is_slow(cx).then_some(Reason::Slow)
         }
     }
 
@@ -197,17 +182,6 @@ impl Replica {
         self.archiver.is_configured() && !self.alarmed(|alarms| alarms.archive_lost).is_empty()
     }
 
-    /// Whether to let others stand first. When full disks leave no better choice, that only delays
-    /// reads.
-    pub(super) fn defers(&self) -> bool {
-        let no_better = || {
-            self.peers
-                .gossip(&self.cx)
-                .all(|(_, gossip)| gossip.alarms.unfit_to_lead)
-        };
-        self.alarms.unfit_to_lead && !(self.halt == Some(Rejection::DisksFull) && no_better())
-    }
-
     fn gossip(&mut self) {
         let checkpoints = &self.applier.checkpoints;
         let whole = checkpoints
@@ -217,8 +191,7 @@ impl Replica {
             .sequencer
             .as_mut()
             .map(|sequencer| sequencer.take_worst_latency());
-        self.pull_rate.end_period(self.cx.quorums.witnesses());
-        self.health.observe_latency(&self.cx, own_latency);
+        self.fitness.end_period(&self.cx, own_latency);
         let durable = self.superblock_writer.durable();
         let gossip = Gossip {
             boot: self.cx.boot,
@@ -226,7 +199,7 @@ impl Replica {
             role: self.role(),
             trust_level: self.node.trust_level(),
             alarms: self.alarms,
-            hears: self.peers.in_touch(&self.cx),
+            hears: self.peers.detector.reachable(&self.cx),
             diverged: self.divergence.peers(&self.cx),
             commit: self.log.commit(),
             rank: (durable.hard_state.log_view, durable.head.blocks),
@@ -239,7 +212,7 @@ impl Replica {
             missing_blocks: self.missing_blocks(),
             clock_sample: self.clocks.clock_sample(&self.cx),
             latency_micros: own_latency.unwrap_or_default().as_micros() as u64,
-            timeouts: self.detector.update(&self.cx, self.node.round_trip()),
+            timeouts: self.peers.detector.update(&self.cx, self.node.round_trip()),
             archive: self.archiver.gossip(&self.cx),
         };
         self.peers.tell(&mut self.cx, gossip);
@@ -304,8 +277,13 @@ impl Replica {
             self.start_over(recovery_action);
         }
         if matches!(self.node.role_info(), RoleInfo::Primary { .. })
-            && self.should_make_way()
-            && let Some(reason) = self.reason_not_to_lead()
+            && self.alarms.unfit_to_lead
+            && let Some(reason) = self.fitness.reason_to_resign(
+                &self.cx,
+                &self.peers,
+                self.condition(),
+                self.active_since,
+            )
         {
             self.node.resign(reason);
         }
@@ -332,7 +310,7 @@ impl Replica {
     }
 
     fn adjust_extra_timeout(&mut self) {
-        let extra_timeout = self.detector.extra_timeout(&self.cx);
+        let extra_timeout = self.peers.detector.extra_timeout(&self.cx);
         match (self.node.extra_timeout().is_zero(), extra_timeout.is_zero()) {
             (true, false) => self.cx.event(Event::Unsteady),
             (false, true) => self.cx.event(Event::Steady),
@@ -341,29 +319,27 @@ impl Replica {
         self.node.set_extra_timeout(extra_timeout);
     }
 
-    fn should_make_way(&self) -> bool {
-        let cx = &self.cx;
-        let is_better =
-            |(_, peer): (_, &Gossip)| peer.role == Role::Backup && !peer.alarms.unfit_to_lead;
-        let has_heir = self.peers.gossip(cx).any(is_better) && self.peers.has_majority(cx);
-        // In an overloaded cluster every replica is slow by turns, and a view change only adds to
-        // the work.
-        let is_able = self.has_open_state_machine() && !self.alarms.full && !self.retiring;
-        let trial = if is_able && self.health.is_slow(cx) {
-            cx.tuning.slow_primary_tenure()
-        } else {
-            cx.tuning.timeout
-        };
-        // Disks fill together, and an heir may not have heard yet. With no room for a new view,
-        // reads would stop.
-        let is_news = self
-            .cramped_since
-            .is_some_and(|since| cx.now - since < cx.tuning.disk_full_settle());
-        self.alarms.unfit_to_lead && has_heir && cx.now - self.active_since > trial && !is_news
+    /// Gathers the facts from which fitness to lead is judged.
+    fn condition(&self) -> Condition {
+        Condition {
+            is_retiring: self.retiring,
+            is_disk_full: self.health.is_full(&self.cx),
+            is_cluster_full: self.is_cluster_full(),
+            is_remote: self.node.is_remote(),
+            commit: self.log.heard_commit(),
+            applied: self.applier.applied(),
+            read_lane_wait: self.health.probe_wait(&self.cx),
+        }
+    }
+
+    /// Whether writes are halted because too few reachable replicas have room.
+    pub(super) fn is_cluster_full(&self) -> bool {
+        self.halt == Some(Rejection::DisksFull)
     }
 
     fn has_open_state_machine(&self) -> bool {
-        self.applier.applied().is_some() && !self.health.state_machine_has_stopped(&self.cx)
+        self.fitness
+            .has_working_state_machine(&self.cx, self.applier.applied())
     }
 
     fn applied(&self) -> Head {

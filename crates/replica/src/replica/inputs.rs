@@ -60,7 +60,6 @@ impl Replica {
         self.tick(now);
         if self.cx.peers().contains(from) && self.accepts(from, &message) {
             self.peers.hear(&self.cx, from);
-            self.detector.hear(&self.cx, from);
             self.deliver(from, message.body);
         }
     }
@@ -167,8 +166,7 @@ impl Replica {
     pub fn disconnected(&mut self, now: Now, peer: ReplicaId) {
         self.tick(now);
         if self.cx.peers().contains(peer) {
-            self.peers.disconnected(peer);
-            self.detector.disconnected(peer);
+            self.peers.detector.disconnected(peer);
             self.node.disconnected(peer);
         }
     }
@@ -185,7 +183,8 @@ impl Replica {
 
     /// Whether, after `retire`, another replica leads if any can, and no call is waiting here.
     pub fn has_retired(&self) -> bool {
-        let succeeded = self.node.active_view().is_some() || !self.peers.has_majority(&self.cx);
+        let succeeded =
+            self.node.active_view().is_some() || !self.peers.detector.has_majority(&self.cx);
         self.retiring && succeeded && self.frontend.is_empty()
     }
 
@@ -212,7 +211,6 @@ impl Replica {
             }
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
-                self.detector.on_gossip(cx, from, gossip.timeouts);
                 self.peers.on_gossip(cx, from, *gossip);
             }
             Body::Forward { frontend, requests } => self.on_forward(from, frontend, requests),
@@ -256,7 +254,7 @@ impl Replica {
             }
             Body::Pull { view, from: start } => {
                 if self.sequencer.is_some() {
-                    self.pull_rate.on_pull(from);
+                    self.fitness.on_pull(from);
                 }
                 self.block_server.on_pull(
                     from,
@@ -276,7 +274,10 @@ impl Replica {
                     .on_pulled(cx, from, start, batches, &mut self.log);
             }
             Body::RequestBlocks(ask) => self.on_ask(from, ask),
-            Body::Blocks(give) if give.asker == cx.boot => self.repairer.on_give(cx, from, give),
+            Body::Blocks(give) if give.asker == cx.boot => {
+                self.repairer
+                    .on_give(cx, from, give, &mut self.peers.detector)
+            }
             // `accepts` has dealt with these.
             Body::Announce(_) | Body::CommitHash(_) => {}
             // From a stranger to the view, or for an earlier boot.

@@ -16,8 +16,6 @@ use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
-
-pub(crate) use unreadable::Attempt;
 use unreadable::Unreadable;
 
 use crate::apply::{Applier, Need, RecoveryAction, RecoveryActions};
@@ -25,13 +23,13 @@ use crate::archive::{Archiver, Pruner, Surroundings, removable};
 use crate::budget::Budget;
 use crate::cluster::clock::Clocks;
 use crate::cluster::divergence::{Agreement, Divergence, OwnLog};
-use crate::cluster::failure_detector::FailureDetector;
+use crate::cluster::fitness::Fitness;
 use crate::cluster::founding::Founder;
 use crate::cluster::gossip::{Alarms, Gossip, Peers};
 use crate::cluster::health::Health;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
-use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, PullRate, RelayPicker};
+use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, RelayPicker};
 use crate::message::Body;
 use crate::repair::{Cause, Repairer, Scrubber};
 use crate::request::{
@@ -42,6 +40,8 @@ use crate::{
     Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, Rejection, StopReason,
     Unavailability,
 };
+
+pub(crate) use unreadable::Attempt;
 
 pub struct Replica {
     cx: Context,
@@ -59,7 +59,6 @@ pub struct Replica {
     superblock_writer: SuperblockWriter,
     log: Log,
     relay_picker: RelayPicker,
-    pull_rate: PullRate,
     puller: LogPuller,
     fetch: Option<Fetch>,
     block_server: BlockServer,
@@ -76,19 +75,15 @@ pub struct Replica {
     queries: QueryScheduler,
     tail_reader: TailReader,
     peers: Peers,
-    detector: FailureDetector,
     health: Health,
+    fitness: Fitness,
     alarms: Alarms,
     /// Why no write may be ordered, if none may.
     halt: Option<Rejection>,
-    /// Since when its own disk has been full, or too many of the cluster's have.
-    cramped_since: Option<Instant>,
     /// The working view, or the lack of one, as of the last poll; and since when that has been so.
     active: Option<View>,
     active_since: Instant,
     retiring: bool,
-    /// Whether its own disk or links have failed it as a candidate, since a view last worked.
-    fetch_hung: bool,
 }
 
 impl Replica {
@@ -226,7 +221,6 @@ impl Replica {
             applier: Applier::new(&state.critical, &log, cx.boot.0.rotate_left(29)),
             log,
             relay_picker: RelayPicker::default(),
-            pull_rate: PullRate::default(),
             puller: LogPuller::default(),
             fetch: None,
             block_server: BlockServer::default(),
@@ -241,15 +235,13 @@ impl Replica {
             queries: QueryScheduler::default(),
             tail_reader: TailReader::default(),
             peers: Peers::default(),
-            detector: FailureDetector::default(),
             health: Health::default(),
+            fitness: Fitness::default(),
             alarms: Alarms::default(),
             halt: None,
-            cramped_since: None,
             active: None,
             active_since: cx.now,
             retiring: false,
-            fetch_hung: false,
             cx,
         }
     }
@@ -296,9 +288,11 @@ impl Replica {
             ..now
         });
         self.node.tick(self.cx.now);
-        self.detector.tick(&self.cx, due, self.node.active_view());
+        self.peers
+            .detector
+            .tick(&self.cx, due, self.node.active_view());
         self.node
-            .set_suspicion_timeout(self.detector.suspicion_timeout(&self.cx));
+            .set_suspicion_timeout(self.peers.detector.suspicion_timeout(&self.cx));
     }
 
     fn poll_archive(&mut self) {
@@ -319,7 +313,8 @@ impl Replica {
     fn poll_mending(&mut self) {
         let cx = &mut self.cx;
         let primary = self.node.active_view().map(|view| cx.quorums.owner(view));
-        self.repairer.poll(cx, &self.peers, primary, &self.archiver);
+        self.repairer
+            .poll(cx, &mut self.peers, primary, &self.archiver);
         self.applier.poll_check(cx, &self.repairer);
         self.block_server.poll(cx);
     }
@@ -375,12 +370,12 @@ impl Replica {
         if self.fetch.as_ref().is_some_and(|fetch| {
             fetch.is_hung(
                 &self.cx,
-                &self.repairer,
+                &self.peers.detector,
                 self.node.patience() * FETCH_STALL_STEPS,
             )
         }) {
             self.node.give_up(Reason::FetchTimeout);
-            self.fetch_hung = true;
+            self.fitness.on_fetch_stalled();
         }
         loop {
             self.poll_fetch();
@@ -443,7 +438,12 @@ impl Replica {
             checked: self
                 .applier
                 .may_count(&self.cx, self.node.hard_state().empty),
-            unfit_to_lead: self.defers() || self.fetch_hung,
+            unfit_to_lead: self.fitness.should_delay_campaign(
+                &self.cx,
+                &self.peers,
+                self.alarms.unfit_to_lead,
+                self.is_cluster_full(),
+            ),
             loading: self.alarms.loading,
             halted: self.halt.is_some(),
         }
@@ -589,11 +589,7 @@ impl Replica {
         // Callers are sent elsewhere only if the replicas that this one cannot hear are enough to
         // serve them. One that has just started, and so is not confirmed, has had no time to hear
         // anyone.
-        if self.node.is_confirmed()
-            && self
-                .peers
-                .could_do_without_us(&self.cx, self.node.extra_timeout())
-        {
+        if self.node.is_confirmed() && self.peers.detector.is_cut_off(&self.cx) {
             Unavailability::CutOff
         } else {
             Unavailability::NoPrimary
@@ -637,9 +633,9 @@ impl Replica {
         else {
             return sequencer.shed(cx, false);
         };
-        let Some(time) = self
-            .clocks
-            .time(cx, self.peers.in_touch(cx), self.log.head().time)
+        let Some(time) =
+            self.clocks
+                .time(cx, self.peers.detector.reachable(cx), self.log.head().time)
         else {
             return sequencer.shed(cx, false);
         };
@@ -706,7 +702,7 @@ impl Replica {
         let is_catching_up = applier.checkpoints.gap.is_some()
             && self.halt.is_none()
             && !self.alarms.full
-            && self.peers.has_majority(cx);
+            && self.peers.detector.has_majority(cx);
         if is_catching_up && self.scrubber.is_beginning() {
             return;
         }

@@ -100,7 +100,7 @@ impl Replica {
             .observe(&mut self.cx, from, &message.body, own);
         if self.divergence.has_diverged(from) {
             // What it said before it was found out must not be used either.
-            self.peers.disconnected(from);
+            self.peers.detector.disconnected(from);
             return false;
         }
         // A replica that has stopped still compares hashes, so that all its peers can report why.

@@ -117,7 +117,10 @@ impl Replica {
                  are mounted, erase none of them, and start the others"
             ));
         }
-        let (in_touch, needed) = (self.peers.in_touch(cx).with(cx.me), cx.quorums.majority());
+        let (in_touch, needed) = (
+            self.peers.detector.reachable(cx).with(cx.me),
+            cx.quorums.majority(),
+        );
         Some(if in_touch.len() < needed {
             format!(
                 "only replicas {in_touch:?} are in touch, and it takes {needed}; start or reconnect the others"
@@ -143,7 +146,7 @@ impl Replica {
     /// If there is no view, but enough replicas for one: those that will stand once they have
     /// loaded their state machine.
     pub(super) fn awaited_loaders(&self) -> ReplicaSet {
-        if self.active.is_some() || !self.peers.has_majority(&self.cx) {
+        if self.active.is_some() || !self.peers.detector.has_majority(&self.cx) {
             return ReplicaSet::NONE;
         }
         self.alarmed(|alarms| alarms.loading)

@@ -20,6 +20,7 @@ use mendlog_store::{Disk, superblock};
 use mendlog_vsr::{HardState, TrustLevel};
 
 use super::Replica;
+use crate::cluster::failure_detector::is_recent;
 use crate::config::{UNREADABLE_MAX_ATTEMPT, UNREADABLE_RETRY_PERIOD, UNREADABLE_TIMEOUT};
 use crate::context::Context;
 use crate::job::Finished;
@@ -115,7 +116,7 @@ impl Unreadable {
             .peers
             .iter()
             .flatten()
-            .filter(|peer| cx.now - peer.heard_at < cx.tuning.peer_timeout());
+            .filter(|peer| is_recent(cx, peer.heard_at));
         let is_covered = |ceiling| {
             in_touch
                 .clone()
