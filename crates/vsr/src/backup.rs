@@ -120,6 +120,27 @@ impl Backup {
         }
     }
 
+    /// Panics unless the last ack was one that rules 1, 9 and 13 allow. Call it right after
+    /// [`poll`](Self::poll).
+    pub fn check_invariants(&self, common: &Common, log_state: &LogState) {
+        assert_eq!(
+            self.view, common.hard_state.view,
+            "a backup is in another view"
+        );
+        if let Some(Progress::Confirmed { ack: Some(ack), .. }) = self.said {
+            let durable = log_state.durable;
+            assert!(common.confirmed, "a suspect replica has acked");
+            assert_eq!(
+                durable.hard_state.log_view, self.view,
+                "an ack came before the view was installed"
+            );
+            assert!(
+                ack.blocks <= durable.head.blocks,
+                "an ack is beyond the superblock's head"
+            );
+        }
+    }
+
     /// The head through which we must hold the view's log to be confirmed, once that is known.
     fn proof(&mut self, common: &mut Common) -> Option<Head> {
         let PathToConfirmation::Polling {

@@ -23,6 +23,8 @@ pub struct Node {
     retired: bool,
     /// Whether it was far from a majority when it last resigned as primary.
     was_remote: bool,
+    /// The hard state when the invariants were last checked.
+    checked_state: HardState,
 }
 
 enum Role {
@@ -86,6 +88,7 @@ impl Node {
             ticked_at: now,
             retired: false,
             was_remote: false,
+            checked_state: hard_state,
         }
     }
 
@@ -452,8 +455,47 @@ impl Node {
             );
         }
         self.poll_role(log_state);
+        self.check_invariants(log_state);
         self.ticked_at
             + (self.deadline(log_state) - self.common.now).min(self.common.timing.heartbeat)
+    }
+
+    /// Panics if the protocol's own state is inconsistent, in release builds too. No message can
+    /// cause that, so it would be a bug, and the caller must then send none of the pending effects.
+    fn check_invariants(&mut self, log_state: &LogState) {
+        let common = &self.common;
+        let state = common.hard_state;
+        let durable = log_state.durable.hard_state;
+        let earlier = std::mem::replace(&mut self.checked_state, state);
+        assert!(state.view >= earlier.view, "the view went back");
+        assert!(state.log_view >= earlier.log_view, "the log view went back");
+        assert!(
+            state.log_view <= state.view,
+            "the log view is beyond the view"
+        );
+        assert!(
+            durable.view <= state.view,
+            "a flushed promise was forgotten"
+        );
+        assert!(
+            durable.log_view <= state.log_view,
+            "an installed view was forgotten"
+        );
+        if common.confirmed {
+            assert!(
+                !state.empty && !durable.empty,
+                "an empty replica is confirmed"
+            );
+        }
+        match &self.role {
+            Role::Idle => {}
+            Role::Voter(voter) => assert_eq!(voter.view, state.view, "a voter is in another view"),
+            Role::Candidate(candidate) => {
+                assert_eq!(candidate.view, state.view, "a candidate is in another view")
+            }
+            Role::Backup(backup) => backup.check_invariants(common, log_state),
+            Role::Primary(primary) => primary.check_invariants(common),
+        }
     }
 
     fn poll_role(&mut self, log_state: &LogState) {

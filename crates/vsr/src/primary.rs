@@ -207,6 +207,26 @@ impl Primary {
         Ok(())
     }
 
+    /// Panics if the primary's state is inconsistent.
+    pub fn check_invariants(&self, common: &Common) {
+        assert_eq!(
+            self.view, common.hard_state.view,
+            "a primary is in another view"
+        );
+        assert!(
+            !self.established || self.commit.blocks >= self.start.blocks,
+            "a view is established before its starting log is committed"
+        );
+        assert!(
+            common.confirmed || self.ack_tracker.of(common.me).is_none(),
+            "a suspect primary counts its own ack"
+        );
+        assert!(
+            self.reads.len() <= MAX_PENDING_READS,
+            "too many reads are queued"
+        );
+    }
+
     pub fn deadline(&self, common: &Common) -> Instant {
         let reads_wait = self
             .reads

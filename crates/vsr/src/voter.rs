@@ -7,7 +7,7 @@ use crate::common::Common;
 use crate::{BootId, LogState, Message};
 
 pub(crate) struct Voter {
-    view: View,
+    pub view: View,
     candidate: BootId,
     /// The candidate has asked, and we have yet to answer.
     owes_promise: bool,

@@ -52,7 +52,7 @@ impl Health {
         }
     }
 
-    /// `None` until it has been measured. How long the current measurement has been waiting. A long
+    /// How long the current measurement has been waiting. A long
     /// wait shows that [`Lane::Read`] is stuck.
     pub fn probe_wait(&self, cx: &Context) -> Duration {
         self.free_space_probe

@@ -518,6 +518,32 @@ impl Log {
         }
     }
 
+    /// Panics unless the marks in the module's diagram are in order.
+    pub fn check_invariants(&self) {
+        let (commit, head) = (self.commit.blocks, self.head.blocks);
+        assert!(
+            self.tail.base() <= commit,
+            "history is beyond the commit point"
+        );
+        assert!(commit <= head, "the commit point is beyond the head");
+        if let Some(copy) = &self.copy {
+            assert!(
+                (commit..=head).contains(&copy.matched.blocks),
+                "the matched log is not between the commit point and the head"
+            );
+        }
+        assert!(
+            self.written <= self.recent.len(),
+            "more batches are flushed than are held"
+        );
+        if let Some(last) = self.recent.back() {
+            assert!(
+                last.batch.head().blocks <= head,
+                "a truncated batch is still queued"
+            );
+        }
+    }
+
     /// Draws whatever conclusions the last change allows.
     fn settle(&mut self, cx: &mut Context) {
         let intact = match &self.uncommitted {

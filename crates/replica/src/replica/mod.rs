@@ -3,6 +3,7 @@
 
 mod condition;
 mod inputs;
+mod invariants;
 mod standby;
 mod trouble;
 #[cfg(test)]
@@ -84,6 +85,8 @@ pub struct Replica {
     active: Option<View>,
     active_since: Instant,
     retiring: bool,
+    /// The commit point when the invariants were last checked.
+    checked_commit: Head,
 }
 
 impl Replica {
@@ -242,6 +245,7 @@ impl Replica {
             active: None,
             active_since: cx.now,
             retiring: false,
+            checked_commit: state.hints.commit,
             cx,
         }
     }
@@ -253,6 +257,7 @@ impl Replica {
         self.cx.wake = Instant(u64::MAX);
         if self.poll_standby() {
             self.poll_parts();
+            self.check_invariants();
         }
         effects.append(&mut self.cx.effects);
         self.cx.wake

@@ -402,6 +402,22 @@ impl Sequencer {
         }
     }
 
+    /// Panics if the batches in flight disagree with the replication window, or with the `head` of
+    /// the log.
+    pub fn check_invariants(&self, head: Head) {
+        match self.inflight.back() {
+            Some(last) => assert!(
+                last.head.blocks <= head.blocks,
+                "a sealed batch is not in the log"
+            ),
+            None => assert_eq!(
+                self.window.in_flight(),
+                0,
+                "room in the replication window has leaked"
+            ),
+        }
+    }
+
     pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {
         self.expiries = if found.is_empty() {
             Expiries::NotBefore(cx.now + EXPIRY_GAP)

@@ -149,6 +149,7 @@ impl Superblock {
         Ok((superblock.ok_or(OpenError::NoSuperblock)?, copy.sequence))
     }
 
+    /// Whether the fields are consistent. A start treats any other superblock as missing.
     fn is_sane(&self) -> bool {
         let State {
             critical,

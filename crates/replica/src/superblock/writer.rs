@@ -133,6 +133,10 @@ impl SuperblockWriter {
             state,
             ..self.durable.clone()
         };
+        assert!(
+            superblock.is_sane(),
+            "a start would refuse this superblock: {superblock:?}"
+        );
         if change == Change::Growth {
             let data =
                 writer.begin_growth(&borsh::to_vec(&superblock).expect("a record can be encoded"));

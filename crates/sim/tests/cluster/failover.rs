@@ -316,3 +316,17 @@ fn a_lost_forward_is_sent_again_before_its_deadline_however_long_the_timeout() {
         );
     }
 }
+
+#[test]
+fn a_primary_commits_on_its_backups_acks_while_its_own_log_is_slow() {
+    let mut cluster = six();
+    cluster.slow_disk([A], 50);
+    let mut was_ahead = false;
+    for _ in 0..40 {
+        cluster.submit(A, transfer(1, 2, 7));
+        let status = cluster.run_for(millis(5)).status(A);
+        was_ahead |= status.commit > status.durable;
+    }
+    assert!(was_ahead);
+    cluster.slow_disk([A], 1).assert_converges();
+}
