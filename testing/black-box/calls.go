@@ -1,5 +1,5 @@
-// The checks that need only the record: order in real time, errors, promptness, and what replicas say of
-// themselves.
+// The checks that need only the recorded calls: real-time order, error codes, response times, and the replicas'
+// statuses.
 
 package main
 
@@ -10,26 +10,26 @@ import (
 
 	"google.golang.org/grpc/codes"
 
-	"witness/api"
+	"blackbox/api"
 )
 
 const (
 	answerLimit = 5 * time.Second
-	// Statuses that are answered further apart than this leave room for a fault between them.
+	// If two statuses are answered further apart than this, the replica may have had a fault between them.
 	probeSlack = 3 * probeGap
-	// A read that begins this soon after an answer can outrun the news of it between sites.
-	onTheHeels = 2 * time.Millisecond
+	// A read that begins this soon after an answer can reach another site before news of the commit does.
+	soonAfter = 2 * time.Millisecond
 )
 
-// checkOrder wants each call to come after all that had been shown to anyone when it began.
+// checkOrder checks that each call is ordered after every position that any client had seen when the call began.
 func checkOrder(h *History, v *Verdict) {
 	for _, read := range h.reads {
-		floor := h.lastSighting(read.Sent)
+		floor := h.lastObservation(read.Sent)
 		if read.position < floor.position {
 			v.Break(Ordered, "%v answers at %d, but %d had been shown", read.Call, read.position, floor.position)
 		}
-		if floor.replica != read.Replica && time.Duration(read.Sent-floor.at) < onTheHeels {
-			v.Count("reads begun on the heels of another replica's answer", 1)
+		if floor.replica != read.Replica && time.Duration(read.Sent-floor.at) < soonAfter {
+			v.Count("reads begun just after another replica's answer", 1)
 		}
 	}
 	for _, call := range h.calls {
@@ -49,8 +49,8 @@ func checkOrder(h *History, v *Verdict) {
 	}
 }
 
-// checkErrors knows that every request was well formed, and names only accounts that exist. A broken
-// connection shows as UNAVAILABLE.
+// checkErrors checks that each error has a documented code. Every request was well formed, so no validation error
+// is allowed. A broken connection appears as UNAVAILABLE.
 func checkErrors(h *History, v *Verdict) {
 	for _, call := range h.calls {
 		if call.Abandoned {
@@ -73,8 +73,8 @@ func checkErrors(h *History, v *Verdict) {
 	}
 }
 
-// checkPromptness counts against a call only the time in which its replica was answering statuses. One that
-// is frozen or out of reach cannot keep any promise of time.
+// checkPromptness checks the five-second limit on calls. It counts only the time in which the replica was answering
+// statuses, because a frozen or unreachable replica cannot answer at all.
 func checkPromptness(h *History, v *Verdict) {
 	probes := make([][]int64, h.replicas)
 	for _, call := range h.calls {
@@ -83,7 +83,7 @@ func checkPromptness(h *History, v *Verdict) {
 		}
 	}
 	for _, call := range h.calls {
-		// A bank's connection is not the one that the statuses came on.
+		// Skip banks' calls, which use a different connection from the statuses, and methods that have no time limit.
 		if call.Caller != operator || slices.Contains([]Method{StreamTransfers, ReadLog, Scrub, GetStateHash}, call.Method) {
 			continue
 		}
@@ -132,7 +132,7 @@ func checkReplicas(h *History, v *Verdict) {
 	checkClosing(h, last, v)
 }
 
-// checkClosing takes each replica's last closing call of each method.
+// checkClosing checks that all replicas ended healthy and equal. last has each replica's final call of each method.
 func checkClosing(h *History, last []map[Method]*Call, v *Verdict) {
 	positions := map[uint64]bool{}
 	for replica, calls := range last {
@@ -149,7 +149,7 @@ func checkClosing(h *History, last []map[Method]*Call, v *Verdict) {
 			continue
 		}
 		if status := decode[api.GetStatusResponse](calls[GetStatus].Reply); !healthy(status) {
-			v.Break(Convergent, "replica %d ends unwell: %v", replica, status)
+			v.Break(Convergent, "replica %d ends unhealthy: %v", replica, status)
 		}
 		if scrub := decode[api.ScrubResponse](calls[Scrub].Reply); scrub.DamagedBlocks > 0 || scrub.CheckedBlocks == 0 {
 			v.Break(Convergent, "replica %d's last scrub says %v", replica, scrub)

@@ -1,7 +1,7 @@
-// The way to the replicas: single attempts, each of which goes into the record.
+// Connections to the replicas. Each function here makes a single attempt at a call, and records it.
 //
-// All the operator's calls to a replica share one connection. So a status that is answered shows that the other calls
-// could have been answered too, which is how the five-second promise is judged without knowing the faults.
+// All the operator's calls to a replica share one connection. So an answered status shows that the other calls
+// could have been answered too, which lets the five-second limit be checked without knowing the faults.
 
 package main
 
@@ -28,19 +28,21 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"witness/api"
+	"blackbox/api"
 )
 
-// Twice what is promised, so that a late answer is seen to be late.
+// How long to wait for a call. It is twice the guaranteed limit, so that a late answer is recorded as late.
 const callLimit = 10 * time.Second
 
+// A Cluster has a connection to each replica, and the recorder of all calls.
 type Cluster struct {
 	replicas []*grpc.ClientConn
-	members  map[uint32][]*grpc.ClientConn // the same, as each bank whose certificate we have
+	members  map[uint32][]*grpc.ClientConn // a connection to each replica, for each bank whose certificate we have
 	recorder *Recorder
-	pending  sync.WaitGroup // attempts that nobody waits for
+	pending  sync.WaitGroup // attempts that are running in the background
 }
 
+// Dial connects to every replica as the operator.
 func Dial(addresses []string) (*Cluster, error) {
 	replicas, err := dialAs(addresses, os.Getenv("MENDLOG_TLS_CERT"), os.Getenv("MENDLOG_TLS_KEY"))
 	if err != nil {
@@ -77,7 +79,7 @@ func dialAs(addresses []string, certificate, key string) ([]*grpc.ClientConn, er
 			grpc.WithTransportCredentials(security),
 			grpc.WithInitialWindowSize(8<<20), grpc.WithInitialConnWindowSize(32<<20),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: callLimit, Timeout: callLimit}),
-			// The first moments after a start are the likeliest to give a wrong answer.
+			// Reconnect quickly, because a replica is most likely to give a wrong answer just after it starts.
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second},
 				MinConnectTimeout: 2 * time.Second,
@@ -109,7 +111,7 @@ func transportSecurity(certificate, key string) (credentials.TransportCredential
 
 func (c *Cluster) anyReplica() int { return rand.IntN(len(c.replicas)) }
 
-// within is like context.WithTimeout, but does not tell the replica, which must keep time by itself.
+// within is like context.WithTimeout, but sends no deadline to the replica, which must enforce its own limit.
 func within(limit time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	timer := time.AfterFunc(limit, cancel)
@@ -193,7 +195,8 @@ func (c *Cluster) readLog(ctx context.Context, replica int, request *api.ReadLog
 	}
 }
 
-// Excerpt reads from the log for a limited time. What it got counts even if the stream then fails.
+// Excerpt reads from the log for a limited time. The entries that it received are checked even if the stream then
+// fails.
 func (c *Cluster) Excerpt(call Call, limit time.Duration, request *api.ReadLogRequest) Excerpt {
 	ctx, stop := within(limit)
 	defer stop()
@@ -211,10 +214,10 @@ func (c *Cluster) Excerpt(call Call, limit time.Duration, request *api.ReadLogRe
 	return excerpt
 }
 
-// A Log gives the entries in order, some at a time.
+// A Log iterates over the log's entries in order, in chunks.
 type Log = iter.Seq2[[]*api.Entry, error]
 
-// Log reads up to a position, in stripes from all the replicas at once.
+// Log reads the log up to a position, in stripes from all the replicas at once.
 func (c *Cluster) Log(end uint64) Log {
 	const stripe = 50_000
 	type result struct {
@@ -242,7 +245,8 @@ func (c *Cluster) Log(end uint64) Log {
 	}
 }
 
-// readStripe turns to the other replicas if it must: one that stays down has already broken another promise.
+// readStripe reads one stripe, trying the other replicas if the first fails. A replica that stays down is reported
+// by the convergence check instead.
 func (c *Cluster) readStripe(ctx context.Context, first int, request *api.ReadLogRequest) ([]*api.Entry, error) {
 	var failures error
 	for i := range c.replicas {

@@ -1,4 +1,4 @@
-// A disk that lies: sectors of any file in a replica's directory, spoiled while it runs or not.
+// The damage command, which corrupts sectors of the files in a replica's directory, whether or not it is running.
 
 package main
 
@@ -17,7 +17,7 @@ const sectorSize = 512
 
 func damageCommand(flags *flag.FlagSet) func() error {
 	directory := flags.String("data", "", "the replica's directory")
-	count := flags.Int("sectors", 20, "how many to spoil")
+	count := flags.Int("sectors", 20, "how many to corrupt")
 	return func() error {
 		var paths []string
 		filepath.WalkDir(*directory, func(path string, entry fs.DirEntry, err error) error {
@@ -30,7 +30,7 @@ func damageCommand(flags *flag.FlagSet) func() error {
 			return errors.New("--data must name a directory with files in it")
 		}
 		for tries := 100 * *count; *count > 0 && tries > 0; tries-- {
-			if spoil(paths[rand.IntN(len(paths))]) {
+			if corrupt(paths[rand.IntN(len(paths))]) {
 				*count--
 			}
 		}
@@ -38,8 +38,8 @@ func damageCommand(flags *flag.FlagSet) func() error {
 	}
 }
 
-// spoil takes one sector that is in use, and flips a bit of it, zeroes it, or writes another over it.
-func spoil(path string) bool {
+// corrupt picks a sector that is not all zeros, and flips a bit in it, zeroes it, or overwrites it with another.
+func corrupt(path string) bool {
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return false

@@ -1,4 +1,4 @@
-module witness
+module blackbox
 
 go 1.26.8
 

@@ -1,4 +1,5 @@
-// The record, arranged for questions: what was each write told, and how much of the log had been shown when?
+// The recorded calls, indexed for the checks: the answers to each write, and how much of the log clients had seen
+// at any moment.
 
 package main
 
@@ -7,37 +8,38 @@ import (
 	"slices"
 	"sort"
 
-	"witness/api"
+	"blackbox/api"
 )
 
-// A Write is all the attempts under one name.
+// A Write is all the attempts under one client ID and request number.
 type Write struct {
 	first   *Call
 	answers []*Call // the earliest first
 	logged  bool
 }
 
-// A Read is an answer that says which position it is the ledger at.
+// A Read is an answered read, with the log position that its answer reflects.
 type Read struct {
 	*Call
 	position uint64
 }
 
-// A sighting is a moment at which a client learned that the log had come further.
-type sighting struct {
+// An observation is a moment at which some client first saw a higher log position.
+type observation struct {
 	at       int64
 	position uint64
-	replica  int // which showed it
+	replica  int // the replica that showed it
 }
 
+// A History is all the recorded calls, with the indexes that the checks need.
 type History struct {
-	calls     []*Call // by when they were done
-	replicas  int
-	clients   map[string]bool // ours; the log may have others
-	members   map[uint32]bool // the banks that we called as
-	writes    map[Name]*Write
-	reads     []Read // by position
-	sightings []sighting
+	calls        []*Call // in order of completion
+	replicas     int
+	clients      map[string]bool // our client IDs; the log may have others
+	members      map[uint32]bool // the banks that we called as
+	writes       map[Name]*Write
+	reads        []Read // in order of position
+	observations []observation
 }
 
 func NewHistory(calls []*Call) *History {
@@ -50,7 +52,7 @@ func NewHistory(calls []*Call) *History {
 		}
 		position := shown(call)
 		if position > h.End() {
-			h.sightings = append(h.sightings, sighting{call.Done, position, call.Replica})
+			h.observations = append(h.observations, observation{call.Done, position, call.Replica})
 		}
 		if call.Name != (Name{}) && !call.Conflict {
 			h.addAttempt(call)
@@ -76,7 +78,7 @@ func (h *History) addAttempt(call *Call) {
 	}
 }
 
-// shown is the highest position that a call gave as committed.
+// shown returns the highest position that a call's answer showed to be committed.
 func shown(call *Call) uint64 {
 	if call.Excerpt.Count > 0 {
 		return call.Excerpt.After + call.Excerpt.Count
@@ -100,24 +102,24 @@ func shown(call *Call) uint64 {
 
 // End is the highest position that any call showed.
 func (h *History) End() uint64 {
-	if len(h.sightings) == 0 {
+	if len(h.observations) == 0 {
 		return 0
 	}
-	return h.sightings[len(h.sightings)-1].position
+	return h.observations[len(h.observations)-1].position
 }
 
 // ShownBefore is the highest position that any call had shown before a moment.
-func (h *History) ShownBefore(at int64) uint64 { return h.lastSighting(at).position }
+func (h *History) ShownBefore(at int64) uint64 { return h.lastObservation(at).position }
 
-func (h *History) lastSighting(at int64) sighting {
-	later := sort.Search(len(h.sightings), func(i int) bool { return h.sightings[i].at >= at })
+func (h *History) lastObservation(at int64) observation {
+	later := sort.Search(len(h.observations), func(i int) bool { return h.observations[i].at >= at })
 	if later == 0 {
-		return sighting{}
+		return observation{}
 	}
-	return h.sightings[later-1]
+	return h.observations[later-1]
 }
 
-// FirstShown is a moment by which a position, no higher than End, was surely committed.
+// FirstShown returns a time by which a position was certainly committed. The position must not be above End.
 func (h *History) FirstShown(position uint64) int64 {
-	return h.sightings[sort.Search(len(h.sightings)-1, func(i int) bool { return h.sightings[i].position >= position })].at
+	return h.observations[sort.Search(len(h.observations)-1, func(i int) bool { return h.observations[i].position >= position })].at
 }

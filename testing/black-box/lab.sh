@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# lab.sh [MENDLOG]: random faults on one machine, as root, with a network and a file system for each replica.
+# lab.sh [MENDLOG]: injects random faults on one machine. It must run as root, to give each replica its
+# own network namespace and file system.
 # See README.md. It keeps the replicas' logs if it fails.
 set -uo pipefail
 [ -n "${IN_LAB:-}" ] || IN_LAB=1 exec unshare --mount --net "$0" "$@"
@@ -9,9 +10,9 @@ MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 seconds=${DURATION:-120} rate=${RATE:-10000} singles=${SINGLES:-0} seed=${SEED:-$RANDOM}
 machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew mislead strand wipe old damage}
 network_faults=${NETWORK-isolate deafen mute link shun muffle choke blur}
-home=$(mktemp -d -t witness.XXXXXX)
-export MENDLOG WITNESS=${WITNESS:-$here/witness} MENDLOG_CLUSTER=witness MENDLOG_PEERS
-[ -x "$WITNESS" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
+home=$(mktemp -d -t blackbox.XXXXXX)
+export MENDLOG BLACKBOX=${BLACKBOX:-$here/blackbox} MENDLOG_CLUSTER=blackbox MENDLOG_PEERS
+[ -x "$BLACKBOX" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
 [[ $machine_faults != *skew* ]] || skewed=--skewed-clocks
 if [[ $machine_faults =~ skew|mislead ]]; then
     faketime=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) || { echo "error: skewed clocks need libfaketime" >&2 && exit 2; }
@@ -19,7 +20,7 @@ fi
 
 all="0 1 2 3 4 5"
 addresses=$(seq -s, -f 10.0.%g.2:7400 0 5) MENDLOG_PEERS=$(seq -s, -f 10.0.%g.2:7500 0 5)
-# Only these two clocks are misled. Two of the other four are shunned or stranded.
+# The `mislead` fault changes only these two clocks. `shun` and `strand` silence two of the other four replicas.
 misled="$((seed % 6)) $(((seed + 1 + seed / 6 % 5) % 6))"
 
 # each "0 1" COMMAND...: runs COMMAND REPLICA ... for those replicas at once.
@@ -35,9 +36,10 @@ each() {
 
 all_but() { tr -d "$1" <<<012345 | sed 's/./& /g'; }
 
-# tell REPLICA CHANGE [SECONDS]: for `witness check --faults`.
+# tell REPLICA CHANGE [SECONDS]: appends a line to the file for `blackbox check --faults`.
 tell() { echo "$(date +%s%N) $2 $1 ${3:-}" >>"$home/faults"; }
 
+# act REPLICA ACTION...: runs replica.sh in that replica's network namespace.
 act() {
     NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/data MENDLOG_REPLICA=$1 MENDLOG_LISTEN=10.0.$1.2:7400 \
         PRELOAD=${faketime:-} FAKETIME_TIMESTAMP_FILE=$home/clock-$1 FAKETIME_CACHE_DURATION=1 DONT_FAKE_MONOTONIC=1 \
@@ -45,7 +47,7 @@ act() {
         FAKETIME_DISABLE_SHM=1 nsenter --net="$home/net-$1" "$here/replica.sh" "${@:2}"
 }
 
-# This namespace is the router, and the clients' home.
+# Creates a replica's network namespace, clock and disk. The script's own namespace routes between them, and runs the clients.
 build() {
     touch "$home/net-$1" && unshare --net="$home/net-$1" true
     ip link add name "to-$1" mtu 9000 type veth peer name wire mtu 9000 netns "$home/net-$1"
@@ -55,18 +57,18 @@ build() {
     truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1"
 }
 
-# The journal is committed only when somebody asks, so that a missing flush has time to show.
+# Turn off the periodic commit of the ext4 journal, which would hide a missing flush.
 plug() { mount -o loop,commit=600 "$home/image-$1" "$home/disk-$1"; }
 
 cut_power() {
     act "$1" freeze
-    "$WITNESS" unplug --mount "$home/disk-$1"
+    "$BLACKBOX" unplug --mount "$home/disk-$1"
     act "$1" kill
     until umount "$home/disk-$1" 2>/dev/null; do sleep 0.1; done
     plug "$1"
 }
 
-# route "0 1" "2 3" ACTION...: what becomes of all that the first send to the second.
+# route "0 1" "2 3" ACTION...: applies a routing action to all packets from the first replicas to the second.
 route() {
     for from in $1; do for to in $2; do
         echo "rule add from 10.0.$from.2 to 10.0.$to.2 iif to-$from priority ${priority:-9} ${*:3}"
@@ -75,13 +77,13 @@ route() {
 
 both_ways() { route "$@" && { [ "$1" = "$2" ] || route "$2" "$1" "${@:3}"; }; }
 
-# A primary that misses three backups can have a read vouched for but cannot commit, while the others can. Each
-# spell is shorter than the timeout, so it stays in office.
+# Repeatedly drops what three peers send to a replica. A primary then cannot commit, while backups that count acks
+# can, which is when a stale read is most likely. Each drop is shorter than the timeout, so the primary stays.
 muffle() {
     for _ in $(seq $(($3 * 3))); do route "$2" "$1" blackhole && sleep 0.07 && ip rule flush priority 9 && sleep 0.25 || return; done
 }
 
-# detour DEVICE TABLE: a TUN device, into which that routing table sends everything.
+# detour DEVICE TABLE: creates a TUN device, and a routing table that sends everything into it.
 detour() {
     ip tuntap add name "$1" mode tun && ip link set "$1" mtu 9000 txqueuelen 10000 up && ip route add default dev "$1" table "$2"
 }
@@ -91,11 +93,11 @@ unchoke() { tc qdisc del dev "to-$1" root; }
 stall() { fsfreeze --freeze "$home/disk-$1" && sleep "$2" && fsfreeze --unfreeze "$home/disk-$1"; }
 crawl() { for _ in $(seq $(($2 * 8))); do stall "$1" 0.1; done; }
 
-# A clock stays so many seconds wrong until it is set again.
+# set_clock REPLICA SECONDS: makes a replica's clock wrong by that much, until it is set again.
 set_clock() { printf '%+d\n' "$2" >"$home/clock-$1.new" && mv "$home/clock-$1"{.new,} && tell "$1" clock "$2"; }
 skew() { set_clock "$1" $(($(shuf -n 1 -i 0-$((2 * $2))) - $2)); }
 
-# Two clocks that are wrong alike are the hardest to tell from the right ones, so they usually are.
+# Sets two clocks wrong. Usually both get the same error, which is the hardest to tell from the right time.
 mislead() {
     local errors=(1 2 3 5 20 300 3600 3600) sign=$((RANDOM % 2 * 2 - 1))
     local error=$((sign * errors[RANDOM % 8]))
@@ -105,7 +107,7 @@ mislead() {
     echo "clocks:" $(cat "$home"/clock-?)
 }
 
-# All six lose power, and four must start again without the other two, or any memory of their clocks.
+# Cuts the power of all six, and restarts four long before the other two, whose clocks they have then never heard.
 strand() {
     local four=$(all_but "$1")
     each "$four" tell struck
@@ -118,7 +120,8 @@ primary() {
         awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1; exit }'
 }
 
-# The contract allows one old disk at a time, so one replica gets all of those. Another gets the empty ones.
+# fault KIND REPLICAS SECONDS. The guarantees allow one old disk at a time, so the same replica gets every `old`
+# fault. Another gets every `wipe`.
 fault() {
     local kind=$1 who=$2 time=$3 others
     case $kind in
@@ -179,7 +182,7 @@ at_random() {
     done
 }
 
-# Each fault strikes the primary, a site and all six.
+# Injects each fault alone: on the primary, then on a site, then on all six.
 in_turn() {
     for kind in "$@"; do for reach in 0 3 5; do
         ((SECONDS < end)) || { echo "error: DURATION is too short for them all" | tee -a "$home/errors" && return; }
@@ -202,21 +205,21 @@ echo "seed $seed" && RANDOM=$seed
 ip link set lo up && echo 1 >/proc/sys/net/ipv4/ip_forward
 echo 0 | tee /proc/sys/net/ipv4/conf/{all,default}/rp_filter >/dev/null
 detour fog 9 && detour miles 20 || exit 2
-"$WITNESS" blur --device fog &
+"$BLACKBOX" blur --device fog &
 for replica in $all; do build "$replica" || exit 2; done
 if [ -n "${APART:-}" ]; then
-    "$WITNESS" distance --device miles --round-trip "$APART" &
+    "$BLACKBOX" distance --device miles --round-trip "$APART" &
     priority=20 both_ways "0 1" "2 3 4 5" table 20 && priority=20 both_ways "2 3" "4 5" table 20 || exit 2
 fi
 as_banks=()
 if [ -n "${TLS:-}" ]; then
-    "$MENDLOG" certs --dir "$home/certs" --cluster witness --replicas 6 --hosts "${addresses//:7400/}" --banks 1-3 >/dev/null || exit 2
+    "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts "${addresses//:7400/}" --banks 1-3 >/dev/null || exit 2
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
     as_banks=(--bank-certs "$home/certs")
 fi
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
-"$WITNESS" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
+"$BLACKBOX" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
     --clients 900 --accounts "${ACCOUNTS:-5000}" --patience "${PATIENCE:-120}s" "${as_banks[@]}" &
 work=($!) end=$((SECONDS + seconds - 10))
 if [ "$singles" != 0 ]; then
@@ -233,5 +236,5 @@ else
     at_random "$seed" $machine_faults
 fi
 wait "${work[@]}"
-"$WITNESS" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} &&
+"$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} &&
     each "$all" act finish && [ ! -e "$home/errors" ] && held=1

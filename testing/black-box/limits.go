@@ -1,10 +1,11 @@
-// The limits on open holds, as the comments in ledger.proto give them. The limits on rates decide no outcome.
+// The model of the limits on open holds, written from the comments in ledger.proto. Rate limits affect no outcome,
+// so they are not modelled.
 
 package main
 
-import "witness/api"
+import "blackbox/api"
 
-// Where a bank's number would be, for the defaults and for the count of all banks' holds.
+// allBanks stands in for a bank's number, for the default limits and for the count of all banks' holds.
 const allBanks = 0
 
 var builtInLimits = map[api.Limit]uint64{
@@ -13,7 +14,7 @@ var builtInLimits = map[api.Limit]uint64{
 	api.Limit_LIMIT_TOTAL_OPEN_HOLDS: 20_000_000,
 }
 
-// A LimitName says which limit of which bank.
+// A LimitName identifies one limit of one bank.
 type LimitName struct {
 	bank  uint32
 	limit api.Limit
@@ -35,7 +36,7 @@ func (l Limits) set(change *api.SetLimit) {
 	}
 }
 
-// count notes that a sender has so many more holds open.
+// count adds to the number of holds that a sender has open.
 func (l Limits) count(sender uint32, holds int64) {
 	if sender != operator {
 		l.openHolds[sender] += holds

@@ -1,5 +1,5 @@
-// The course of a recording: open accounts, write and read while somebody else makes faults, and then take a
-// last look at every replica. Nothing is judged here.
+// The record command's phases: open accounts, write and read while faults are injected from outside, and then make
+// closing calls to every replica. Nothing is checked here.
 
 package main
 
@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"witness/api"
+	"blackbox/api"
 )
 
 const (
@@ -20,13 +20,14 @@ const (
 	expiryGrace = 5 * time.Second
 )
 
+// A Load is the settings and the shared state of one recording.
 type Load struct {
 	Duration, Patience time.Duration
 	Rate               float64
 	Banks, Accounts    int
 
 	*Cluster
-	firstAccount uint64 // drawn at random, to keep clear of other traffic
+	firstAccount uint64 // random, so that other traffic's accounts do not collide with ours
 	end, giveUp  time.Time
 	newest       atomic.Uint64 // the highest position acknowledged
 	recent       [256]atomic.Pointer[api.Transfer]
@@ -35,8 +36,9 @@ type Load struct {
 
 func (l *Load) running() bool { return time.Now().Before(l.end) }
 
-func (l *Load) patient() bool { return time.Now().Before(l.giveUp) }
+func (l *Load) beforeDeadline() bool { return time.Now().Before(l.giveUp) }
 
+// Run drives the cluster for the whole duration, and then waits for it to settle.
 func (l *Load) Run(cluster *Cluster) error {
 	l.Cluster, l.firstAccount, l.giveUp = cluster, 1<<62|rand.Uint64N(1<<40)<<20, time.Now().Add(l.Patience)
 	if !l.openAccounts() {
@@ -49,14 +51,14 @@ func (l *Load) Run(cluster *Cluster) error {
 	var clients, watchers sync.WaitGroup
 	var written atomic.Bool
 	for range l.Banks {
-		clients.Go(l.newBank().trade)
+		clients.Go(l.newWriter().writeUntilDone)
 	}
-	for i := range purses * clientsPerPurse {
-		clients.Go(func() { l.newBank().usePurse(1 + i%purses) })
+	for i := range pairs * clientsPerPair {
+		clients.Go(func() { l.newWriter().usePair(1 + i%pairs) })
 	}
 	for bank := range l.members {
 		for range clientsPerMember {
-			clients.Go(func() { l.newBank().actAsMember(bank) })
+			clients.Go(func() { l.newWriter().actAsMember(bank) })
 		}
 	}
 	clients.Go(l.follow)
@@ -81,14 +83,14 @@ func (l *Load) Run(cluster *Cluster) error {
 	return nil
 }
 
-// openAccounts opens the traders' accounts, many of them poor and a few in another currency, and then two
-// for each purse, and one for each bank whose certificate we have.
+// openAccounts opens the writers' accounts, many with low overdraft limits and a few in another currency. It also
+// opens two for each account pair, and one for each bank whose certificate we have.
 func (l *Load) openAccounts() bool {
 	var accounts []*api.Account
-	for i := range l.Accounts + 2*purses {
+	for i := range l.Accounts + 2*pairs {
 		account := &api.Account{Id: l.firstAccount + uint64(i), Bank: uint32(1 + i%900), Currency: "XTS"}
 		if i >= l.Accounts {
-			account.OverdraftLimit = purseLimit
+			account.OverdraftLimit = pairLimit
 		} else if account.OverdraftLimit = uint64(i%4) * 5_000; i%100 == 99 {
 			account.Currency = "XXX"
 		}
@@ -97,10 +99,10 @@ func (l *Load) openAccounts() bool {
 	for bank := range l.members {
 		accounts = append(accounts, &api.Account{Id: l.unlimitedAccount(bank), Bank: bank, Currency: "XTS", OverdraftLimit: math.MaxInt64})
 	}
-	for bank := l.newBank(); len(accounts) > 0; {
+	for bank := l.newWriter(); len(accounts) > 0; {
 		count, name := min(len(accounts), 10_000), bank.nextName()
 		request := &api.CreateAccountsRequest{ClientId: name.Client, RequestNumber: name.Number, Accounts: accounts[:count]}
-		if bank.insist(Call{Method: CreateAccounts, Name: name}, request) == nil {
+		if bank.sendUntilAnswered(Call{Method: CreateAccounts, Name: name}, request) == nil {
 			return false
 		}
 		accounts = accounts[count:]
@@ -108,13 +110,14 @@ func (l *Load) openAccounts() bool {
 	return true
 }
 
-// settle gives the replicas time to mend and the holds time to expire, and then makes the closing calls.
+// settle gives the replicas time to repair themselves and the holds time to expire, and then makes the closing
+// calls.
 func (l *Load) settle() {
 	expired := time.After(longestHold*time.Second + expiryGrace + time.Second)
 	l.onEach(func(replica int) {
 		l.awaitHealth(replica)
-		// The second pass must find nothing.
-		for pass := 1; l.patient(); time.Sleep(probeGap) {
+		// The first scrub may find and repair damage. The second must find none.
+		for pass := 1; l.beforeDeadline(); time.Sleep(probeGap) {
 			found := new(api.ScrubResponse)
 			if l.Ask(closing(Scrub, replica), time.Until(l.giveUp), &api.ScrubRequest{}, found) {
 				if found.DamagedBlocks == 0 || pass == 2 {
@@ -125,11 +128,11 @@ func (l *Load) settle() {
 		}
 	})
 	<-expired
-	// A last write shows how far the cluster's clock has come.
-	bank := l.newBank()
+	// Make a last write, whose time in the log shows how far the cluster's clock has advanced.
+	bank := l.newWriter()
 	bank.send(bank.request(bank.payment()))
 	l.onEach(l.awaitHealth)
-	for !l.hashAtOnePosition() && l.patient() {
+	for !l.hashAtOnePosition() && l.beforeDeadline() {
 		time.Sleep(time.Second)
 	}
 	l.onEach(func(replica int) {
@@ -144,7 +147,7 @@ func (l *Load) settle() {
 			request.Ids = append(request.Ids, l.firstAccount+uint64(i))
 		}
 		l.Ask(closing(GetAccounts, replica), callLimit, request, new(api.GetAccountsResponse))
-		// No fault may have left a queue of reads stuck.
+		// Make large reads too, to check that no fault has left a read queue stuck.
 		for _, items := range []int{pageRead, largestRead} {
 			if !l.Ask(closing(GetTransfers, replica), callLimit, l.search(items), new(api.GetTransfersResponse)) {
 				break
@@ -177,13 +180,13 @@ func (l *Load) awaitHealth(replica int) {
 	for ; ; time.Sleep(probeGap) {
 		status := new(api.GetStatusResponse)
 		l.Ask(closing(GetStatus, replica), callLimit, &api.GetStatusRequest{}, status)
-		if healthy(status) && status.AppliedPosition >= l.newest.Load() || !l.patient() {
+		if healthy(status) && status.AppliedPosition >= l.newest.Load() || !l.beforeDeadline() {
 			return
 		}
 	}
 }
 
-// hashAtOnePosition asks all for their hashes, and says whether those can be compared.
+// hashAtOnePosition asks every replica for its state hash, and reports whether all answered at the same position.
 func (l *Load) hashAtOnePosition() bool {
 	hashes := make([]api.GetStateHashResponse, len(l.replicas))
 	l.onEach(func(replica int) {

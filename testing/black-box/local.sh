@@ -4,15 +4,15 @@ set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 port=${PORT:-7700} rate=${RATE:-3000} seconds=45
-home=$(mktemp -d -t witness.XXXXXX)
-export MENDLOG WITNESS=$home/witness MENDLOG_CLUSTER=witness
-go build -C "$here" -o "$WITNESS" .
+home=$(mktemp -d -t blackbox.XXXXXX)
+export MENDLOG BLACKBOX=$home/blackbox MENDLOG_CLUSTER=blackbox
+go build -C "$here" -o "$BLACKBOX" .
 
 all=(0 1 2 3 4 5)
 list() { seq -s, -f 127.0.0.1:%g "$1" $(($1 + 5)); }
 addresses=$(list "$port")
 
-# on "0 1" ACTION...: does it to those replicas at once.
+# on "0 1" ACTION...: runs that action of replica.sh on those replicas in parallel.
 on() {
     local replica jobs=()
     for replica in $1; do
@@ -40,18 +40,18 @@ primary() {
 
 as_banks=()
 if [ -n "${TLS:-}" ]; then
-    "$MENDLOG" certs --dir "$home/certs" --cluster witness --replicas 6 --hosts 127.0.0.1 --banks 1-3 >/dev/null
+    "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts 127.0.0.1 --banks 1-3 >/dev/null
     export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
     as_banks=(--bank-certs "$home/certs")
 fi
 
 trap 'on "${all[*]}" kill; echo "FAILED: see $home"' EXIT
 on "${all[*]}" found 6
-"$WITNESS" record --addresses "$addresses" --record "$home/record" --duration ${seconds}s --rate "$rate" "${as_banks[@]}" &
+"$BLACKBOX" record --addresses "$addresses" --record "$home/record" --duration ${seconds}s --rate "$rate" "${as_banks[@]}" &
 recorder=$!
 
 sleep 2
-# Limits that the banks reach, so that they are checked through all the faults.
+# Set limits low enough for the banks to reach, so that the limits are checked through all the faults.
 limit() { "$MENDLOG" limits set --addresses "$addresses" "$@" >/dev/null; }
 limit --bank 1 --open-holds 20
 limit --bank 2 --transfers-per-second 200
@@ -71,8 +71,8 @@ on "${all[*]}" damage 20
 fault "${all[*]}" kill 0.5 start
 
 wait $recorder
-"$WITNESS" check --addresses "$addresses" --record "$home/record"
-"$WITNESS" tamper --addresses "$addresses" --record "$home/record"
+"$BLACKBOX" check --addresses "$addresses" --record "$home/record"
+"$BLACKBOX" tamper --addresses "$addresses" --record "$home/record"
 on "${all[*]}" finish
 trap - EXIT
 rm -rf "$home"

@@ -1,4 +1,4 @@
-// Witness tests a mendlog cluster from outside, knowing only its documents. See README.md.
+// Blackbox tests a mendlog cluster from outside, using only its documented API. See README.md.
 package main
 
 import (
@@ -10,21 +10,21 @@ import (
 	"time"
 )
 
-const usage = `usage: witness COMMAND [FLAGS]
+const usage = `usage: blackbox COMMAND [FLAGS]
 
   record   drive a cluster, and write down every call
-  check    hold a record, and the cluster's log, against each promise
-  tamper   falsify a sound record in many ways, and make sure that check notices each
-  damage   spoil sectors in a replica's directory
+  check    check a record, and the cluster's log, against each guarantee
+  tamper   falsify a correct record in many ways, and make sure that check notices each
+  damage   corrupt sectors in a replica's directory
   unplug   cut the power of a file system in an image
   blur     delay, reorder, repeat and lose the packets of a TUN device
   distance delay them all alike
 
-Each takes -h. It exits 0 if all held, 1 if a promise broke, and 2 if it could not tell.`
+Each takes -h. It exits 0 if all held, 1 if a guarantee broke, and 2 if it could not apply.`
 
 const usualClockSlack = 250 * time.Millisecond
 
-var errBroken = errors.New("a promise broke")
+var errBroken = errors.New("a guarantee broke")
 
 func main() {
 	commands := map[string]func(*flag.FlagSet) func() error{
@@ -47,10 +47,11 @@ func main() {
 	}
 }
 
-// commonFlags gives the record's path, and a way to reach the cluster once the flags are parsed.
+// commonFlags defines the flags that several commands share. It returns the record's path, and a function that
+// connects to the cluster once the flags are parsed.
 func commonFlags(flags *flag.FlagSet) (*string, func() (*Cluster, error)) {
 	addresses := flags.String("addresses", "", "where every replica listens for clients, in order, with commas")
-	path := flags.String("record", "witness.record", "the record's file")
+	path := flags.String("record", "blackbox.record", "the record's file")
 	return path, func() (*Cluster, error) {
 		if *addresses == "" {
 			return nil, errors.New("--addresses is needed, as in a:7400,b:7400,c:7400")

@@ -1,5 +1,5 @@
-// Clients that call with member banks' certificates, where all the others call as the operator. They reuse other
-// senders' IDs, close other senders' holds, offer huge amounts, and look up what they may not see.
+// Clients that call with member banks' certificates; all other clients call as the operator. They reuse other
+// senders' IDs, close other senders' holds, offer huge amounts, and look up transfers that they may not see.
 
 package main
 
@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"witness/api"
+	"blackbox/api"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 )
 
 // actAsMember writes and reads as one bank until the load ends.
-func (b *Bank) actAsMember(bank uint32) {
+func (b *Writer) actAsMember(bank uint32) {
 	for ; b.running(); time.Sleep(rand.N(memberGap)) {
 		transfers := make([]*api.Transfer, 1+rand.IntN(3))
 		for i := range transfers {
@@ -29,8 +29,8 @@ func (b *Bank) actAsMember(bank uint32) {
 		request := b.request(transfers...)
 		call := callOf(request)
 		call.Caller = bank
-		b.insist(call, request)
-		// Other senders take their IDs and holds from here.
+		b.sendUntilAnswered(call, request)
+		// Publish the transfer, so that other senders reuse its ID or try to close it.
 		b.recent[rand.IntN(len(b.recent))].Store(transfers[0])
 		b.readAsMember(bank)
 	}
@@ -38,7 +38,7 @@ func (b *Bank) actAsMember(bank uint32) {
 
 func (l *Load) memberAccount(bank uint32) uint64 { return l.firstAccount + uint64(bank-1) }
 
-func (b *Bank) memberPayment(bank uint32) *api.Transfer {
+func (b *Writer) memberPayment(bank uint32) *api.Transfer {
 	payee := 1 + (bank+rand.Uint32N(memberBanks-1))%memberBanks
 	t := &api.Transfer{Id: newID(), DebitAccount: b.memberAccount(bank), CreditAccount: b.memberAccount(payee), Amount: 1 + rand.Uint64N(20)}
 	if oneIn(2) {
@@ -64,12 +64,13 @@ func (b *Bank) memberPayment(bank uint32) *api.Transfer {
 	return t
 }
 
-// unlimitedAccount is a bank's account with the highest overdraft limit. These follow the purses' accounts.
+// unlimitedAccount returns a bank's account with the highest possible overdraft limit. These are numbered after the
+// account pairs.
 func (l *Load) unlimitedAccount(bank uint32) uint64 {
-	return l.firstAccount + uint64(l.Accounts+2*purses) + uint64(bank-1)
+	return l.firstAccount + uint64(l.Accounts+2*pairs) + uint64(bank-1)
 }
 
-func (b *Bank) readAsMember(bank uint32) {
+func (b *Writer) readAsMember(bank uint32) {
 	call := Call{Method: GetTransfers, Replica: b.anyReplica(), Caller: bank}
 	request := b.search(2)
 	for range 8 {

@@ -1,4 +1,4 @@
-// The rules of money, as the comments in ledger.proto give them.
+// A model of the ledger's rules, written from the comments in ledger.proto.
 
 package main
 
@@ -10,18 +10,18 @@ import (
 	"math"
 	"slices"
 
-	"witness/api"
+	"blackbox/api"
 )
 
 const (
 	accepted  = api.Outcome_OUTCOME_ACCEPTED
 	duplicate = api.Outcome_OUTCOME_DUPLICATE_ID
 
-	operator  = 0       // where a bank's number would be
+	operator  = 0       // stands in for a bank's number
 	bankRange = 1 << 56 // the most that a bank may move or hold in a chain, or overdraw an account by
 )
 
-// An ID is a UUID's bytes, which the collector need not scan however many there are.
+// An ID is a UUID as bytes. Unlike strings, millions of these cost the garbage collector nothing to scan.
 type ID [16]byte
 
 func idOf(text string) (id ID) {
@@ -33,7 +33,7 @@ func idOf(text string) (id ID) {
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// digest covers every field of an entry that the contract names.
+// digest hashes every field of an entry that the API defines.
 func digest(e *api.Entry) uint64 {
 	t, a, bytes := e.GetTransfer(), e.GetAccount(), make([]byte, 0, 256)
 	for _, number := range [...]uint64{
@@ -54,32 +54,33 @@ func digest(e *api.Entry) uint64 {
 	return uint64(crc32.Checksum(bytes, castagnoli))
 }
 
-// A SentID is an ID in the space of its sender.
+// A SentID is a transfer ID together with its sender, because each sender has its own ID space.
 type SentID struct {
 	sender uint32
 	id     ID
 }
 
-// A HoldName is what a post, a void or an expiry finds a hold by.
+// A HoldName is what identifies a hold to a post, a void or an expiry.
 type HoldName struct {
 	id            ID
 	debit, credit uint64
 }
 
-// holdName names the hold that a transfer closes, or else the one that it places.
+// holdName returns the name of the hold that a transfer closes, or else of the one that it places.
 func holdName(t *api.Transfer) HoldName {
 	return HoldName{idOf(cmp.Or(t.HoldId, t.Id)), t.DebitAccount, t.CreditAccount}
 }
 
+// A Model is the ledger's expected state after some prefix of the log.
 type Model struct {
 	accounts map[uint64]*api.AccountState
 	owners   map[SentID]uint64       // the position of the first entry with each ID
 	banks    map[ID][]uint32         // the banks that have used each ID
-	holds    map[HoldName]*api.Entry // the open ones
-	ownHolds map[SentID]bool         // the same, by who placed them
+	holds    map[HoldName]*api.Entry // the open holds
+	ownHolds map[SentID]bool         // the open holds, by sender and ID
 	limits   Limits
-	undo     []func() // of the chain under way
-	total    uint64   // that it has moved or held, if it is a bank's
+	undo     []func() // rolls back the chain in progress
+	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 }
 
 func NewModel(entries uint64) *Model {
@@ -193,7 +194,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	}
 	if sender != operator && (moves || holds) {
 		m.total += t.Amount
-		// The funds sufficed, so what is left is no lower than -(2^63 - 1).
+		// The funds check has passed, so this subtraction cannot go below -(2^63 - 1).
 		if left := from.Balance - int64(from.Held+t.Amount); m.total > bankRange || closed == nil && left < -bankRange {
 			return api.Outcome_OUTCOME_OVERFLOW
 		}

@@ -1,5 +1,5 @@
-// The reading clients. They never turn away from a replica: one that is frozen, cut off or just back must
-// find questions waiting.
+// The reading clients. Each stays with one replica whatever happens, so that a replica that is frozen, partitioned
+// or just restarted always has reads waiting.
 
 package main
 
@@ -8,19 +8,19 @@ import (
 	"sync"
 	"time"
 
-	"witness/api"
+	"blackbox/api"
 )
 
 const (
-	readGap  = 10 * time.Millisecond
-	probeGap = 100 * time.Millisecond
-	flurry   = 8 // large reads at once, at most
+	readGap       = 10 * time.Millisecond
+	probeGap      = 100 * time.Millisecond
+	maxLargeReads = 8 // large reads at once, at most
 
-	// A replica queues reads by their size. These are the most items in each class.
+	// Reads are drawn from three size classes, because a replica queues them by size. These are the largest of each.
 	smallRead, pageRead, largestRead = 64, 256, 10_000
 )
 
-// A Sample has some of the IDs that have been sent, from all over the log.
+// A Sample holds some of the transfer IDs that have been sent, from throughout the run.
 type Sample struct {
 	mutex sync.Mutex
 	ids   []string
@@ -88,11 +88,11 @@ func (l *Load) readOnce(replica int) {
 	}
 }
 
-// readMuch sends large reads in flurries, so that some must wait their turn.
+// readMuch sends large reads in bursts, so that some must queue.
 func (l *Load) readMuch(replica int) {
 	for ; l.running(); time.Sleep(rand.N(time.Second)) {
 		var all sync.WaitGroup
-		for range 1 + rand.IntN(flurry) {
+		for range 1 + rand.IntN(maxLargeReads) {
 			all.Go(func() { l.readMany(replica, largeSize()) })
 		}
 		all.Wait()
@@ -135,7 +135,7 @@ func (l *Load) readMany(replica, items int) {
 	}
 }
 
-// search asks mostly for old transfers, and for some that are under way or were never sent.
+// search builds a look-up of mostly old transfers, with some that are in flight or were never sent.
 func (l *Load) search(items int) *api.GetTransfersRequest {
 	request, sent := &api.GetTransfersRequest{}, l.sent.all()
 	for range items {
@@ -150,8 +150,8 @@ func (l *Load) search(items int) *api.GetTransfersRequest {
 	return request
 }
 
-// follow takes the log as it grows, resuming at another replica every second. An entry that is shown before
-// it is committed, and then lost, will differ from the final log.
+// follow reads the log as it grows, resuming at another replica every second. If a replica streams an entry before
+// it is committed, and that entry is then lost, the stream will differ from the final log.
 func (l *Load) follow() {
 	for after := l.newest.Load(); l.running(); time.Sleep(readGap) {
 		request := &api.ReadLogRequest{AfterPosition: after, Follow: true}

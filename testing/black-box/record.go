@@ -1,6 +1,6 @@
-// The record: every call that was made, with its bytes and its times.
+// The record file, which holds every call that was made, with its bytes and its times.
 //
-// All times come from one monotonic clock, the recorder's, so nothing depends on the replicas' clocks.
+// All times come from the recorder's monotonic clock, so nothing depends on the replicas' clocks.
 
 package main
 
@@ -40,7 +40,7 @@ func (m Method) path() string {
 	return "/mendlog.v1.LedgerService/" + string(m)
 }
 
-// A Name is what makes a write the same write: its client ID, in lower case, and its request number.
+// A Name identifies a write across retries: its client ID, in lower case, and its request number.
 type Name struct {
 	Client string
 	Number uint64
@@ -58,17 +58,17 @@ type Call struct {
 	Message    string
 	Abandoned  bool // the recorder stopped waiting, so Code is not the replica's
 
-	Name     Name    // of a write
-	Conflict bool    // the name had been answered for other contents
-	Purse    int     // from 1, in the history that Porcupine gets
-	Closing  bool    // part of the last look at the cluster, after all faults
+	Name     Name    // set only for a write
+	Conflict bool    // deliberately reuses an answered name with different contents
+	Pair     int     // the account pair that it uses, from 1, or 0 for none
+	Closing  bool    // one of the final calls, made after all faults have ended
 	Excerpt  Excerpt // in place of ReadLog's reply
 }
 
-// An Excerpt stands for the entries that a stream gave, which are too many to keep.
+// An Excerpt summarizes the entries that a ReadLog stream returned, which are too many to store.
 type Excerpt struct {
 	After, Count uint64
-	Sum          uint64 // of their digests
+	Sum          uint64 // the sum of each entry's digest times its position
 	AtEnd        bool   // the replica said that the log ends here
 }
 
@@ -76,7 +76,7 @@ func (c *Call) ok() bool { return c.Code == codes.OK }
 
 var began = time.Now()
 
-// now is Unix time as of the start, advanced by the monotonic clock.
+// now returns the Unix time at the program's start, plus the monotonic time since, in nanoseconds.
 func now() int64 { return began.UnixNano() + int64(time.Since(began)) }
 
 func clock(at int64) string { return time.Unix(0, at).UTC().Format("15:04:05.000") }
@@ -133,7 +133,7 @@ func ReadRecord(path string) ([]*Call, error) {
 
 func encode(message proto.Message) []byte { return must(proto.Marshal(message)) }
 
-// decode is for bytes that encode made.
+// decode parses bytes that encode produced, and panics on any others.
 func decode[T any, P interface {
 	*T
 	proto.Message

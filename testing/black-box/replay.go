@@ -1,5 +1,5 @@
-// The checks that need the log. It goes once through the model, other clients' entries included, and each
-// write and read of the record is compared as its position comes by.
+// The checks that need the log. The whole log, other clients' entries included, is replayed once through the model.
+// Each recorded write and read is compared with the model when the replay reaches its position.
 
 package main
 
@@ -11,15 +11,16 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"witness/api"
+	"blackbox/api"
 )
 
-// Sixty-four request numbers of one client share a word.
+// numbers is the key of one word in a bitmap of request numbers. Each word covers 64 numbers of one client.
 type numbers struct {
 	client ID
 	word   uint64
 }
 
+// A Replay is the state of one pass over the log.
 type Replay struct {
 	*History
 	*Verdict
@@ -27,10 +28,10 @@ type Replay struct {
 	model *Model
 
 	position, time uint64
-	sums           []uint64              // up to each position, of digest times position
+	sums           []uint64              // prefix sums of each entry's digest times its position
 	ran            map[numbers]uint64    // the requests seen so far
 	statements     map[uint64][]uint64   // for each of our accounts, the positions of its accepted transfers
-	deadlines      map[HoldName][]uint64 // of every accepted hold, until its expiry
+	deadlines      map[HoldName][]uint64 // the deadline of every accepted hold, until its expiry is seen
 	membersSee     map[uint64]*api.Entry // by position, the transfers that a bank that we called as sent, or is a party to
 	unread         []Read
 }
@@ -49,7 +50,7 @@ func checkLog(h *History, log Log, given Given, v *Verdict) {
 	v.Count("log: entries", int(r.position))
 }
 
-// walk says whether the log could be read to its end.
+// walk replays the log, and reports whether it could be read to its end.
 func (r *Replay) walk(log Log) bool {
 	var request []*api.Entry
 	for entries, err := range log {
@@ -89,12 +90,12 @@ func sameRequest(a, b *api.Entry) bool {
 	return a.ClientId != "" && nameOf(a) == nameOf(b) && a.Operation != nil && b.Operation != nil
 }
 
-// run takes one request, one expiry or one position that only holds a place.
+// run replays one request, one expiry or one placeholder, and checks the reads at its last position.
 func (r *Replay) run(entries []*api.Entry) {
 	first, last := entries[0], entries[len(entries)-1]
 	switch {
 	case first.Operation == nil:
-		r.Count("log: places held by retries", 1)
+		r.Count("log: placeholders", 1)
 	case isExpiry(first) != (first.ClientId == ""):
 		r.Break(Durable, "nobody may have sent %v", first)
 	case isExpiry(first):
@@ -117,7 +118,7 @@ func (r *Replay) run(entries []*api.Entry) {
 	}
 }
 
-// itemsOf is how many a read asked for.
+// itemsOf returns how many items a read asked for.
 func itemsOf(call *Call) int {
 	switch call.Method {
 	case GetAccounts:
@@ -187,20 +188,20 @@ func (r *Replay) checkRequest(entries []*api.Entry) {
 		answer.Outcomes = append(answer.Outcomes, entry.Outcome)
 	}
 	for i, call := range write.answers {
-		promise := Once
+		guarantee := Once
 		if i == 0 {
-			promise = Durable
+			guarantee = Durable
 			r.Count("acknowledged items found in the log", len(entries))
 		} else {
 			r.Count("answers to retries compared", 1)
 		}
 		if !slices.Equal(call.Reply, encode(answer)) {
-			r.Break(promise, "%v: the log has it at %d, but the answer was %v", call, position, decode[api.WriteResponse](call.Reply))
+			r.Break(guarantee, "%v: the log has it at %d, but the answer was %v", call, position, decode[api.WriteResponse](call.Reply))
 		}
 	}
 }
 
-// requestOf is the bytes of the request that would have made these entries.
+// requestOf returns the encoding of the request that would have produced these entries.
 func requestOf(entries []*api.Entry) []byte {
 	name := nameOf(entries[0])
 	accounts := &api.CreateAccountsRequest{ClientId: name.Client, RequestNumber: name.Number}
@@ -257,7 +258,7 @@ func (r *Replay) isTrue(read Read) bool {
 	return proto.Equal(reply.Account, r.model.accounts[request.Account]) && r.areAt(reply.Entries, want)
 }
 
-// lookUp gives the positions of the entries that GetTransfers must answer with.
+// lookUp returns the positions of the entries that GetTransfers must answer with.
 func (r *Replay) lookUp(caller uint32, request *api.GetTransfersRequest) (want []uint64) {
 	answered := map[ID]bool{}
 	for _, text := range request.Ids {
@@ -281,7 +282,8 @@ func (r *Replay) lookUp(caller uint32, request *api.GetTransfersRequest) (want [
 	return want
 }
 
-// maySee knows that a bank is shown another sender's refusal only if it has named that sender.
+// maySee reports whether a caller may be shown an entry. A bank sees another sender's refused transfer only if it
+// named that sender.
 func (r *Replay) maySee(caller uint32, position uint64, senderNamed bool) bool {
 	entry := r.membersSee[position]
 	if caller == operator || entry.GetSenderBank() == caller {
@@ -290,7 +292,7 @@ func (r *Replay) maySee(caller uint32, position uint64, senderNamed bool) bool {
 	return entry != nil && slices.Contains(r.model.Parties(entry.GetTransfer()), caller) && (senderNamed || entry.Outcome == accepted)
 }
 
-// shownTo takes out the name of another sender's request.
+// shownTo returns an entry as a bank sees it: without the client ID and request number, if another sender sent it.
 func shownTo(bank uint32, entry *api.Entry) *api.Entry {
 	if entry.SenderBank != bank {
 		entry = proto.CloneOf(entry)
@@ -329,11 +331,12 @@ func (r *Replay) checkStamp(entry *api.Entry) {
 	}
 }
 
-// checkExpiry asks first the cluster's clock, and then the recorder's.
+// checkExpiry checks that a hold did not expire early, first by the log's times and then by the recorder's clock.
 func (r *Replay) checkExpiry(expiry *api.Entry) {
 	r.Count("log: expiries", 1)
 	name := holdName(expiry.GetTransfer())
-	// Like any void, it is refused if a post got there first. It must not be early even so, nor be the second.
+	// An expiry is refused if a post got there first. Even a refused expiry must not be early, or be the hold's
+	// second.
 	if due := slices.IndexFunc(r.deadlines[name], func(deadline uint64) bool { return deadline <= expiry.Time }); due < 0 {
 		r.Break(Expiry, "no hold had timed out for %v", expiry)
 	} else if r.deadlines[name] = slices.Delete(r.deadlines[name], due, due+1); len(r.deadlines[name]) == 0 {
@@ -356,7 +359,7 @@ func (r *Replay) checkExpiry(expiry *api.Entry) {
 	}
 }
 
-// checkOpenHolds wants nothing overdue once the faults are over. While they last, an expiry may have to wait.
+// checkOpenHolds checks that no hold is overdue at the end of the run. During faults, an expiry may be late.
 func (r *Replay) checkOpenHolds() {
 	var lastWrite int64
 	for _, write := range r.writes {

@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# replica.sh ACTION [NUMBER]: runs one replica on this machine, or does one thing to it. See README.md.
+# replica.sh ACTION [NUMBER]: starts one replica on this machine, or injects one fault into it. See README.md.
 #
-# It needs MENDLOG and WITNESS (the programs), NOTES (a directory for this replica's log and the like), and
+# It needs MENDLOG and BLACKBOX (the programs), NOTES (a directory for this replica's log and the like), and
 # the settings of `mendlog start`: MENDLOG_DATA, _CLUSTER, _REPLICA, _PEERS and _LISTEN, and for TLS _TLS_CA, _TLS_CERT
 # and _TLS_KEY. PRELOAD may name a library for it.
 set -uo pipefail
-: "${MENDLOG:?}" "${WITNESS:?}" "${NOTES:?}" "${MENDLOG_DATA:?}"
+: "${MENDLOG:?}" "${BLACKBOX:?}" "${NOTES:?}" "${MENDLOG_DATA:?}"
 old_copy=${OLD_COPY:-$NOTES/old-copy}
 filler=$MENDLOG_DATA.filler spare=$MENDLOG_DATA.spare
 security=(--insecure)
@@ -20,11 +20,11 @@ signal() { ! running || kill "-$1" "$(cat "$NOTES/pid")"; }
 halt() {
     signal "$1"
     while running; do sleep 0.02; done
-    # Its last thread may still hold the directory.
+    # Wait for the directory's lock, which the process's last thread may still hold.
     [ ! -d "$MENDLOG_DATA" ] || flock "$MENDLOG_DATA" true
 }
 
-# By way of a rename, so that a power cut cannot leave half a directory.
+# Deletes the data directory. It is renamed first, so that a power cut cannot leave half a directory.
 discard() {
     halt KILL
     rm -rf "$spare"
@@ -59,7 +59,7 @@ copy)
     signal CONT
     ;;
 put-back) discard && cp -a "$old_copy" "$spare" && find "$spare" -exec sync {} + && mv "$spare" "$MENDLOG_DATA" ;;
-damage) "$WITNESS" damage --data "$MENDLOG_DATA" --sectors "$2" >>"$NOTES/damage" ;;
+damage) "$BLACKBOX" damage --data "$MENDLOG_DATA" --sectors "$2" >>"$NOTES/damage" ;;
 fill)
     # This takes the whole file system, so use it only where the replica has one to itself.
     fallocate -l "$(df -B1 --output=avail "$MENDLOG_DATA" | tail -1)" "$filler" 2>/dev/null

@@ -1,6 +1,8 @@
-// "Any four keep serving": each pause in writes, set beside the faults that were being made.
+// The check that any four healthy replicas keep serving. It compares each pause in writes with the faults that were
+// in effect.
 //
-// The documents promise no time for it, so the limit is generous, and lesser waits are listed for a person.
+// The guarantees give no time limit for this, so the limit here is generous. Shorter pauses are listed for a person
+// to read.
 
 package main
 
@@ -12,24 +14,25 @@ import (
 	"slices"
 	"time"
 
-	"witness/api"
+	"blackbox/api"
 )
 
 const (
 	servingLimit = 10 * time.Second
-	// Clocks that are wrong by this much may put the time in doubt. The log's may be ahead by no more.
+	// Clocks that are wrong by this much may put the cluster's time in doubt. It is also the most that the log's time
+	// may be ahead.
 	doubt = 2 * time.Second
 )
 
-// A Change is one line of the faults' file. See README.md for its kinds.
+// A Change is one line of the file given to --faults. README.md lists the kinds.
 type Change struct {
 	at      int64
 	kind    string
 	replica int
-	seconds int // by which the clock is wrong
+	seconds int // the clock's error, for a change of kind clock
 }
 
-// Faults are in the order of time.
+// Faults is a list of changes, in order of time.
 type Faults []Change
 
 func ReadFaults(path string) (Faults, error) {
@@ -50,7 +53,7 @@ func ReadFaults(path string) (Faults, error) {
 	return faults, lines.Err()
 }
 
-// withCatchingUp takes an old or empty disk for a fault, until its replica says that it serves.
+// withCatchingUp treats an old or empty disk as a fault that lasts until its replica reports that it is serving.
 func (f Faults) withCatchingUp(h *History) Faults {
 	all := slices.Clone(f)
 	for i, change := range f {
@@ -70,13 +73,13 @@ func (f Faults) withCatchingUp(h *History) Faults {
 	return all
 }
 
-// A Scene is how each replica stands at one moment.
-type Scene []struct {
+// A ClusterState has each replica's number of active faults and its clock error, at one moment.
+type ClusterState []struct {
 	faults     int
 	clockError time.Duration
 }
 
-func (s Scene) apply(change Change) {
+func (s ClusterState) apply(change Change) {
 	switch replica := &s[change.replica]; change.kind {
 	case "struck":
 		replica.faults++
@@ -87,8 +90,9 @@ func (s Scene) apply(change Change) {
 	}
 }
 
-// owes says whether writes must be served. Holds need not be by a bare four with two clocks wrong alike.
-func (s Scene) owes(holds bool) bool {
+// mustServe reports whether the guarantees require writes to be served. Holds are exempt if only four replicas are
+// healthy and two of their clocks are wrong in the same direction.
+func (s ClusterState) mustServe(holds bool) bool {
 	var free, fast, slow int
 	for _, replica := range s {
 		if replica.faults > 0 {
@@ -104,27 +108,27 @@ func (s Scene) owes(holds bool) bool {
 	return free > majority || free == majority && !(holds && max(fast, slow) >= 2)
 }
 
-// owed is the longest unbroken part of a pause in which writes should have been served.
-func (f Faults) owed(replicas int, pause Pause, holds bool) time.Duration {
-	scene, since, longest := make(Scene, replicas), pause.from, int64(0)
+// unexcused returns the longest unbroken part of a pause during which writes should have been served.
+func (f Faults) unexcused(replicas int, pause Pause, holds bool) time.Duration {
+	state, since, longest := make(ClusterState, replicas), pause.from, int64(0)
 	for _, change := range f {
 		if change.at >= pause.to {
 			break
 		}
-		if scene.owes(holds) {
+		if state.mustServe(holds) {
 			longest = max(longest, change.at-since)
 		} else {
 			since = max(since, change.at)
 		}
-		scene.apply(change)
+		state.apply(change)
 	}
-	if scene.owes(holds) {
+	if state.mustServe(holds) {
 		longest = max(longest, pause.to-since)
 	}
 	return time.Duration(longest)
 }
 
-// A Pause is a time in which writes waited and none was answered.
+// A Pause is an interval in which writes were waiting and none was answered.
 type Pause struct{ from, to int64 }
 
 func (p Pause) length() time.Duration { return time.Duration(p.to - p.from) }
@@ -153,7 +157,8 @@ func placesHold(call *Call) bool {
 		func(t *api.Transfer) bool { return t.Kind == api.TransferKind_TRANSFER_KIND_HOLD })
 }
 
-// checkServing looks at all writes, and then at holds alone. If the faults are not known, it only lists.
+// checkServing checks the pauses in all writes, and then in holds alone. If the faults are not known, it only lists
+// the pauses.
 func checkServing(h *History, given Given, v *Verdict) {
 	faults := given.faults.withCatchingUp(h)
 	for _, what := range []string{"write", "hold"} {
@@ -162,9 +167,9 @@ func checkServing(h *History, given Given, v *Verdict) {
 			v.Peak("ms in the longest pause in "+what+"s", int(pause.length().Milliseconds()))
 			note := fmt.Sprintf("%s no %s is answered for %.1f s", clock(pause.from), what, pause.length().Seconds())
 			if given.faults != nil && !(holds && given.skewedClocks) {
-				owed := faults.owed(h.replicas, pause, holds)
-				note += fmt.Sprintf(", and no fault excuses %.1f s on end", owed.Seconds())
-				if v.Peak("ms in the longest unexcused pause in "+what+"s", int(owed.Milliseconds())); owed > servingLimit {
+				unexcused := faults.unexcused(h.replicas, pause, holds)
+				note += fmt.Sprintf(", and no fault excuses %.1f s on end", unexcused.Seconds())
+				if v.Peak("ms in the longest unexcused pause in "+what+"s", int(unexcused.Milliseconds())); unexcused > servingLimit {
 					v.Break(Serving, "%s", note)
 				}
 			}

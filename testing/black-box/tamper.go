@@ -1,5 +1,5 @@
-// Proof that the checks can fail. Each lie is told in a fresh copy of a sound record and its log, which
-// must be small enough for memory, and must break the promise that it names.
+// The tamper command, which shows that the checks can fail. It applies each mutation to a fresh copy of a correct
+// record and its log, and requires the named guarantee to be reported broken. The log must fit in memory.
 
 package main
 
@@ -15,10 +15,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
-	"witness/api"
+	"blackbox/api"
 )
 
-// Evidence shares what it points to with the original, until a lie picks it.
+// Evidence is a copy of a record and its log. It shares each call and entry with the original until a mutation
+// picks it.
 type Evidence struct {
 	calls  []*Call
 	log    []*api.Entry
@@ -30,7 +31,7 @@ func (e *Evidence) check() *Verdict {
 	return Check(NewHistory(e.calls), log, Given{clockSlack: usualClockSlack, faults: e.faults})
 }
 
-// call picks the last call that fits, for changing.
+// call returns a private copy of the last call that fits, for a mutation to change.
 func (e *Evidence) call(method Method, fits func(*Call) bool) *Call {
 	for i, call := range slices.Backward(e.calls) {
 		if call.Method == method && fits(call) {
@@ -42,7 +43,7 @@ func (e *Evidence) call(method Method, fits func(*Call) bool) *Call {
 	panic("the record is too short: it has no fitting " + method)
 }
 
-// entry picks the last entry that fits, for changing.
+// entry returns a private copy of the last entry that fits, for a mutation to change.
 func (e *Evidence) entry(fits func(*api.Entry) bool) *api.Entry {
 	for i, entry := range slices.Backward(e.log) {
 		if fits(entry) {
@@ -53,7 +54,7 @@ func (e *Evidence) entry(fits func(*api.Entry) bool) *api.Entry {
 	panic("the log is too short: it has no fitting entry")
 }
 
-// extend puts a copy of an entry at the end of the log.
+// extend appends a copy of the last entry that fits to the log.
 func (e *Evidence) extend(fits func(*api.Entry) bool) *api.Entry {
 	entry, last := proto.CloneOf(e.entry(fits)), e.log[len(e.log)-1]
 	entry.Position, entry.Time = last.Position+1, last.Time
@@ -83,15 +84,16 @@ func isPayment(entry *api.Entry) bool { return entry.GetTransfer() != nil && !is
 
 func endsHold(entry *api.Entry) bool { return isExpiry(entry) && entry.Outcome == accepted }
 
-func inPurse(call *Call) bool { return call.ok() && call.Purse != 0 }
+func inPair(call *Call) bool { return call.ok() && call.Pair != 0 }
 
-type lie struct {
-	story  string
-	breaks Promise
-	tell   func(*Evidence)
+// A mutation falsifies the evidence in a way that must break one guarantee.
+type mutation struct {
+	description string
+	breaks      Guarantee
+	apply       func(*Evidence)
 }
 
-// othersEntry is the index, in the answer to a bank's look-up, of an entry that the bank did not send, or -1.
+// othersEntry returns the index, in the answer to a bank's look-up, of an entry that another sender sent, or -1.
 func othersEntry(call *Call) int {
 	entries := decode[api.GetTransfersResponse](call.Reply).Entries
 	return slices.IndexFunc(entries, func(entry *api.Entry) bool { return call.Caller != operator && entry.SenderBank != call.Caller })
@@ -99,8 +101,8 @@ func othersEntry(call *Call) int {
 
 func showsOthers(call *Call) bool { return othersEntry(call) >= 0 }
 
-// These need a record that was made with --bank-certs.
-var liesAboutBanks = []lie{
+// These mutations need a record that was made with --bank-certs.
+var bankMutations = []mutation{
 	{"a bank's ID is taken by another bank's transfer", Rules, func(e *Evidence) {
 		e.entry(func(entry *api.Entry) bool { return entry.SenderBank != operator && entry.Outcome == accepted }).Outcome = duplicate
 	}},
@@ -119,7 +121,7 @@ var liesAboutBanks = []lie{
 	}},
 }
 
-var lies = []lie{
+var mutations = []mutation{
 	{"the log loses its end", Durable, func(e *Evidence) { e.log = e.log[:len(e.log)-1] }},
 	{"the log has a gap", Durable, func(e *Evidence) { e.log = slices.Delete(e.log, 9, 10) }},
 	{"an acknowledged transfer gives way to a blank", Durable, func(e *Evidence) { e.entry(isPayment).Operation = nil }},
@@ -142,7 +144,7 @@ var lies = []lie{
 		e.call(CreateTransfers, func(c *Call) bool { return c.Conflict }).Code = codes.OK
 	}},
 	{"a read is stale", Ordered, func(e *Evidence) {
-		call := e.call(GetAccounts, inPurse)
+		call := e.call(GetAccounts, inPair)
 		call.Sent, call.Done = call.Sent+int64(time.Hour), call.Done+int64(time.Hour)
 	}},
 	{"a write lands before what had been shown", Ordered, func(e *Evidence) {
@@ -168,8 +170,8 @@ var lies = []lie{
 		hasLines := func(c *Call) bool { return len(decode[api.GetStatementResponse](c.Reply).Entries) > 0 }
 		rewrite(e.call(GetStatement, hasLines), func(r *api.GetStatementResponse) { r.Entries = r.Entries[1:] })
 	}},
-	{"a purse shows what no order explains", Linearizable, func(e *Evidence) {
-		rewrite(e.call(GetAccounts, inPurse), func(r *api.GetAccountsResponse) { r.Accounts[0].Balance = purseLimit + 1 })
+	{"a pair shows what no order explains", Linearizable, func(e *Evidence) {
+		rewrite(e.call(GetAccounts, inPair), func(r *api.GetAccountsResponse) { r.Accounts[0].Balance = pairLimit + 1 })
 	}},
 	{"an overdraft is let through", Rules, func(e *Evidence) {
 		e.entry(func(entry *api.Entry) bool { return entry.Outcome == api.Outcome_OUTCOME_INSUFFICIENT_FUNDS }).Outcome = accepted
@@ -193,7 +195,7 @@ var lies = []lie{
 	{"the log's time runs ahead", Expiry, func(e *Evidence) { e.entry(func(*api.Entry) bool { return true }).Time += uint64(2 * doubt) }},
 	{"a hold expires twice", Expiry, func(e *Evidence) { e.extend(endsHold).Outcome = api.Outcome_OUTCOME_HOLD_NOT_OPEN }},
 	{"a hold never expires", Expiry, func(e *Evidence) {
-		// The closing write may be a hold, which has had no time to be late.
+		// Pick an older expiry. A hold from the last few seconds has not had time to become overdue.
 		late := e.log[len(e.log)-1].Time - uint64(expiryGrace)
 		e.entry(func(entry *api.Entry) bool { return endsHold(entry) && entry.Time < late }).Operation = nil
 	}},
@@ -206,12 +208,12 @@ var lies = []lie{
 	{"a gap is never filled", Convergent, func(e *Evidence) {
 		rewrite(e.call(GetStatus, (*Call).ok), func(r *api.GetStatusResponse) { r.MissingBlocks = 1 })
 	}},
-	{"an error has a code that is not listed", Answered, func(e *Evidence) { e.call(GetAccounts, inPurse).Code = codes.Internal }},
-	{"a call hangs", Answered, func(e *Evidence) { e.call(GetAccounts, inPurse).Sent -= int64(time.Hour) }},
+	{"an error has a code that is not listed", Answered, func(e *Evidence) { e.call(GetAccounts, inPair).Code = codes.Internal }},
+	{"a call hangs", Answered, func(e *Evidence) { e.call(GetAccounts, inPair).Sent -= int64(time.Hour) }},
 	{"a write is never answered", Answered, func(e *Evidence) {
 		e.calls = append(e.calls, &Call{Method: CreateTransfers, Name: Name{newID(), 1}, Code: codes.Unavailable})
 	}},
-	{"four that doubt the time serve nothing", Serving, func(e *Evidence) { e.keepWaiting(inPurse, 60, 60) }},
+	{"four that doubt the time serve nothing", Serving, func(e *Evidence) { e.keepWaiting(inPair, 60, 60) }},
 	{"four that know the time serve no holds", Serving, func(e *Evidence) {
 		e.keepWaiting(placesHold, 60, -60)
 		for range 11 {
@@ -240,27 +242,27 @@ func tamperCommand(flags *flag.FlagSet) func() error {
 			truth.log = append(truth.log, entries...)
 		}
 		if len(truth.check().broken) > 0 {
-			return errors.New("the record is not sound to begin with; run check on it")
+			return errors.New("the record already breaks a guarantee; run check on it")
 		}
-		return truth.tellLies()
+		return truth.checkMutations()
 	}
 }
 
-func (e *Evidence) tellLies() error {
+func (e *Evidence) checkMutations() error {
 	var all sync.WaitGroup
-	lies := lies
+	mutations := mutations
 	if slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Caller != operator }) {
-		lies = slices.Concat(lies, liesAboutBanks)
+		mutations = slices.Concat(mutations, bankMutations)
 	}
-	missed, turns := make([]error, len(lies)), make(chan struct{}, runtime.NumCPU())
-	for i, lie := range lies {
+	missed, turns := make([]error, len(mutations)), make(chan struct{}, runtime.NumCPU())
+	for i, mutation := range mutations {
 		turns <- struct{}{}
 		all.Go(func() {
 			evidence := Evidence{slices.Clone(e.calls), slices.Clone(e.log), nil}
-			if lie.tell(&evidence); evidence.check().broken[lie.breaks] == 0 {
-				missed[i] = fmt.Errorf("%q holds although %s", lie.breaks, lie.story)
+			if mutation.apply(&evidence); evidence.check().broken[mutation.breaks] == 0 {
+				missed[i] = fmt.Errorf("%q holds although %s", mutation.breaks, mutation.description)
 			} else {
-				fmt.Printf("caught by %-12s  %s\n", lie.breaks, lie.story)
+				fmt.Printf("caught by %-12s  %s\n", mutation.breaks, mutation.description)
 			}
 			<-turns
 		})

@@ -1,4 +1,5 @@
-// A power cut for one file system: what it has not yet sent to its device is dropped, its journal included.
+// The unplug command, a power cut for one ext4 file system: everything not yet written to its device is dropped,
+// including its journal.
 
 package main
 
@@ -13,7 +14,7 @@ import (
 const (
 	shutDown    = 0x8004587d // EXT4_IOC_SHUTDOWN
 	noLogFlush  = 2          // EXT4_GOING_FLAGS_NOLOGFLUSH
-	loopDevices = 7          // their major number
+	loopDevices = 7          // the major device number of loop devices
 )
 
 func unplugCommand(flags *flag.FlagSet) func() error {

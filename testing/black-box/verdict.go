@@ -1,4 +1,4 @@
-// What a check concludes, and the figures that show how much it saw.
+// The result of a check: which guarantees were broken, and counts that show how much was checked.
 
 package main
 
@@ -9,46 +9,47 @@ import (
 	"time"
 )
 
-// A Promise is one thing that can break. "Verified" and "wary" are not among them: they say that these
-// hold whatever is done to disks and to replicas, so it is the faults that test them.
-type Promise string
+// A Guarantee is one property that is checked. "Verified" and "wary" are not listed, because they say that these
+// properties hold whatever is done to disks and replicas. Injecting the faults is what tests them.
+type Guarantee string
 
 const (
-	Durable      Promise = "durable"
-	Ordered      Promise = "ordered"
-	Linearizable Promise = "linearizable"
-	Once         Promise = "once"
-	Convergent   Promise = "convergent"
-	Rules        Promise = "rules"
-	Expiry       Promise = "expiry"
-	Answered     Promise = "answered"
-	Serving      Promise = "serving"
+	Durable      Guarantee = "durable"
+	Ordered      Guarantee = "ordered"
+	Linearizable Guarantee = "linearizable"
+	Once         Guarantee = "once"
+	Convergent   Guarantee = "convergent"
+	Rules        Guarantee = "rules"
+	Expiry       Guarantee = "expiry"
+	Answered     Guarantee = "answered"
+	Serving      Guarantee = "serving"
 )
 
-var promises = []Promise{Durable, Ordered, Linearizable, Once, Convergent, Rules, Expiry, Answered, Serving}
+var guarantees = []Guarantee{Durable, Ordered, Linearizable, Once, Convergent, Rules, Expiry, Answered, Serving}
 
 const examplesKept = 5
 
+// A Verdict collects the violations and counts of one check.
 type Verdict struct {
-	broken   map[Promise]int
-	examples map[Promise][]string
+	broken   map[Guarantee]int
+	examples map[Guarantee][]string
 	figures  map[string]int
 	notes    []string
 }
 
-// Given is what a check is told, beyond the record and the log.
+// Given is what the user tells a check, beyond the record and the log.
 type Given struct {
-	skewedClocks bool          // more than two were wrong, so real time promises nothing
+	skewedClocks bool          // over two clocks were wrong, so expiry is not checked in real time
 	clockSlack   time.Duration // how early a hold may be
 	faults       Faults        // nil if they are not known
 }
 
-// Check holds a history and a log against every promise.
+// Check checks a history and a log against every guarantee.
 func Check(h *History, log Log, given Given) *Verdict {
-	v := &Verdict{broken: map[Promise]int{}, examples: map[Promise][]string{}, figures: map[string]int{}}
+	v := &Verdict{broken: map[Guarantee]int{}, examples: map[Guarantee][]string{}, figures: map[string]int{}}
 	checkLog(h, log, given, v)
 	checkOrder(h, v)
-	checkPurses(h, v)
+	checkPairs(h, v)
 	checkErrors(h, v)
 	checkPromptness(h, v)
 	checkReplicas(h, v)
@@ -56,9 +57,10 @@ func Check(h *History, log Log, given Given) *Verdict {
 	return v
 }
 
-func (v *Verdict) Break(promise Promise, format string, arguments ...any) {
-	if v.broken[promise]++; v.broken[promise] <= examplesKept {
-		v.examples[promise] = append(v.examples[promise], fmt.Sprintf("%.400s", fmt.Sprintf(format, arguments...)))
+// Break records one violation of a guarantee.
+func (v *Verdict) Break(guarantee Guarantee, format string, arguments ...any) {
+	if v.broken[guarantee]++; v.broken[guarantee] <= examplesKept {
+		v.examples[guarantee] = append(v.examples[guarantee], fmt.Sprintf("%.400s", fmt.Sprintf(format, arguments...)))
 	}
 }
 
@@ -73,13 +75,13 @@ func (v *Verdict) Print() {
 	for _, figure := range slices.Sorted(maps.Keys(v.figures)) {
 		fmt.Printf("%12d  %s\n", v.figures[figure], figure)
 	}
-	for _, promise := range promises {
-		if v.broken[promise] == 0 {
-			fmt.Printf("held    %s\n", promise)
+	for _, guarantee := range guarantees {
+		if v.broken[guarantee] == 0 {
+			fmt.Printf("held    %s\n", guarantee)
 			continue
 		}
-		fmt.Printf("BROKEN  %s, %d times\n", promise, v.broken[promise])
-		for _, example := range v.examples[promise] {
+		fmt.Printf("BROKEN  %s, %d times\n", guarantee, v.broken[guarantee])
+		for _, example := range v.examples[guarantee] {
 			fmt.Printf("          %s\n", example)
 		}
 	}

@@ -1,5 +1,5 @@
-// A bad network, for kernels without netem: packets that are routed into a TUN device come out of it again
-// late, out of order, twice or never. Or just a long one, in which they all come out equally late.
+// Network faults for kernels without netem. Packets that are routed into a TUN device come out again late, out of
+// order, twice or never (the blur command), or all equally late (the distance command).
 
 package main
 
@@ -48,7 +48,7 @@ func distanceCommand(flags *flag.FlagSet) func() error {
 	}
 }
 
-// takePackets hands over, for each packet that enters the device, a way to send it on.
+// takePackets calls take for each packet that enters the device, with a function that forwards that packet.
 func takePackets(device string, take func(release func())) error {
 	tun, err := unix.Open("/dev/net/tun", unix.O_RDWR, 0)
 	if err != nil {

@@ -1,7 +1,7 @@
-// A second opinion on order, from Porcupine, which trusts neither positions nor the log nor our model.
+// An independent check of linearizability with Porcupine, which relies on neither positions, the log nor our model.
 //
-// A purse is two accounts that a few clients alone use. Its whole state is one number, and payments are
-// often refused, so their order shows in their outcomes.
+// It uses pairs of accounts that only a few clients touch. A pair's whole state is one balance. Its payments are
+// often refused for lack of funds, so their outcomes reveal the order in which they ran.
 
 package main
 
@@ -14,54 +14,55 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"witness/api"
+	"blackbox/api"
 )
 
 const (
-	purses          = 8
-	clientsPerPurse = 3
-	purseLimit      = 100
+	pairs          = 8
+	clientsPerPair = 3
+	pairLimit      = 100
 )
 
-func (b *Bank) usePurse(purse int) {
-	first := b.firstAccount + uint64(b.Accounts+2*(purse-1))
+func (b *Writer) usePair(pair int) {
+	first := b.firstAccount + uint64(b.Accounts+2*(pair-1))
 	for ; b.running(); time.Sleep(rand.N(60 * time.Millisecond)) {
 		if b.home = b.anyReplica(); oneIn(2) {
-			call := Call{Method: GetAccounts, Replica: b.home, Purse: purse}
+			call := Call{Method: GetAccounts, Replica: b.home, Pair: pair}
 			b.Ask(call, callLimit, &api.GetAccountsRequest{Ids: []uint64{first}}, new(api.GetAccountsResponse))
 			continue
 		}
 		side := rand.Uint64N(2)
 		request := b.request(&api.Transfer{
-			Id: newID(), DebitAccount: first + side, CreditAccount: first + 1 - side, Amount: 1 + rand.Uint64N(purseLimit),
+			Id: newID(), DebitAccount: first + side, CreditAccount: first + 1 - side, Amount: 1 + rand.Uint64N(pairLimit),
 		})
 		call := callOf(request)
-		call.Purse = purse
-		b.insist(call, request)
+		call.Pair = pair
+		b.sendUntilAnswered(call, request)
 	}
 }
 
-// The input is what the first account gains, or 0 for a read. The output is an outcome, or a balance.
-var purseModel = porcupine.Model{
+// pairModel is Porcupine's model of one pair. An operation's input is what the first account gains, or 0 for a
+// read. Its output is an outcome, or a balance.
+var pairModel = porcupine.Model{
 	Init: func() any { return int64(0) },
 	Step: func(state, input, output any) (bool, any) {
 		balance, gain := state.(int64), input.(int64)
 		if gain == 0 {
 			return output == balance, balance
 		}
-		if after := balance + gain; -purseLimit <= after && after <= purseLimit {
+		if after := balance + gain; -pairLimit <= after && after <= pairLimit {
 			return output == nil || output == accepted, after
 		}
 		return output == nil || output == api.Outcome_OUTCOME_INSUFFICIENT_FUNDS, balance
 	},
 }
 
-// purseHistories has a write last from its first attempt to its first answer. One that was never answered
-// has no output and no end, so it may have run at any time or not at all.
-func purseHistories(h *History) map[int][]porcupine.Operation {
+// pairHistories builds each pair's history for Porcupine. A write lasts from its first attempt to its first answer.
+// One that was never answered has no output and no end, so it may have run at any time or not at all.
+func pairHistories(h *History) map[int][]porcupine.Operation {
 	histories := map[int][]porcupine.Operation{}
 	for _, call := range h.calls {
-		if call.Purse == 0 {
+		if call.Pair == 0 {
 			continue
 		}
 		operation := porcupine.Operation{Input: int64(0), Call: call.Sent, Return: call.Done}
@@ -80,7 +81,7 @@ func purseHistories(h *History) map[int][]porcupine.Operation {
 		} else {
 			continue
 		}
-		histories[call.Purse] = append(histories[call.Purse], operation)
+		histories[call.Pair] = append(histories[call.Pair], operation)
 	}
 	return histories
 }
@@ -93,12 +94,12 @@ func gainOf(call *Call) int64 {
 	return int64(transfer.Amount)
 }
 
-func checkPurses(h *History, v *Verdict) {
-	histories := purseHistories(h)
-	for _, purse := range slices.Sorted(maps.Keys(histories)) {
-		v.Count("operations through Porcupine", len(histories[purse]))
-		if result := porcupine.CheckOperationsTimeout(purseModel, histories[purse], time.Minute); result != porcupine.Ok {
-			v.Break(Linearizable, "Porcupine says of purse %d: %s", purse, result)
+func checkPairs(h *History, v *Verdict) {
+	histories := pairHistories(h)
+	for _, pair := range slices.Sorted(maps.Keys(histories)) {
+		v.Count("operations through Porcupine", len(histories[pair]))
+		if result := porcupine.CheckOperationsTimeout(pairModel, histories[pair], time.Minute); result != porcupine.Ok {
+			v.Break(Linearizable, "Porcupine says of pair %d: %s", pair, result)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// The writing clients. Each is impatient, as a retry that races its original is the hardest one to run once.
+// The writing clients. They retry early, because a retry that races its original is the hardest to run only once.
 
 package main
 
@@ -10,25 +10,26 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"witness/api"
+	"blackbox/api"
 )
 
 const (
-	silence  = 250 * time.Millisecond // before a request also goes to another replica
-	meanSize = 10.6                   // of what size gives
+	silence  = 250 * time.Millisecond // how long to wait before also trying another replica
+	meanSize = 10.6                   // the mean result of size()
 	burst    = 4                      // requests on one stream
 )
 
-type Bank struct {
+// A Writer is one writing client, with its own client ID.
+type Writer struct {
 	*Load
 	name     Name
 	home     int
-	holds    []*api.Transfer // accepted, and perhaps expired since
+	holds    []*api.Transfer // accepted holds, which may have expired since
 	answered []*api.CreateTransfersRequest
 }
 
-func (l *Load) newBank() *Bank {
-	return &Bank{Load: l, name: Name{Client: newID()}, home: l.anyReplica()}
+func (l *Load) newWriter() *Writer {
+	return &Writer{Load: l, name: Name{Client: newID()}, home: l.anyReplica()}
 }
 
 func newID() string {
@@ -38,21 +39,21 @@ func newID() string {
 
 func oneIn(n int) bool { return rand.IntN(n) == 0 }
 
-func (b *Bank) nextName() Name {
+func (b *Writer) nextName() Name {
 	b.name.Number++
 	return b.name
 }
 
-func (b *Bank) request(transfers ...*api.Transfer) *api.CreateTransfersRequest {
+func (b *Writer) request(transfers ...*api.Transfer) *api.CreateTransfersRequest {
 	name := b.nextName()
 	return &api.CreateTransfersRequest{ClientId: name.Client, RequestNumber: name.Number, Transfers: transfers}
 }
 
-// insist sends a write to one replica after another until it is answered. Earlier attempts are left
+// sendUntilAnswered sends a write to one replica after another until one answers. Earlier attempts are left
 // running, and their answers are recorded too.
-func (b *Bank) insist(call Call, request proto.Message) *api.WriteResponse {
+func (b *Writer) sendUntilAnswered(call Call, request proto.Message) *api.WriteResponse {
 	answers := make(chan *api.WriteResponse, 1)
-	for wait := silence; b.patient(); b.home = b.anyReplica() {
+	for wait := silence; b.beforeDeadline(); b.home = b.anyReplica() {
 		attempt, failed := call, make(chan struct{})
 		attempt.Replica = b.home
 		b.pending.Go(func() {
@@ -78,7 +79,7 @@ func (b *Bank) insist(call Call, request proto.Message) *api.WriteResponse {
 	return nil
 }
 
-func (b *Bank) note(answer *api.WriteResponse) {
+func (b *Writer) note(answer *api.WriteResponse) {
 	last := answer.FirstPosition + uint64(len(answer.Outcomes)) - 1
 	for seen := b.newest.Load(); last > seen && !b.newest.CompareAndSwap(seen, last); {
 		seen = b.newest.Load()
@@ -89,11 +90,12 @@ func callOf(request *api.CreateTransfersRequest) Call {
 	return Call{Method: CreateTransfers, Name: Name{strings.ToLower(request.ClientId), request.RequestNumber}}
 }
 
-func (b *Bank) send(request *api.CreateTransfersRequest) *api.WriteResponse {
-	return b.insist(callOf(request), request)
+func (b *Writer) send(request *api.CreateTransfersRequest) *api.WriteResponse {
+	return b.sendUntilAnswered(callOf(request), request)
 }
 
-func (b *Bank) trade() {
+// writeUntilDone sends this client's share of the load, by single calls or on streams, until the run ends.
+func (b *Writer) writeUntilDone() {
 	streams, gap := oneIn(4), float64(time.Second)*meanSize*float64(b.Banks)/b.Rate
 	for due := time.Now(); b.running(); time.Sleep(min(time.Until(due), time.Until(b.end))) {
 		requests := []*api.CreateTransfersRequest{b.draw()}
@@ -115,7 +117,8 @@ func (b *Bank) trade() {
 		if oneIn(30) {
 			b.repeat()
 		}
-		// Clients that flee a fault must come back, or a deposed primary would never be written to.
+		// Sometimes move to a random replica. Clients leave a faulty one, so otherwise a deposed primary would get no
+		// writes.
 		if oneIn(20) {
 			b.home = b.anyReplica()
 		}
@@ -125,13 +128,13 @@ func (b *Bank) trade() {
 	}
 }
 
-func (b *Bank) remember(request *api.CreateTransfersRequest, answer *api.WriteResponse) {
+func (b *Writer) remember(request *api.CreateTransfersRequest, answer *api.WriteResponse) {
 	if len(answer.GetOutcomes()) != len(request.Transfers) {
 		return
 	}
 	b.note(answer)
 	for i, transfer := range request.Transfers {
-		// The holds that are forgotten here are left to expire.
+		// Forget one accepted hold in five, so that it is left to expire.
 		if transfer.Kind == api.TransferKind_TRANSFER_KIND_HOLD && answer.Outcomes[i] == accepted && !oneIn(5) {
 			b.holds = append(b.holds, transfer)
 		}
@@ -141,8 +144,8 @@ func (b *Bank) remember(request *api.CreateTransfersRequest, answer *api.WriteRe
 	}
 }
 
-// repeat sends an old request again: as it was, in capitals, or with other contents.
-func (b *Bank) repeat() {
+// repeat sends an old request again: unchanged, with its IDs in upper case, or with different contents.
+func (b *Writer) repeat() {
 	if len(b.answered) == 0 {
 		return
 	}
@@ -158,7 +161,7 @@ func (b *Bank) repeat() {
 	case 1:
 		request.ClientId, transfer.Id = strings.ToUpper(request.ClientId), strings.ToUpper(transfer.Id)
 	}
-	b.insist(call, request)
+	b.sendUntilAnswered(call, request)
 }
 
 func size() int {
@@ -173,7 +176,7 @@ func size() int {
 	return 1
 }
 
-func (b *Bank) draw() *api.CreateTransfersRequest {
+func (b *Writer) draw() *api.CreateTransfersRequest {
 	transfers := make([]*api.Transfer, size())
 	for i := range transfers {
 		transfers[i] = b.payment()
@@ -182,22 +185,22 @@ func (b *Bank) draw() *api.CreateTransfersRequest {
 			b.sent.add(transfers[i].Id)
 		}
 	}
-	// Readers look for it before it is answered, and after.
+	// Publish one transfer for the readers, which look it up both before and after it is answered.
 	b.recent[rand.IntN(len(b.recent))].Store(transfers[rand.IntN(len(transfers))])
 	return b.request(transfers...)
 }
 
-// anyAccount favours the first few, so that writes contend for them.
+// anyAccount picks an account. It favours the first few, so that writes contend for them.
 func (l *Load) anyAccount() uint64 {
 	return l.firstAccount + uint64(rand.IntN(1+rand.IntN(l.Accounts)))
 }
 
-// payment is any well-formed transfer. Between them they earn every outcome but those that
-// need banks' certificates or a fortune, which are left to members.go.
-func (b *Bank) payment() *api.Transfer {
+// payment draws a well-formed transfer. These produce every outcome except those that need a bank's certificate or
+// a huge amount, which members.go covers.
+func (b *Writer) payment() *api.Transfer {
 	t := &api.Transfer{Id: newID(), DebitAccount: b.anyAccount(), CreditAccount: b.anyAccount(), Amount: 1 + rand.Uint64N(1_000)}
 	if t.DebitAccount == t.CreditAccount {
-		t.CreditAccount = b.firstAccount - 1 // which does not exist
+		t.CreditAccount = b.firstAccount - 1 // an account that does not exist
 	}
 	switch draw := rand.IntN(100); {
 	case draw < 15:
