@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What a replica costs in memory, disk and time, at size. docs/sizing.md has the figures."""
+"""A large ledger's memory, disk use, and restart and rebuild times. docs/sizing.md summarizes the results."""
 
 import mmap
 import os
@@ -11,31 +11,31 @@ import uuid
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 import wire
-from cluster import DATA, MIB, Cluster, latency, main, tell, timed, until
+from cluster import DATA, MIB, Cluster, latency, main, print_result, timed, until
 
-# A large ledger makes a checkpoint after so many entries.
+# A large ledger takes a checkpoint after about this many entries.
 LONG_REPLAY = 10_000_000
 
 
-def tell_memory(what, cluster, holds=0):
-    """A load's holds are closed at once, so the limit makes no allowance for those."""
+def print_memory(what, cluster, holds=0):
+    """Reports memory against its budget. `holds` counts only long-lived holds, because a load closes its own at once."""
     entries = cluster.entries()
     limit = 512 + (128 * (cluster.accounts + holds) + 2 * entries) // MIB
     peaks = [replica.memory_mib() for replica in cluster.replicas]
     now = [replica.memory_mib("VmRSS") for replica in cluster.replicas]
-    tell(what, accounts=cluster.accounts, entries=entries, peak_mib=peaks, now_mib=now, limit_mib=limit)
+    print_result(what, accounts=cluster.accounts, entries=entries, peak_mib=peaks, now_mib=now, limit_mib=limit)
 
 
 def idle(seconds=20):
-    """A new directory, and a small ledger at rest."""
+    """The size of a new directory, and the cost of a small idle ledger."""
     with Cluster(accounts=10_000) as cluster:
-        tell("new directory", kib=sum(cluster.primary().disk_bytes().values()) // 1024)
+        print_result("new directory", kib=sum(cluster.primary().disk_bytes().values()) // 1024)
         cluster.load(rate=5000, duration="4s").report()
         time.sleep(2)
         before = [replica.cpu_seconds() for replica in cluster.replicas]
         time.sleep(seconds)
         used = [replica.cpu_seconds() - then for replica, then in zip(cluster.replicas, before)]
-        tell(
+        print_result(
             "idle",
             percent_of_a_core=[round(100 * it / seconds, 2) for it in used],
             mib=[replica.memory_mib("VmRSS") for replica in cluster.replicas],
@@ -47,21 +47,21 @@ def costs(accounts=1_000_000, batch=1, rate=60_000, seconds=60, holds=0.0, repli
     """Memory against its limit, and disk for each transfer. Accounts are used evenly, which is the worst case."""
     with Cluster(replicas, accounts) as cluster:
         cluster.open_accounts()
-        tell_memory("memory with accounts alone", cluster)
+        print_memory("memory with accounts alone", cluster)
         replica = cluster.backup()
         before = replica.disk_bytes()
         clients = 900 if batch == 1 else 8
         flags = {"batch": batch, "rate": rate, "clients": clients, "holds": holds, "account_skew": 0}
         report = cluster.load(duration=f"{seconds}s", **flags).report()
-        tell_memory("memory after load", cluster)
+        print_memory("memory after load", cluster)
         after = replica.disk_bytes()
         each = {kind: round((after[kind] - before.get(kind, 0)) / report["answered"], 1) for kind in after}
-        lasting = sum(each.get(kind, 0) for kind in ("log", "chapter", "run"))
-        tell("disk", batch=batch, rate=report["rate"], wait_ms=report["wait_ms"], bytes_each=lasting, by_kind=each)
+        lasting = sum(each.get(kind, 0) for kind in ("log", "segment", "run"))
+        print_result("disk", batch=batch, rate=report["rate"], wait_ms=report["wait_ms"], bytes_each=lasting, by_kind=each)
 
 
 def holds(holds=20_000_000, replicas=1):
-    """Memory with many holds left open: as they come, with full batches on top, and after a restart."""
+    """Memory with many holds left open: while they are opened, with full batches on top, and after a restart."""
     with Cluster(replicas) as cluster:
         cluster.open_accounts()
         replica = cluster.replicas[0]
@@ -71,14 +71,14 @@ def holds(holds=20_000_000, replicas=1):
         with ProcessPoolExecutor(4) as pool:
             for quarter in range(1, 5):
                 list(pool.map(open_holds, [replica.address] * (holds // 40_000)))
-                tell_memory(f"{holds * quarter // 4} holds", cluster, holds * quarter // 4)
+                print_memory(f"{holds * quarter // 4} holds", cluster, holds * quarter // 4)
         (state,) = wire.ask(replica.address, "LedgerService/GetAccounts", {"ids": wire.HOLDERS[:1]})["accounts"]
         assert int(state["held"]) == holds
         cluster.bulk(25_000_000, 1_000_000)
-        tell_memory("and full batches", cluster, holds)
+        print_memory("and full batches", cluster, holds)
         replica.kill()
         replica.start()
-        tell_memory(f"and serving again after {timed(replica.is_serving):.1f} s", cluster, holds)
+        print_memory(f"and serving again after {timed(replica.is_serving):.1f} s", cluster, holds)
 
 
 def open_holds(address):
@@ -87,7 +87,7 @@ def open_holds(address):
 
 
 def ceiling(seconds=30, writers=6):
-    """What the disk takes, in each three seconds, from writers that append a MiB and flush it. At most 8 GiB each."""
+    """The disk's raw throughput in steps of 3 s, with writers that each append and flush 1 MiB at a time, up to 8 GiB."""
     buffer, began = mmap.mmap(-1, MIB), time.monotonic()
     buffer.write(os.urandom(MIB))
 
@@ -103,11 +103,11 @@ def ceiling(seconds=30, writers=6):
     with tempfile.TemporaryDirectory(dir=DATA) as folder, ThreadPoolExecutor(writers) as pool:
         times = sum(pool.map(append, [f"{folder}/{nth}" for nth in range(writers)]), [])
     steps = [sum(it // 3 == step for it in times) * MIB // 3_000_000 for step in range(int(max(times)) // 3)]
-    tell("the disk's ceiling", mb_a_second=len(times) * MIB / 1e6 / max(times), in_turn=steps)
+    print_result("the disk's ceiling", mb_a_second=len(times) * MIB / 1e6 / max(times), in_turn=steps)
 
 
 def restart(accounts=40_000_000, rate=150_000, batch=100, rounds=3, replicas=6):
-    """From SIGKILL to serving, under load. Each kill comes just as a snapshot is finished, before it counts."""
+    """The time from SIGKILL to serving, under load. Each kill comes just before a checkpoint completes, the worst moment."""
     with Cluster(replicas, accounts) as cluster:
         cluster.open_accounts()
         cluster.load(rate=rate, batch=batch, duration="1h", account_skew=0)
@@ -121,19 +121,19 @@ def restart(accounts=40_000_000, rate=150_000, batch=100, rounds=3, replicas=6):
             loaded = timed(lambda: replica.status()["appliedPosition"])
             until(replica.is_serving)
             to_replay = status["commitPosition"] - status["checkpointPosition"]
-            tell("restart", to_replay=to_replay, loaded_s=loaded, serving_s=time.monotonic() - began)
-        tell_memory("memory after restarts", cluster)
+            print_result("restart", to_replay=to_replay, loaded_s=loaded, serving_s=time.monotonic() - began)
+        print_memory("memory after restarts", cluster)
 
 
 def await_end_of_snapshot(replica):
-    """Sees how far behind a checkpoint is when the next one counts, and waits until it is nearly so again."""
+    """Measures how long the log after a checkpoint gets before the next one, and waits until it is nearly that long again."""
 
     def checkpoint_and_lag():
         status = replica.status()
         return status["checkpointPosition"], status["commitPosition"] - status["checkpointPosition"]
 
     first, most = checkpoint_and_lag()
-    # After a restart one checkpoint may be skipped, and that lag will not come again.
+    # After a restart one checkpoint may be skipped. Ignore the unusually long lag that this causes.
     while (now := checkpoint_and_lag())[0] == first or not LONG_REPLAY <= most < 2 * LONG_REPLAY:
         first, most = now
         time.sleep(0.02)
@@ -154,17 +154,17 @@ def rebuild(accounts=1_000_000, entries=30_000_000, rate=60_000, seconds=60, fil
         load.sleep_until(15)
         replica.start()
         serving = timed(replica.is_serving)
-        until(replica.is_whole)
+        until(replica.has_caught_up)
         end, fetched = load.elapsed(), replica.status()["catchUpBytes"] / 1e6
         assert end < seconds, "the load ended first: give it more --seconds"
         report = load.report()
         waits = {"before": latency(report, 3, 15), "meanwhile": latency(report, 15, end)}
-        tell("rebuild", mb=fetched, serving_s=serving, whole_s=end - 15, mb_a_second=fetched / (end - 15), **waits)
-        tell_memory("memory after rebuilding", cluster)
+        print_result("rebuild", mb=fetched, serving_s=serving, whole_s=end - 15, mb_a_second=fetched / (end - 15), **waits)
+        print_memory("memory after rebuilding", cluster)
 
 
 def history(entries=400_000_000, accounts=1_000_000):
-    """One replica takes random IDs as fast as it can. Then it is restarted, and asked about the oldest."""
+    """One replica takes random IDs as fast as it can. Then it is restarted, and the oldest request is retried."""
     with Cluster(1, accounts) as cluster:
         (replica,) = cluster.replicas
         cluster.open_accounts()
@@ -178,20 +178,20 @@ def history(entries=400_000_000, accounts=1_000_000):
             added = cluster.entries() - start
             rates.append(added / seconds)
             cpu_ns = round((replica.cpu_seconds() - cpu) / added * 1e9)
-            tell(f"tenth {tenth}", rate=round(rates[-1]), cpu_ns_each=cpu_ns, peak_mib=replica.memory_mib())
+            print_result(f"tenth {tenth}", rate=round(rates[-1]), cpu_ns_each=cpu_ns, peak_mib=replica.memory_mib())
         load.process.kill()
-        tell("last tenth against first", kept=rates[-1] / rates[0], disk_bytes=replica.disk_bytes())
-        tell_memory("memory", cluster)
+        print_result("last tenth against first", kept=rates[-1] / rates[0], disk_bytes=replica.disk_bytes())
+        print_memory("memory", cluster)
 
         replica.kill()
         replica.start()
-        tell("restart", serving_s=timed(replica.is_serving), mib=replica.memory_mib())
+        print_result("restart", serving_s=timed(replica.is_serving), mib=replica.memory_mib())
         retried = wire.call(replica.address, "LedgerService/CreateTransfers", oldest)
         again = {"id": ids[0], "debitAccount": 1, "creditAccount": 2, "amount": 1}
         request = {"clientId": str(uuid.uuid4()), "requestNumber": 1, "transfers": [again]}
         outcomes = wire.ask(replica.address, "LedgerService/CreateTransfers", request)["outcomes"]
         assert first_answer[0] == 200 and retried == first_answer and outcomes == ["OUTCOME_DUPLICATE_ID"]
-        tell("the oldest retry and the oldest duplicate were both found")
+        print_result("the oldest retry and the oldest duplicate were both found")
 
 
 class SmallDisks(Cluster):
@@ -211,7 +211,7 @@ class SmallDisks(Cluster):
 
 
 def leave_free(replica, mib):
-    """Takes up the rest of the disk, to the last block if `mib` is 0. None gives it all back."""
+    """Fills the disk until `mib` MiB are free, or completely if that is 0. With None, removes the filler."""
     ballast = replica.data.parent / "ballast"
     ballast.unlink(missing_ok=True)
     if mib is not None:
@@ -220,7 +220,7 @@ def leave_free(replica, mib):
 
 
 def full_disk(rate=20_000):
-    """Disks fill up, slowly and then all at once: the primary's, and then all. It must run as root, to mount."""
+    """Fills the primary's disk, and then all disks: first gradually, then at once. It needs root, to mount them."""
     os.environ["MENDLOG_RESERVE"] = "48MiB"
     with SmallDisks(accounts=10_000) as cluster:
         cluster.open_accounts()
@@ -236,12 +236,12 @@ def full_disk(rate=20_000):
                 for replica in victims:
                     leave_free(replica, None)
                 resumed = timed(lambda: write(cluster.replicas[0]) == "ok")
-                whole = timed(lambda: all(it.is_serving() and it.is_whole() for it in cluster.replicas))
+                whole = timed(lambda: all(it.is_serving() and it.has_caught_up() for it in cluster.replicas))
                 report = load.report()
                 found = {name: report[name] for name in ("longest_pause_ms", "checked", "wrong")}
-                tell(f"{len(victims)} filled {how}", **seen, resumed_s=resumed, whole_s=whole, **found)
+                print_result(f"{len(victims)} filled {how}", **seen, resumed_s=resumed, whole_s=whole, **found)
         scrubs = [wire.ask(replica.address, "ReplicaService/Scrub", {}) for replica in cluster.replicas]
-        tell("scrubbed", damaged_blocks=[int(scrub.get("damagedBlocks", 0)) for scrub in scrubs])
+        print_result("scrubbed", damaged_blocks=[int(scrub.get("damagedBlocks", 0)) for scrub in scrubs])
 
 
 def write(replica):

@@ -1,7 +1,7 @@
-"""Real replicas on this machine's loopback, for the benchmarks beside this file.
+"""Helpers that the benchmarks share: a cluster of real replicas on loopback, loads, and reporting.
 
-They need Linux and Python 3.9, and no packages. Each prints its figures as lines of JSON, with the
-machine's load average beside them, since a busy machine spoils every timing.
+The benchmarks need Linux and Python 3.9, and no packages. Each prints its results as lines of JSON. Every line
+includes the machine's load average, because a busy machine distorts every timing.
 """
 
 import argparse
@@ -25,6 +25,8 @@ MIB = 1 << 20
 
 
 class Replica:
+    """One replica's process and data directory."""
+
     def __init__(self, cluster, number):
         self.cluster, self.number, self.process = cluster, number, None
         self.data = cluster.home_of(number) / str(number) / "data"
@@ -47,19 +49,19 @@ class Replica:
             self.process.wait()
 
     def status(self):
-        """Numbers are numbers, and a field that is absent is 0. So is everything if it does not answer."""
+        """Returns the replica's status as a dict. Absent fields read as 0, and so do all if it does not answer."""
         return wire.status(self.address)
 
     def is_serving(self):
-        """Whether it answers a read, for which it must have applied all that is committed."""
+        """Whether it answers a read, which requires it to have applied all that is committed."""
         return wire.attempt(self.address, "GetAccounts", wire.account_ids([1]), timeout=0.5) == "ok"
 
-    def is_whole(self):
+    def has_caught_up(self):
         status = self.status()
         return status["role"] in ("ROLE_PRIMARY", "ROLE_BACKUP") and not status["missingBlocks"]
 
     def memory_mib(self, field="VmHWM"):
-        """The most that has ever been resident, as the kernel counts it; or with VmRSS, what is now."""
+        """Returns the peak resident memory, or with field="VmRSS" the current resident memory."""
         lines = Path(f"/proc/{self.process.pid}/status").read_text().splitlines()
         return next(int(line.split()[1]) for line in lines if line.startswith(field)) // 1024
 
@@ -68,7 +70,7 @@ class Replica:
         return sum(int(thread.read_text().split()[0]) for thread in threads) / 1e9
 
     def disk_bytes(self):
-        """The space taken by each kind of file: log, chapter, run, snapshot and so on."""
+        """The space taken by each kind of file: log, segment, run, snapshot and so on."""
         kinds = {}
         for file in self.data.iterdir():
             try:
@@ -80,15 +82,15 @@ class Replica:
 
 
 class Cluster:
-    """A context that founds a cluster, and at its end kills it and removes its data.
+    """A context manager that founds a cluster, and on exit kills it and removes its data.
 
-    The replicas can be kept to so many `cores`, and the last few can keep their data `in_memory`. With `banks`,
-    it uses TLS, and there are certificates in `certs` for so many banks. Calls are then made as the operator.
+    `cores` confines the replicas to that many cores. `in_memory` is how many replicas keep their data on a RAM disk.
+    With `banks`, the cluster uses TLS, `certs` has certificates for that many banks, and calls are made as the operator.
     """
 
     def __init__(self, replicas=6, accounts=1_000_000, cores=0, in_memory=0, banks=0):
         self.root = Path(tempfile.mkdtemp(prefix="bench-", dir=DATA))
-        self.annex = Path(tempfile.mkdtemp(prefix="bench-", dir="/dev/shm")) if in_memory else None
+        self.ram_root = Path(tempfile.mkdtemp(prefix="bench-", dir="/dev/shm")) if in_memory else None
         self.cores, self.on_disk = cores, replicas - in_memory
         self.host = f"127.201.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
         self.replicas = [Replica(self, number) for number in range(replicas)]
@@ -125,17 +127,17 @@ class Cluster:
         wire.CONTEXTS[self.host] = context
 
     def tls(self, holder):
-        """The flags with which a holder connects. There are none without TLS."""
+        """Returns the flags for connecting with a holder's certificate, or none if the cluster has no TLS."""
         files = {"tls_ca": "ca.pem", "tls_cert": f"{holder}.pem", "tls_key": f"{holder}.key"}
         return {flag: self.certs / file for flag, file in files.items() if self.banks}
 
     def remove(self):
         wire.CONTEXTS.pop(self.host, None)
-        for directory in filter(None, (self.root, self.annex)):
+        for directory in filter(None, (self.root, self.ram_root)):
             shutil.rmtree(directory)
 
     def home_of(self, number):
-        return self.root if number < self.on_disk else self.annex
+        return self.root if number < self.on_disk else self.ram_root
 
     def primary(self):
         return until(lambda: next((it for it in self.replicas if it.status()["role"] == "ROLE_PRIMARY"), None))
@@ -147,7 +149,7 @@ class Cluster:
         return self.primary().status()["commitPosition"]
 
     def load(self, **flags):
-        """Starts `mendlog bench`, and returns once it is sending. Each load has the same accounts, unless told."""
+        """Starts `mendlog bench`, and returns once it is sending. By default all loads use the same accounts."""
         self.loads.append(Load(self, {"accounts": self.accounts, "first_account": 1, **flags}))
         return self.loads[-1]
 
@@ -160,20 +162,22 @@ class Cluster:
         self.load(rate=100, duration="100ms", clients=1).report()
 
     def bulk(self, transfers, rate):
-        """Adds about so many transfers in full batches, among at most a million of the accounts."""
+        """Adds about this many transfers in full batches, among at most a million of the accounts."""
         span = f"{max(transfers * 1000 // rate, 100)}ms"
         flags = {"accounts": min(self.accounts, 1_000_000), "client_skew": 0}
         return self.load(batch=8000, clients=8, rate=rate, duration=span, **flags).report()
 
 
 class Load:
+    """A run of `mendlog bench` in the background."""
+
     def __init__(self, cluster, flags):
         flags = {"addresses": ",".join(replica.address for replica in cluster.replicas), **flags}
         words = as_words({**cluster.tls("operator"), **flags})
         self.output = tempfile.TemporaryFile()
         self.process = subprocess.Popen([MENDLOG, "bench", "--json", *words], stdout=self.output)
-        # It starts the threads that send once it has opened or read all its accounts.
-        until(lambda: self.process.poll() is not None or self.is_sending(), patience=3600)
+        # `bench` starts its sending threads only after it has opened or read all its accounts.
+        until(lambda: self.process.poll() is not None or self.is_sending(), timeout=3600)
         self.began = time.monotonic()
 
     def is_sending(self):
@@ -190,22 +194,22 @@ class Load:
         time.sleep(max(second - self.elapsed(), 0))
 
     def report(self):
-        """Waits for the end, at which every balance is checked."""
+        """Waits for the load to end and check its balances, and returns its report."""
         assert self.process.wait() == 0, "the load failed, or got a wrong answer"
         self.output.seek(0)
         return json.load(self.output)
 
 
 def as_words(flags):
-    """A command line's words. A flag whose value is True takes no value."""
+    """Converts a dict to command-line flags. A flag whose value is True takes no value."""
     return [f"--{name.replace('_', '-')}" + ("" if value is True else f"={value}") for name, value in flags.items()]
 
 
-def until(condition, patience=600):
-    """Waits for something true, and gives it."""
-    deadline = time.monotonic() + patience
+def until(condition, timeout=600):
+    """Polls until `condition` returns a true value, and returns that."""
+    deadline = time.monotonic() + timeout
     while not (value := condition()):
-        assert time.monotonic() < deadline, f"still waiting after {patience} s"
+        assert time.monotonic() < deadline, f"still waiting after {timeout} s"
         time.sleep(0.02)
     return value
 
@@ -217,7 +221,7 @@ def timed(condition):
 
 
 def p99s(report, start, end):
-    """The p99 of each step of a load's timeline between two seconds, in order of size."""
+    """The p99 of each step of a load's timeline between two seconds, sorted."""
     return sorted(step["wait_ms"]["p99"] for step in report["timeline"] if start <= step["from_s"] < end)
 
 
@@ -226,14 +230,14 @@ def latency(report, start, end):
     return {"median_p99_ms": steps[len(steps) // 2], "worst_p99_ms": steps[-1]} if steps else None
 
 
-def tell(what, **figures):
+def print_result(what, **figures):
     rounded = {name: round(it, 2) if isinstance(it, float) else it for name, it in figures.items()}
     print(json.dumps({"what": what, **rounded, "load_average": round(os.getloadavg()[0])}), flush=True)
 
 
 def main(about, *benchmarks):
-    """Makes a command of each function, and a flag of each of its parameters."""
-    epilog = "MENDLOG names the binary, and DATA where the data goes. LOGS=1 shows the replicas' last words."
+    """Runs a command line with a subcommand for each function, and a flag for each of its parameters."""
+    epilog = "MENDLOG names the binary, and DATA where the data goes. LOGS=1 shows the end of the replicas' logs."
     parser = argparse.ArgumentParser(description=about, epilog=epilog)
     commands = parser.add_subparsers(required=True, metavar="BENCHMARK")
     for benchmark in benchmarks:

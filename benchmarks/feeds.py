@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Banks with their own certificates, following their feeds or flooding. See journal/feeds.md."""
+"""Benchmarks of banks with their own certificates, which follow their feeds or flood the cluster. See journal/feeds.md."""
 
 import statistics
 
-from cluster import Cluster, latency, main, tell
+from cluster import Cluster, latency, main, print_result
 
 # The replicas' processor time is measured after this much of a load, when all its connections are busy.
 WARM_UP_S = 3
@@ -12,7 +12,7 @@ MAX_PROCESSOR_RATIO = 1.25
 
 
 def run_banks(banks, rate, seconds, **flags):
-    """One load from all the banks on a new cluster. Gives its report, and the cores that the replicas used."""
+    """One load from all the banks on a new cluster. Returns its report, and the cores that the replicas used."""
     with Cluster(banks=banks) as cluster:
         as_banks = {"banks": banks, "clients": banks, "bank_certs": cluster.certs}
         load = cluster.load(rate=rate, duration=f"{seconds}s", **as_banks, **flags)
@@ -37,7 +37,7 @@ def followers(banks=900, rate=150_000, seconds=20, runs=3):
         feeds, ratio = followed["feeds"], cores_followed / cores_alone
         kept_up = min(alone["rate"], followed["rate"]) >= 0.98 * rate
         in_time = feeds["lag_ms"]["p99"] <= MAX_LAG_MS and feeds["cut_offs"] == 0
-        tell(
+        print_result(
             f"{banks} followers",
             met=kept_up and in_time and ratio <= MAX_PROCESSOR_RATIO,
             processor_ratio=ratio,
@@ -54,14 +54,14 @@ def followers(banks=900, rate=150_000, seconds=20, runs=3):
 def settle(banks=900, rate=75_000, seconds=20):
     """Every payment is a hold that its payee posts on seeing it, so the log grows at twice the rate."""
     report, cores = run_banks(banks, rate, seconds, followers=banks, holds=1, payee_posts=True)
-    tell("from hold to settled", cores=cores, holds_ms=report["wait_ms"], **report["feeds"])
+    print_result("from hold to settled", cores=cores, holds_ms=report["wait_ms"], **report["feeds"])
 
 
 def catch_up(banks=900, rate=150_000, away=20, seconds=50):
-    """All the banks are away from their feeds for a time, and come back together while payments go on."""
+    """All the banks stop reading their feeds for a time, and then catch up together while payments continue."""
     report, cores = run_banks(banks, rate, seconds, followers=banks, followers_away=f"{away}s")
     feeds = report["feeds"]
-    tell(
+    print_result(
         f"{banks} followers come back after {away} s",
         caught_up_after_s=feeds["behind_until_s"] - away,
         cut_offs=feeds["cut_offs"],
@@ -76,12 +76,12 @@ def flood(seconds=10, runs=3, clients=12, in_flight=4):
 
     def measure(*names):
         with Cluster(banks=2) as cluster:
-            # Otherwise the flood would stop at its limit, and not at what the cluster can do.
+            # Raise the flooding bank's rate limit, so that the cluster's capacity is what limits it.
             cluster.run("limits", "set", "--bank=2", "--transfers-per-second=100000000")
             own = {"bank_certs": cluster.certs, "accounts": 10_000}
             small = {"first_bank": 1, "first_account": 10**9, "rate": 2000, "clients": 6, "threads": 1}
             large = {"first_bank": 2, "batch": 10_000, "clients": clients, "in_flight": in_flight}
-            # The small bank starts first and ends last, so only its middle seconds are beside the flood.
+            # The small bank starts first and ends last, so only its middle seconds overlap the flood.
             flags = {"small": {**small, "duration": f"{seconds + 2}s"}, "large": {**large, "duration": f"{seconds}s"}}
             loads = [cluster.load(**own, **flags[name]) for name in names]
             return [load.report() for load in loads]
@@ -94,7 +94,7 @@ def flood(seconds=10, runs=3, clients=12, in_flight=4):
         small, large = measure("small", "large")
         alone, beside = latency(small_alone, 1, seconds), latency(small, 1, seconds)
         kept, rise = rate(large) / rate(large_alone), beside["worst_p99_ms"] - alone["worst_p99_ms"]
-        tell(
+        print_result(
             "one bank floods with batches of 10,000",
             met=kept >= 0.7 and rise <= 20,
             flood_kept=kept,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""What too much work, a greedy neighbour or a slow replica costs everyone else. See journal/overload.md."""
+"""What overload, a flooding client or a slow replica costs the other clients. See journal/overload.md."""
 
 import collections
 import http.client
@@ -13,16 +13,16 @@ import time
 from pathlib import Path
 
 import wire
-from cluster import Cluster, latency, main, tell, timed
+from cluster import Cluster, latency, main, print_result, timed
 
 # Loads that run at once cannot share accounts, since each checks its own balances.
 SMALL_BANK = {"rate": 2000, "clients": 6, "threads": 1, "accounts": 1000, "first_account": 10**9}
 
 
 def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8, cores=0):
-    """Finds the best rate, then offers twice that. A small bank pays before and afterwards.
+    """Finds the best rate, then offers twice that. A small bank's latency is measured before and afterwards.
 
-    The load can offer twice the best rate of single transfers only if the replicas are kept to a few cores.
+    The load can offer twice the best rate of single transfers only if the replicas are confined to a few cores.
     """
     with Cluster(cores=cores) as cluster:
         flags = {"batch": batch, "clients": clients, "threads": threads, "duration": f"{seconds}s"}
@@ -33,14 +33,14 @@ def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8, cores=0):
         report = cluster.load(rate=int(2 * best), client_skew=0, **flags).report()
         after = cluster.load(duration="4s", interval="250ms", **SMALL_BANK).report()
         late = [it["from_s"] + 0.25 for it in after["timeline"] if it["wait_ms"]["p99"] > 2 * usual["worst_p99_ms"]]
-        tell(
+        print_result(
             "offered twice the best rate",
             best=best,
             kept=sum(step["rate"] for step in report["timeline"]) / seconds / best,
             logged_for_each=(cluster.entries() - entries) / report["answered"],
             refusals=report["overloads"],
             never_sent=report["shed"],
-            # The load's clients send again what was refused, so the overload lasts this much longer.
+            # The load's clients retry refused requests, so the overload lasts this much longer.
             drained_s=report["seconds"] - seconds,
             normal_after_s=max(late, default=0.0),
             small_bank={"before": usual, "after": latency(after, 0, 2)},
@@ -50,7 +50,7 @@ def twice(batch=8000, clients=12, in_flight=2, threads=4, seconds=8, cores=0):
 
 
 def twice_afresh(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
-    """The same two loads, each on a new cluster, since a longer log is slower even with no overload."""
+    """Like `twice`, but with a new cluster for each load, because a longer log is slower even with no overload."""
     flags = {"batch": batch, "clients": clients, "threads": threads, "duration": f"{seconds}s"}
 
     def served(**pace):
@@ -59,13 +59,13 @@ def twice_afresh(batch=8000, clients=12, in_flight=2, threads=4, seconds=8):
             return sum(step["rate"] for step in report["timeline"][:seconds]) / seconds
 
     best = served(in_flight=in_flight)
-    tell("offered twice the best rate, afresh", best=best, kept=served(rate=int(2 * best), client_skew=0) / best)
+    print_result("offered twice the best rate, afresh", best=best, kept=served(rate=int(2 * best), client_skew=0) / best)
 
 
 def floods(seconds=6, connections=48, processes=4, only="", batch_rate=0):
-    """A small bank's p99 beside a neighbour that asks again as soon as it is answered, or refused.
+    """A small bank's p99 while another client sends each request as soon as the last is answered or refused.
 
-    With a batch rate, the neighbour's new batches are held to so many transfers a second.
+    With a batch rate, that client's new batches are limited to that many transfers a second.
     """
     with Cluster() as cluster:
         cluster.open_accounts()
@@ -98,16 +98,16 @@ def floods(seconds=6, connections=48, processes=4, only="", batch_rate=0):
             usual, meanwhile = latency(report, 1, seconds + 1), latency(report, seconds + 1, 2 * seconds + 1)
             ratio = meanwhile["median_p99_ms"] / usual["median_p99_ms"]
             peak = max(replica.memory_mib() for replica in cluster.replicas)
-            tell(kind, ratio=ratio, usual=usual, meanwhile=meanwhile, flood=answers, peak_mib=peak)
+            print_result(kind, ratio=ratio, usual=usual, meanwhile=meanwhile, flood=answers, peak_mib=peak)
 
 
 def flood(cluster, method, bodies, seconds, connections, processes):
     addresses = list(itertools.islice(itertools.cycle(it.address for it in cluster.replicas), connections))
     shares = [(addresses[nth::processes], method, bodies, time.monotonic() + seconds) for nth in range(processes)]
     with multiprocessing.Pool(processes) as pool:
-        pestering = pool.starmap_async(pester, shares)
-        page_ms = read_pages(addresses[0], pestering.ready)
-        verdicts = sum(pestering.get(), collections.Counter())
+        flooding = pool.starmap_async(call_repeatedly, shares)
+        page_ms = read_pages(addresses[0], flooding.ready)
+        verdicts = sum(flooding.get(), collections.Counter())
         pool.close()
         pool.join()
     rates = {f"{verdict}_a_second": count // seconds for verdict, count in verdicts.items()}
@@ -125,7 +125,7 @@ def read_pages(address, is_over):
     return statistics.median(waits)
 
 
-def pester(addresses, method, bodies, deadline):
+def call_repeatedly(addresses, method, bodies, deadline):
     verdicts = []
 
     def keep_calling(address):
@@ -146,7 +146,7 @@ def pester(addresses, method, bodies, deadline):
 
 
 def slow_disk(replica, delay_ms):
-    """Delays each flush of the log and the superblock, until the process that this gives is ended."""
+    """Delays each flush of the log and the superblock, until the returned process is terminated."""
     threads = Path(f"/proc/{replica.process.pid}/task").iterdir()
     flushers = [it.name for it in threads if (it / "comm").read_text().startswith(("log-", "superblock-"))]
     calls = "fdatasync,pwrite64,pwritev2"
@@ -161,9 +161,9 @@ def slow(rate=60_000, delay_ms=50, seconds=10):
         for what in ("a frozen backup", "a backup with a slow disk", "a primary with a slow disk"):
             primary = cluster.primary()
             victim = primary if "primary" in what else cluster.backup()
-            # A frozen replica's own clients must wait until they give up on it, so it has none.
-            doors = [it.address for it in cluster.replicas if it is not victim or "frozen" not in what]
-            load = cluster.load(rate=rate, clients=900, duration=f"{3 * seconds}s", addresses=",".join(doors))
+            # Give a frozen replica no clients, because their timeouts would hide the effect on everyone else.
+            addresses = [it.address for it in cluster.replicas if it is not victim or "frozen" not in what]
+            load = cluster.load(rate=rate, clients=900, duration=f"{3 * seconds}s", addresses=",".join(addresses))
             load.sleep_until(seconds)
             replaced = None
             if "frozen" in what:
@@ -181,7 +181,7 @@ def slow(rate=60_000, delay_ms=50, seconds=10):
             spans = {"before": (2, seconds), "meanwhile": (seconds, 2 * seconds), "after": (2 * seconds, 3 * seconds)}
             waits = {name: latency(report, *span) for name, span in spans.items()}
             peak = max(replica.memory_mib() for replica in cluster.replicas)
-            tell(what, **waits, new_primary=cluster.primary() is not primary, replaced_s=replaced, peak_mib=peak)
+            print_result(what, **waits, new_primary=cluster.primary() is not primary, replaced_s=replaced, peak_mib=peak)
 
 
 if __name__ == "__main__":

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Measures six replicas on this machine. Run it when the machine is quiet. It needs curl and jq.
+# Measures the cost of TLS with six replicas on this machine. Run it when the machine is quiet. It needs curl and jq.
 #
 #   benchmarks/tls.sh rate [BENCH FLAGS]      the highest rate without TLS and with it, in alternate runs
 #   benchmarks/tls.sh restart [BENCH FLAGS]   the longest pause in a rolling restart under load, with TLS
 #
-# ROUNDS is how many times (5), DATA is where the data goes meanwhile (target), and MENDLOG is the binary.
+# ROUNDS is the number of runs (5), DATA is the directory for the data (target), and MENDLOG is the binary.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -42,7 +42,7 @@ found() {
     for at in "${replicas[@]}"; do await "$at"; done
 }
 
-disband() { kill "${pids[@]}"; wait "${pids[@]}"; rm -rf "$root/data"; }
+stop_all() { kill "${pids[@]}"; wait "${pids[@]}"; rm -rf "$root/data"; }
 
 # The processor time that the replicas have used, in microseconds.
 cpu() {
@@ -58,14 +58,14 @@ rate() {
             jq -c --arg mode $mode --argjson cpu "$(cpu)" \
                 '{$mode, rate: (.rate | round), p99_ms: .wait_ms.p99, cpu_us_each: ($cpu / .answered * 100 | round / 100)}' \
                 "$root/report" | tee -a "$root/runs"
-            disband
+            stop_all
         done
     done
     jq -sc 'def median($mode): map(select(.mode == $mode).rate) | sort | .[length / 2 | floor];
         {plain: median("plain"), tls: median("tls")} | .kept = (.tls / .plain * 100 | round / 100)' "$root/runs"
 }
 
-# In the order of their numbers, with no regard for which is the primary, so that it may have to move many times.
+# Restarts the replicas in number order, ignoring which is the primary, so that the primary may change many times.
 restart() {
     mode=tls
     for _ in $(seq "${ROUNDS:-5}"); do
@@ -85,7 +85,7 @@ restart() {
         wait $load
         jq -c --argjson handovers $handovers \
             '{$handovers, answered, failed, shed, wrong, checked, longest_pause_ms, wait_ms: (.wait_ms | {p99, max})}' "$root/report"
-        disband
+        stop_all
     done
 }
 

@@ -1,4 +1,4 @@
-"""Bare calls to one replica, with none of a client's retries or manners."""
+"""Raw HTTP calls to one replica, with none of a real client's retries or back-off."""
 
 import http.client
 import json
@@ -7,6 +7,7 @@ import ssl
 import uuid
 from collections import defaultdict
 
+# The debit and credit accounts of the holds that `holds` builds.
 HOLDERS = [2 * 10**9, 2 * 10**9 + 1]
 # For each host that needs TLS, the context to call it with.
 CONTEXTS: dict[str, ssl.SSLContext] = {}
@@ -17,7 +18,7 @@ def varint(number):
 
 
 def message(*fields):
-    """Protocol buffers, from pairs of a field's number and a number, text or bytes."""
+    """Encodes a protobuf message from (field number, value) pairs. A value is a number, text or bytes."""
 
     def encode(field, value):
         if isinstance(value, int):
@@ -40,13 +41,13 @@ transfer_ids = account_ids
 
 
 def transfers(ids):
-    """The first request of a new client. It moves money back and forth, and an even count leaves none moved."""
+    """Builds a new client's first request. Its transfers alternate in direction, so an even count changes no balance."""
     items = (message((1, id), (3, 1 + nth % 2), (4, 2 - nth % 2), (5, 1)) for nth, id in enumerate(ids))
     return message((1, *new_ids(1)), (2, 1), *((3, item) for item in items))
 
 
 def holds(count):
-    """Likewise, of holds that last for one to two days, from the first of the HOLDERS to the second."""
+    """Builds a new client's first request, of holds between the HOLDERS that last for one to two days."""
     rest = message((2, 1), (3, HOLDERS[0]), (4, HOLDERS[1]), (5, 1))
     items = (message((1, id), (7, random.randrange(86_400, 172_800))) + rest for id in new_ids(count))
     return message((1, *new_ids(1)), (2, 1), *((3, item) for item in items))
@@ -74,7 +75,7 @@ def verdict(status, body):
 
 
 def attempt(address, method, body, timeout=10):
-    """Gives "ok", the error's code, or "silent"."""
+    """Makes one call. Returns "ok", the error's code, or "silent" if there was no response."""
     try:
         return verdict(*call(address, f"LedgerService/{method}", body, timeout=timeout))
     except OSError:

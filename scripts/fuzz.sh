@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Fuzzes, guided by coverage: scripts/fuzz.sh [SECONDS for each target] [TARGET...]
+# Runs the fuzz targets under libFuzzer: scripts/fuzz.sh [SECONDS for each target] [TARGET...]
 # JOBS says how many cores to use. It installs cargo-fuzz under target/ the first time, and keeps its corpora
 # in target/fuzz/. An input that fails is left there too: fix the bug, and move it to crates/fuzz/regressions/.
 set -euo pipefail
@@ -12,7 +12,7 @@ targets=("${@:2}")
 home=$PWD/target/fuzz
 [ -x "$home/bin/cargo-fuzz" ] || cargo install --quiet --locked --root "$home" cargo-fuzz
 
-# No sanitizer, so a stable compiler will do. Overflow checks and assertions are on.
+# Without a sanitizer this builds on stable Rust. Overflow checks and assertions are on.
 "$home/bin/cargo-fuzz" build --fuzz-dir crates/fuzz --target-dir "$home" --features guided \
     --sanitizer none --release --debug-assertions guided
 

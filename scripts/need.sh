@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# need.sh COMMAND[=PACKAGE]...: makes sure that each command is there, from Debian's packages if it is not.
+# need.sh COMMAND[=PACKAGE]...: installs the Debian package of each command that is missing.
 set -euo pipefail
 
 missing=()

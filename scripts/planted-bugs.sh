@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Proof that the tests can fail. Plants each bug of testing/planted-bugs/ in a copy of the source, and shows that
+# Shows that the tests can fail. Applies each patch in testing/planted-bugs/ to a copy of the source, and checks that
 # the test which its patch names passes without the bug and fails with it. The test may be in any crate.
 #
 #   scripts/planted-bugs.sh [--jobs N] [PATCH...]   plant these, or all, N at a time
@@ -7,7 +7,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-# The patches have no context, so that they outlive changes to the code around them.
+# The patches have no context, so that they still apply after changes to the code around them.
 plant() { patch --strip=1 --silent --force --no-backup-if-mismatch --reject-file=- "$@"; }
 test_of() { sed -n 's/^Caught by: //p' "$1"; }
 files_defining() { grep -rl --include='*.rs' "fn $1(" crates || true; }

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Has promtool check the Prometheus configuration in deploy/, and try its alerts on made-up days.
+# Checks the Prometheus configuration in deploy/ with promtool, and tests its alerts against synthetic metrics.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
