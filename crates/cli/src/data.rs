@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use clap::ValueEnum;
 use mendlog_base::ReplicaId;
+use mendlog_ledger::IdWindow;
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
 use mendlog_store::{FORMAT_VERSION, Geometry};
@@ -73,6 +74,26 @@ impl GeometryName {
     }
 }
 
+/// Reads `--id-window`: a duration, and perhaps a comma and a count of entries.
+pub fn parse_id_window(text: &str) -> Result<IdWindow, &'static str> {
+    const FORM: &str =
+        "give whole seconds or more, and if you like a count of entries: 48h, or 30s,100000";
+    let (duration, entries) = match text.split_once(',') {
+        Some((duration, entries)) => (duration, Some(entries.trim().parse().map_err(|_| FORM)?)),
+        None => (text, None),
+    };
+    let duration = humantime::parse_duration(duration).map_err(|_| FORM)?;
+    let seconds = u32::try_from(duration.as_secs()).map_err(|_| FORM)?;
+    if seconds == 0 || duration.subsec_nanos() > 0 {
+        return Err(FORM);
+    }
+    let window = IdWindow::of_seconds(seconds);
+    Ok(IdWindow {
+        entries: entries.unwrap_or(window.entries),
+        ..window
+    })
+}
+
 pub fn cluster_name(name: &str) -> Result<String, String> {
     if (1..=Cluster::MAX_NAME).contains(&name.len()) && !name.contains(char::is_control) {
         Ok(name.into())
@@ -114,12 +135,12 @@ impl Member {
     }
 
     /// Makes it a founding member.
-    pub fn format(&self, cluster: &Cluster) -> Result {
+    pub fn format(&self, cluster: &Cluster, id_window: Option<IdWindow>) -> Result {
         let disk = FileDisk::open(&self.data).map_err(|error| unusable(&self.data, error))?;
         if disk.has_spent_files() {
             return Err(unreadable(&self.data, OpenError::NotEmpty));
         }
-        mendlog_replica::format(&disk, cluster, self.id(), rand::random())
+        mendlog_replica::format(&disk, cluster, self.id(), id_window, rand::random())
             .map_err(|error| unreadable(&self.data, error))
     }
 

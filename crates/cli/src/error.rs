@@ -18,7 +18,7 @@ Exit codes:
   3  The ledger refused; no money moved
   4  No such account or transfer
   5  No answer from the cluster; a write may or may not have run
-  6  The ID was used for a different transfer, which may have moved money";
+  6  The ID was used for a different transfer, or is too old to check; money may have moved under it";
 
 /// Why a command failed, as scripts see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,7 +87,7 @@ impl Error {
         use mendlog_client::Error::*;
         match cause {
             Refused(_) => self.exit(Exit::Refused),
-            IdConflict(_) => self.exit(Exit::IdConflict),
+            IdConflict(_) | TooOld(_) => self.exit(Exit::IdConflict),
             Unknown(_) => self.exit(Exit::NoAnswer),
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),

@@ -93,7 +93,7 @@ impl LocalCluster {
                 replica: replica as u8,
                 geometry: GeometryName::from_environment(),
             };
-            member.format(&member.cluster(self.ports.len(), "--replicas")?)
+            member.format(&member.cluster(self.ports.len(), "--replicas")?, None)
         })
     }
 

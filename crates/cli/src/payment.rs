@@ -1,13 +1,17 @@
 //! What `pay`, `hold`, `post` and `void` share: their flags, and sending one transfer and telling
 //! the result.
 
-use mendlog_client::{AccountId, Client, Entry, Outcome, Sender, Transfer, TransferKind, Uuid};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use mendlog_client::{
+    AccountId, Client, Entry, Outcome, Search, Sender, Transfer, TransferKind, Uuid,
+};
 use serde::Serialize;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::{Item, Verdict};
-use crate::output::Format;
+use crate::output::{self, Format};
 
 /// Who pays whom how much.
 #[derive(clap::Args)]
@@ -38,6 +42,13 @@ pub fn parse_id(text: &str) -> Result<Uuid, &'static str> {
         .map_err(|_| "a transfer's ID is a UUID, such as 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90")
 }
 
+/// Reads a day, which stands for its start in UTC, or a time as in RFC 3339.
+pub fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
+    let time = humantime::parse_rfc3339_weak(text);
+    let time = time.or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
+    time.map_err(|_| "a time is in UTC, such as 2027-01-31 or 2027-01-31T09:30:00Z")
+}
+
 /// Says whose ID is meant, since each bank has its own.
 #[derive(clap::Args)]
 pub struct SenderFilter {
@@ -48,12 +59,12 @@ pub struct SenderFilter {
 }
 
 impl SenderFilter {
-    /// The entries that own the IDs.
-    pub async fn look_up(&self, client: &Client, ids: &[Uuid]) -> Result<Vec<Entry>> {
-        Ok(match self.sender {
-            Some(sender) => client.transfers_from(sender, ids).await?,
-            None => client.transfers(ids).await?,
-        })
+    /// A search of the ID window for this sender's IDs.
+    pub fn search(&self) -> Search {
+        Search {
+            sender: self.sender,
+            ..Search::default()
+        }
     }
 }
 
@@ -72,6 +83,10 @@ pub struct Sending {
     /// random]
     #[arg(long, value_name = "UUID", value_parser = parse_id)]
     id: Option<Uuid>,
+    /// When the transfer with this --id was first made, in UTC. Without it, a ledger that has an
+    /// archive must search all of its history for the ID. Give the same time on every run
+    #[arg(long, value_name = "TIME", value_parser = parse_time, requires = "id")]
+    created_at: Option<SystemTime>,
     /// A text for statements, of at most 35 bytes
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -91,13 +106,24 @@ struct Sent<'a> {
 
 impl Sending {
     pub async fn send(self, client: &Client, mut transfer: Transfer) -> Result {
-        transfer.id = self.id.unwrap_or(transfer.id);
+        transfer = match (self.id, self.created_at) {
+            (Some(id), Some(date)) => transfer.with_id_and_date(id, date),
+            // It may have been sent at any time, so today's date would hide that from the ledger.
+            (Some(id), None) => transfer.with_id(id),
+            (None, _) => transfer,
+        };
         transfer.reference = self.reference.unwrap_or(transfer.reference);
         transfer.check()?;
 
+        let date = transfer
+            .created_at
+            .map(|date| UNIX_EPOCH + Duration::from_nanos(date));
+        let date_flag =
+            date.map(|date| format!("--created-at {} ", humantime::format_rfc3339(date)));
         let find_out = format!(
-            "to find out, run the same command with --id {}: it finishes the transfer or reports it, and \
+            "to find out, run the same command with {}--id {}: it finishes the transfer or reports it, and \
              cannot pay twice",
+            date_flag.unwrap_or_default(),
             transfer.id
         );
         let verdict = tokio::select! {
@@ -132,7 +158,8 @@ impl Sending {
 
 /// The hold with this ID, whose accounts its post or void must repeat.
 pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result<Transfer> {
-    let entries = sender.look_up(client, &[id]).await?;
+    let found = client.search_transfers(sender.search(), &[id]).await?;
+    let entries = found.entries;
     let is_hold = |entry: &&Entry| {
         entry
             .transfer()
@@ -150,6 +177,15 @@ pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Resu
         [_, _, ..] => Err(Error::new(format!("{} senders have placed a hold with the ID {id}", holds.len()))
             .help(format!("`mendlog lookup {id}` shows them; choose one with --sender"))
             .exit(Exit::Usage)),
+        [] if !found.not_in_window.is_empty() => {
+            Err(Error::new(format!("there is no hold {id} in the ID window"))
+                .help(format!(
+                    "if another bank placed it before {}, name that bank with --sender",
+                    output::time(found.window_start)
+                ))
+                .help(format!("if it has been closed, see `mendlog lookup {id} --since TIME`"))
+                .exit(Exit::NotFound))
+        }
         [] if entries.is_empty() => Err(Error::new(format!("there is no hold {id}"))
             .help("give the ID that `mendlog hold` printed; `mendlog statement ACCOUNT` lists them too")
             .exit(Exit::NotFound)),
@@ -191,6 +227,17 @@ fn refusal(transfer: &Transfer, verdict: Verdict) -> Error {
                 "this one did not run, but that one may have moved money: see `mendlog lookup {id}`"
             ))
             .exit(Exit::IdConflict);
+    }
+    if verdict.outcome == Outcome::TooOld {
+        return Error::new(format!(
+            "refused at position {position}: {}",
+            verdict.outcome
+        ))
+        .help("check --created-at and this machine's clock")
+        .help(format!(
+            "before you pay under a new ID, see `mendlog lookup {id} --since TIME`"
+        ))
+        .exit(Exit::IdConflict);
     }
     let error = Error::new(format!(
         "refused at position {position}: {}",

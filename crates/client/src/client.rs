@@ -1,7 +1,7 @@
 //! The calls that a user of the ledger makes.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use mendlog_api::{self as api, MAX_ITEMS};
 use serde::Serialize;
@@ -16,7 +16,7 @@ use crate::link::{Address, Failure, Services};
 use crate::pipeline::Pipeline;
 use crate::request::{Answered, Items, Numbering};
 use crate::route::{CallKind, Route};
-use crate::transfer::id_to_wire;
+use crate::transfer::{date_now, id_from_wire, id_to_wire, nanos_since_1970};
 use crate::{
     Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome,
     Receipt, Receipts, Result, Stats, Transfer, Unresolved,
@@ -24,6 +24,9 @@ use crate::{
 
 /// Keeps sums of times from overflowing for those who ask for `Duration::MAX`.
 const MAX_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+/// The ledger takes a transfer that is dated up to this far ahead of its own clock.
+const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
 
 /// A client of one cluster. Clones are cheap, and share a connection and its batches.
 ///
@@ -47,6 +50,31 @@ pub enum Sender {
     Operator,
     /// The bank with this number.
     Bank(u32),
+}
+
+/// Where [`Client::search_transfers`] looks. The default is every sender's IDs in the ID window.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Search {
+    /// Whose IDs are meant, as for [`Client::transfers_from`].
+    pub sender: Option<Sender>,
+    /// With this or `until`, it searches what was logged in that time instead of the window. Older
+    /// history is read from the archive, an epoch at a time, so keep the range short.
+    pub since: Option<SystemTime>,
+    /// The end of that time, which is included.
+    pub until: Option<SystemTime>,
+}
+
+/// What a search for transfers found.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Found {
+    /// In the order asked.
+    pub entries: Vec<Entry>,
+    /// The IDs that a search of the window did not find, if any history has left it. They are not
+    /// known to be unused.
+    pub not_in_window: Vec<Uuid>,
+    /// All that was logged after this is in the window. In nanoseconds since 1970, and 0 while the
+    /// whole log is.
+    pub window_start: u64,
 }
 
 /// A page of an account's history.
@@ -119,30 +147,44 @@ impl Client {
 
     /// Like [`submit`](Self::submit), for transfers that have probably been sent before. It looks
     /// them up first and sends only the chains that are not found, so that repeating a large job
-    /// does not fill the log with duplicates. The look-up and the write each have a deadline. After
-    /// [`Error::Unknown`], call this again.
+    /// does not fill the log with duplicates. Each look-up and the write have a deadline of their
+    /// own. After [`Error::Unknown`], call this again.
+    ///
+    /// It never pays twice, however long ago the first time was: a transfer that may have left the
+    /// ID window is looked for in the archive, from its date on. For one with no date that means
+    /// all of history, which can take too long.
     pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
         check_transfers(transfers)?;
+        // Whatever the searches below find unused was unused at this time.
+        let searched_at = date_now();
         let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
-        let owners = Owners::new(self.transfers_from(Sender::Own, &ids).await?);
+        let recent = self.look_up(Some(Sender::Own), (None, None), &ids).await?;
+        let mut owners = Owners::new(recent.entries);
+        let archived = self
+            .archived_owners(transfers, &owners, recent.window_start)
+            .await?;
+        owners.extend(archived.clone());
+        let archived = Owners::new(archived);
+
         let mut receipts = Vec::with_capacity(transfers.len());
         let mut unsent = Vec::new();
         for chain in chains(transfers) {
-            let found = owners.first_receipts(&transfers[chain.clone()]);
+            let mut found = owners.first_receipts(&transfers[chain.clone()]);
             if found.contains(&None) {
-                unsent.extend(chain);
+                // The ledger no longer knows these IDs, so it would not see the conflict itself.
+                match archived.conflict(&transfers[chain.clone()]) {
+                    Some(conflict) => found = conflict.into_iter().map(Some).collect(),
+                    None => unsent.extend(chain),
+                }
             }
             receipts.extend(found);
         }
         if !unsent.is_empty() {
-            let sent = self
-                .submit(
-                    unsent
-                        .iter()
-                        .map(|&index| transfers[index].clone())
-                        .collect(),
-                )
-                .await?;
+            let dated = |&index: &usize| Transfer {
+                created_at: transfers[index].created_at.or(Some(searched_at)),
+                ..transfers[index].clone()
+            };
+            let sent = self.submit(unsent.iter().map(dated).collect()).await?;
             unsent
                 .into_iter()
                 .zip(sent.iter())
@@ -152,6 +194,37 @@ impl Client {
             .into_iter()
             .map(|receipt| receipt.expect("each transfer was found or sent"))
             .collect())
+    }
+
+    /// The caller's entries before the window, for the transfers that are not in it and could be
+    /// that old.
+    async fn archived_owners(
+        &self,
+        transfers: &[Transfer],
+        recent: &Owners,
+        window_start: u64,
+    ) -> Result<Vec<Entry>> {
+        let date = |transfer: &Transfer| transfer.created_at.unwrap_or(0);
+        let may_be_older = |transfer: &&Transfer| {
+            window_start > 0
+                && date(transfer) <= window_start
+                && recent.judged(transfer.id).is_none()
+        };
+        let doubtful = transfers.iter().filter(may_be_older);
+        let Some(earliest) = doubtful.clone().map(date).min() else {
+            return Ok(Vec::new());
+        };
+        let ids: Vec<Uuid> = doubtful.map(|transfer| transfer.id).collect();
+        let times = (
+            Some(earliest.saturating_sub(MAX_DATE_LEAD_NANOS)),
+            Some(window_start),
+        );
+        match self.look_up(Some(Sender::Own), times, &ids).await {
+            Err(Error::Unavailable(cause)) => Err(Error::Unavailable(format!(
+                "the archive could not be searched for earlier uses of these IDs, so nothing was sent: {cause}"
+            ))),
+            found => Ok(found?.entries),
+        }
     }
 
     /// Opens from 1 to 10,000 accounts. Only the operator may.
@@ -249,14 +322,27 @@ impl Client {
     /// An ID gives your own entry, accepted or refused, if you have one. Otherwise it gives every
     /// other sender's, and to a bank only those that were accepted and name an account of its own.
     /// Check [`Entry::sender_bank`].
+    ///
+    /// This searches only the ID window. [`search_transfers`](Self::search_transfers) can look
+    /// further back.
     pub async fn transfers(&self, ids: &[Uuid]) -> Result<Vec<Entry>> {
-        self.look_up(None, ids).await
+        Ok(self.look_up(None, (None, None), ids).await?.entries)
     }
 
     /// The entries, accepted or refused, that own any of 1 to 10,000 of one sender's IDs, in the
     /// order asked. A bank is shown only those that it sent or that name an account of its own.
     pub async fn transfers_from(&self, sender: Sender, ids: &[Uuid]) -> Result<Vec<Entry>> {
-        self.look_up(Some(sender), ids).await
+        Ok(self.look_up(Some(sender), (None, None), ids).await?.entries)
+    }
+
+    /// Like [`transfers`](Self::transfers), but it can search any range of time, and says what it
+    /// cannot know.
+    pub async fn search_transfers(&self, search: Search, ids: &[Uuid]) -> Result<Found> {
+        let times = (
+            search.since.map(nanos_since_1970),
+            search.until.map(nanos_since_1970),
+        );
+        self.look_up(search.sender, times, ids).await
     }
 
     /// Up to `limit` (at most 10,000) of an account's transfers, from the newest or from below a
@@ -360,7 +446,12 @@ impl Client {
         }))
     }
 
-    async fn look_up(&self, sender: Option<Sender>, ids: &[Uuid]) -> Result<Vec<Entry>> {
+    async fn look_up(
+        &self,
+        sender: Option<Sender>,
+        (since, until): (Option<u64>, Option<u64>),
+        ids: &[Uuid],
+    ) -> Result<Found> {
         let own_only = sender == Some(Sender::Own);
         let sender_bank = match sender {
             None | Some(Sender::Own) => None,
@@ -373,10 +464,22 @@ impl Client {
                 ids,
                 own_only,
                 sender_bank,
+                since,
+                until,
                 ..Default::default()
             };
             let answer = services.ledger.get_transfers(request).await?;
-            Entry::all_from_wire(&answer.view().entries).ok_or_else(Failure::nonsense)
+            let found = answer.view();
+            let not_in_window: Option<_> = found
+                .not_in_window
+                .iter()
+                .map(|id| id_from_wire(id))
+                .collect();
+            Ok(Found {
+                entries: Entry::all_from_wire(&found.entries).ok_or_else(Failure::nonsense)?,
+                not_in_window: not_in_window.ok_or_else(Failure::nonsense)?,
+                window_start: found.window_start,
+            })
         })
         .await
     }

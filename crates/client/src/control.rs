@@ -7,7 +7,8 @@ use serde::Serialize;
 
 use crate::error::{Result, require};
 
-/// An instruction from the operator, which is logged like any other write.
+/// An instruction from the operator, which is logged like any other write, or one that the cluster
+/// logs by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Control {
@@ -44,6 +45,22 @@ pub enum Control {
     Open {
         /// From a replica's status. With any other, the outcome is `NotPermitted`.
         incarnation: u64,
+    },
+    /// The least that the ID window holds. Only the cluster logs this.
+    SetIdWindow {
+        /// By the cluster's clock.
+        seconds: u32,
+        /// It holds this many entries too, however old they are.
+        entries: u64,
+    },
+    /// History leaves the ID window. Only the cluster logs this.
+    MoveHorizon {
+        /// The entries up to here no longer own their transfer IDs.
+        position: u64,
+        /// A transfer that is dated at or before this is too old. In nanoseconds since 1970.
+        time: u64,
+        /// How many of the archive's epochs have left the window.
+        epochs: u32,
     },
 }
 
@@ -91,6 +108,10 @@ pub struct LimitValue {
 impl Control {
     /// Checks the rules of form, as sending it would.
     pub fn check(&self) -> Result<()> {
+        require(
+            !matches!(self, Self::SetIdWindow { .. } | Self::MoveHorizon { .. }),
+            "only the cluster can change the ID window",
+        )?;
         require(
             !matches!(self, Self::Restored { .. }),
             "only `mendlog restore` can log a restore",
@@ -144,6 +165,23 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::SetIdWindow { seconds, entries } => api::SetIdWindow {
+                seconds,
+                entries,
+                ..Default::default()
+            }
+            .into(),
+            Self::MoveHorizon {
+                position,
+                time,
+                epochs,
+            } => api::MoveHorizon {
+                position,
+                time,
+                epochs,
+                ..Default::default()
+            }
+            .into(),
         };
         api::Control {
             kind,
@@ -175,6 +213,15 @@ impl Control {
             },
             api::control::KindView::Open(open) => Self::Open {
                 incarnation: open.incarnation,
+            },
+            api::control::KindView::SetIdWindow(window) => Self::SetIdWindow {
+                seconds: window.seconds,
+                entries: window.entries,
+            },
+            api::control::KindView::MoveHorizon(to) => Self::MoveHorizon {
+                position: to.position,
+                time: to.time,
+                epochs: to.epochs,
             },
         })
     }

@@ -29,6 +29,9 @@ pub enum Outcome {
     Overflow,
     ChainFailed,
     TooManyHolds,
+    /// Its date is outside the ID window, so the ledger cannot tell whether it was sent before. If
+    /// it was, it may have moved money then.
+    TooOld,
     HoldIdInUse,
 }
 
@@ -46,6 +49,7 @@ impl fmt::Display for Outcome {
             Self::Overflow => "the amount or a balance would be too large",
             Self::ChainFailed => "another transfer of its chain was refused",
             Self::TooManyHolds => "a limit on open holds has been reached",
+            Self::TooOld => "its date is before the ID window, or over an hour in the future",
             Self::HoldIdInUse => {
                 "another sender has an open hold with this ID between these accounts"
             }
@@ -68,6 +72,7 @@ impl Outcome {
             api::Outcome::Overflow => Self::Overflow,
             api::Outcome::ChainFailed => Self::ChainFailed,
             api::Outcome::TooManyHolds => Self::TooManyHolds,
+            api::Outcome::TooOld => Self::TooOld,
             api::Outcome::HoldIdInUse => Self::HoldIdInUse,
         })
     }
@@ -86,11 +91,13 @@ pub struct Receipt {
 }
 
 impl Receipt {
-    /// The position if it was accepted, and otherwise [`Error::Refused`] or [`Error::IdConflict`].
+    /// The position if it was accepted, and otherwise [`Error::Refused`], [`Error::IdConflict`] or
+    /// [`Error::TooOld`].
     pub fn accepted(self) -> Result<u64> {
         match self.outcome {
             Outcome::Accepted => Ok(self.position),
             Outcome::DuplicateId => Err(Error::IdConflict(self)),
+            Outcome::TooOld => Err(Error::TooOld(self)),
             _ => Err(Error::Refused(self)),
         }
     }
@@ -130,13 +137,13 @@ impl Receipts {
             })
     }
 
-    /// The first item's position if all were accepted. Otherwise it is [`Error::IdConflict`] if any
-    /// item has one, or else [`Error::Refused`] for the first that was refused on its own account.
-    /// Items outside its chain may well have been accepted, so do not send them all again under new
-    /// IDs.
+    /// The first item's position if all were accepted. Otherwise it is [`Error::IdConflict`] or
+    /// [`Error::TooOld`] if any item has one, or else [`Error::Refused`] for the first that was
+    /// refused on its own account. Items outside its chain may well have been accepted, so do not
+    /// send them all again under new IDs.
     pub fn all_accepted(&self) -> Result<u64> {
         let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
-            Outcome::DuplicateId => 0,
+            Outcome::DuplicateId | Outcome::TooOld => 0,
             Outcome::ChainFailed => 2,
             Outcome::Accepted => 3,
             _ => 1,

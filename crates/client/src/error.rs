@@ -25,6 +25,11 @@ pub enum Error {
     /// one did not run, but that transfer may have moved money: look it up before you pay again.
     #[error("the ID is already used by a different transfer or an open account (logged at position {})", .0.position)]
     IdConflict(Receipt),
+    /// The transfer's date is outside the ID window. It did not run now, but may have when it was
+    /// first sent: find out with [`Client::search_transfers`](crate::Client::search_transfers)
+    /// before you pay again.
+    #[error("the transfer's date is outside the ID window, so it may have run before (logged at position {})", .0.position)]
+    TooOld(Receipt),
     /// The write may have run, and may yet: no answer came, or its ID was used and the look-up
     /// failed. Do not send it afresh under new IDs. Pass this to
     /// [`Client::resolve`](crate::Client::resolve) to find out.

@@ -12,28 +12,49 @@ use uuid::Uuid;
 
 use crate::{Entry, Operation, Outcome, Receipt, Receipts, Transfer};
 
-/// The transfers that own some of the caller's IDs, and what came of them.
-pub(crate) struct Owners(HashMap<Uuid, (Transfer, Receipt)>);
+/// The transfers that own some of the caller's IDs, and what came of them. An ID that has left the
+/// window and been used again has had several.
+#[derive(Default)]
+pub(crate) struct Owners(HashMap<Uuid, Vec<(Transfer, Receipt)>>);
 
 impl Owners {
     /// The entries must all be the caller's own.
     pub fn new(entries: Vec<Entry>) -> Self {
-        let owners = entries.into_iter().filter_map(|entry| {
-            let Operation::Transfer(transfer) = entry.operation? else {
-                return None;
-            };
-            let receipt = Receipt {
-                position: entry.position,
-                outcome: entry.outcome?,
-                earlier: true,
-            };
-            Some((transfer.id, (transfer, receipt)))
-        });
-        Self(owners.collect())
+        let mut owners = Self::default();
+        owners.extend(entries);
+        owners
+    }
+
+    /// Adds more of the caller's own entries.
+    pub fn extend(&mut self, entries: Vec<Entry>) {
+        for entry in entries {
+            if let (Some(Operation::Transfer(transfer)), Some(outcome)) =
+                (entry.operation, entry.outcome)
+            {
+                let receipt = Receipt {
+                    position: entry.position,
+                    outcome,
+                    earlier: true,
+                };
+                self.0
+                    .entry(transfer.id)
+                    .or_default()
+                    .push((transfer, receipt));
+            }
+        }
     }
 
     pub fn contains(&self, id: Uuid) -> bool {
         self.0.contains_key(&id)
+    }
+
+    /// The position of an owner that the ledger judged. One that was too old says nothing of what
+    /// came before it.
+    pub fn judged(&self, id: Uuid) -> Option<u64> {
+        let mut receipts = self.0.get(&id)?.iter().map(|(_, receipt)| receipt);
+        receipts
+            .find(|receipt| receipt.outcome != Outcome::TooOld)
+            .map(|receipt| receipt.position)
     }
 
     /// For each transfer of one chain, its first receipt if it is the same as the owner of its ID.
@@ -42,8 +63,18 @@ impl Owners {
     /// with an earlier chain that was accepted, so those get `None`.
     pub fn first_receipts(&self, chain: &[Transfer]) -> Vec<Option<Receipt>> {
         let first_receipt = |transfer: &Transfer| {
-            let (owner, receipt) = self.0.get(&transfer.id)?;
-            (owner == transfer).then_some(*receipt)
+            let same = self
+                .0
+                .get(&transfer.id)?
+                .iter()
+                .filter(|(owner, _)| transfer.is_repeat_of(owner));
+            let receipts = same.map(|&(_, receipt)| receipt);
+            receipts.min_by_key(|it| {
+                (
+                    it.outcome != Outcome::Accepted,
+                    it.outcome == Outcome::TooOld,
+                )
+            })
         };
         let is_accepted =
             |receipt: &Option<Receipt>| receipt.is_some_and(|it| it.outcome == Outcome::Accepted);
@@ -55,6 +86,25 @@ impl Owners {
                 .for_each(|receipt| *receipt = None);
         }
         receipts
+    }
+
+    /// If any of these owners has an ID of the chain, the receipts that the ledger would have given
+    /// while it did.
+    pub fn conflict(&self, chain: &[Transfer]) -> Option<Vec<Receipt>> {
+        let owner = chain.iter().find_map(|transfer| self.judged(transfer.id))?;
+        let receipt = |transfer: &Transfer| match self.judged(transfer.id) {
+            Some(position) => Receipt {
+                position,
+                outcome: Outcome::DuplicateId,
+                earlier: false,
+            },
+            None => Receipt {
+                position: owner,
+                outcome: Outcome::ChainFailed,
+                earlier: false,
+            },
+        };
+        Some(chain.iter().map(receipt).collect())
     }
 
     /// Replaces the receipt of each duplicate that is the same as the owner of its ID.

@@ -55,7 +55,7 @@ mod route;
 mod transfer;
 
 pub use account::{Account, AccountId, AccountState};
-pub use client::{Client, Sender, Statement};
+pub use client::{Client, Found, Search, Sender, Statement};
 pub use control::{BankLimits, Control, Limit, LimitValue};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};

@@ -1,6 +1,6 @@
 //! Transfers, and how they cross the wire.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_api as api;
 use serde::Serialize;
@@ -54,14 +54,15 @@ impl TransferKind {
 
 /// A movement of money, or a step toward one.
 ///
-/// Each is made with a random ID. If a payment must survive a crash of *your* process, give it an
-/// ID that you have stored ([`Transfer::with_id`]): sent again with the same ID and contents, it
-/// runs once and gets its first outcome. That goes for a post or a void too, which has an ID of its
-/// own.
+/// Each is made with a random ID and today's date. If a payment must survive a crash of *your*
+/// process, give it an ID and a date that you have stored ([`Transfer::with_id_and_date`]): sent
+/// again with the same ID and contents, it runs once and gets its first outcome. That goes for a
+/// post or a void too, which has an ID of its own.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Transfer {
-    /// Each bank has its own IDs. Its first entry to use one owns it for good, even if it is
-    /// refused.
+    /// Each bank has its own IDs. Its first entry to use one owns it, even if it is refused, for as
+    /// long as that entry is in the ledger's ID window. That is for good if the ledger has no
+    /// archive.
     pub id: Uuid,
     /// What it does.
     #[serde(flatten)]
@@ -76,6 +77,10 @@ pub struct Transfer {
     pub linked: bool,
     /// The sender's own text, at most 35 bytes.
     pub reference: String,
+    /// When it was first made, in nanoseconds since 1970. Once its ID may have left the window, a
+    /// dated transfer gets [`Outcome::TooOld`](crate::Outcome::TooOld). One with no date would be
+    /// taken for a new payment.
+    pub created_at: Option<u64>,
 }
 
 impl Transfer {
@@ -90,6 +95,7 @@ impl Transfer {
             amount,
             linked: false,
             reference: String::new(),
+            created_at: Some(date_now()),
         }
     }
 
@@ -122,9 +128,25 @@ impl Transfer {
         }
     }
 
-    /// Gives it an ID of your own, such as the payment's UETR.
+    /// Gives it an ID of your own, such as the payment's UETR, and no date. Sent again after that
+    /// ID has left the window, it is paid again, unless you use
+    /// [`Client::resubmit`](crate::Client::resubmit).
     pub fn with_id(self, id: Uuid) -> Self {
-        Self { id, ..self }
+        Self {
+            id,
+            created_at: None,
+            ..self
+        }
+    }
+
+    /// Gives it an ID of your own, and the time at which you first made it. Give the same time
+    /// whenever you send it, and it is never paid twice.
+    pub fn with_id_and_date(self, id: Uuid, created_at: SystemTime) -> Self {
+        Self {
+            id,
+            created_at: Some(nanos_since_1970(created_at)),
+            ..self
+        }
     }
 
     /// Gives it a text for statements.
@@ -162,6 +184,10 @@ impl Transfer {
             self.reference.len() <= MAX_REFERENCE_BYTES,
             "the reference must be at most 35 bytes",
         )?;
+        require(
+            self.created_at != Some(0),
+            "a transfer's date must be after 1970",
+        )?;
         match self.kind {
             TransferKind::Immediate => Ok(()),
             TransferKind::Hold { timeout_seconds } => require(
@@ -173,6 +199,16 @@ impl Transfer {
             }
             TransferKind::Expire { .. } => require(false, "only the cluster can expire a hold"),
         }
+    }
+
+    /// Whether this is the same payment as `other`. Dates are left out, since a repeat may not know
+    /// the first one.
+    pub(crate) fn is_repeat_of(&self, other: &Self) -> bool {
+        *other
+            == Self {
+                created_at: other.created_at,
+                ..self.clone()
+            }
     }
 
     pub(crate) fn to_wire(&self) -> api::Transfer {
@@ -193,6 +229,7 @@ impl Transfer {
             timeout_seconds,
             linked: self.linked,
             reference: self.reference.clone(),
+            created_at: self.created_at.unwrap_or(0),
             ..Default::default()
         }
     }
@@ -216,8 +253,23 @@ impl Transfer {
             amount: wire.amount,
             linked: wire.linked,
             reference: wire.reference.to_owned(),
+            created_at: Some(wire.created_at).filter(|&date| date != 0),
         })
     }
+}
+
+/// The present time in whole seconds, which take the least room in the log.
+pub(crate) fn date_now() -> u64 {
+    let now = nanos_since_1970(SystemTime::now());
+    now - now % 1_000_000_000
+}
+
+pub(crate) fn nanos_since_1970(time: SystemTime) -> u64 {
+    let nanos = time
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_nanos();
+    nanos.try_into().unwrap_or(u64::MAX)
 }
 
 pub(crate) fn id_to_wire(id: Uuid) -> String {

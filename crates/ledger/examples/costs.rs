@@ -265,6 +265,7 @@ impl Bench {
                 credit,
                 amount,
                 linked: false,
+                created_at: None,
                 reference: Reference::EMPTY,
             })
         };
@@ -307,7 +308,7 @@ fn clients() {
                         number: request / count + 1,
                     };
                     assert_eq!(
-                        (clients.check(id), clients.insert(id)),
+                        (clients.check(id), clients.insert(id, 0)),
                         (Seen::New, TrackedBy::Kept)
                     );
                 }

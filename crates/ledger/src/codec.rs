@@ -5,11 +5,11 @@
 //! prefix: it runs to the end. Each operation has exactly one encoding, because a retry is told
 //! from a different request with the same ID by comparing bytes.
 
-use mendlog_base::{Hash, varint};
+use mendlog_base::{Hash, Position, Timestamp, varint};
 
 use crate::{
-    Account, AccountId, BankId, Control, Currency, Limit, Operation, Reference, Restored, SetLimit,
-    Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, Control, Currency, Horizon, IdWindow, Limit, Operation, Reference,
+    Restored, SetLimit, Transfer, TransferId, TransferKind,
 };
 
 const IMMEDIATE: u8 = 0;
@@ -21,17 +21,25 @@ const ACCOUNT: u8 = 5;
 /// The first byte of a control. The second byte gives the kind of control.
 const CONTROL: u8 = 6;
 const LINKED: u8 = 8;
+/// The transfer's date follows its amount: in four bytes if it is a whole number of seconds that
+/// fits, or else in eight.
+const DATED_IN_SECONDS: u8 = 16;
+const DATED_IN_NANOS: u8 = 32;
+const TRANSFER_FLAGS: u8 = LINKED | DATED_IN_SECONDS | DATED_IN_NANOS;
+const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// The second byte of each kind of control.
 const SET_LIMIT: u8 = 0;
+const SET_ID_WINDOW: u8 = 3;
+const MOVE_HORIZON: u8 = 4;
 const ARCHIVED: u8 = 6;
 const ACCEPT_ARCHIVE_LOSS: u8 = 7;
 const RESTORED: u8 = 8;
 const OPEN: u8 = 9;
 
 impl Operation {
-    /// The longest encoding: a post of the largest amount, with the longest reference.
-    pub const MAX_SIZE: usize = 1 + 16 + 8 + 8 + 9 + 16 + Reference::MAX_LENGTH;
+    /// The size of the longest: a dated post of the largest amount, with the longest reference.
+    pub const MAX_SIZE: usize = 1 + 16 + 8 + 8 + 9 + 8 + 16 + Reference::MAX_LENGTH;
 
     /// Appends the operation's encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -63,6 +71,14 @@ impl Operation {
                 out.extend_from_slice(&[CONTROL, OPEN]);
                 varint::put(out, *incarnation);
             }
+            Self::Control(Control::SetIdWindow(window)) => {
+                out.extend_from_slice(&[CONTROL, SET_ID_WINDOW]);
+                window.encode(out);
+            }
+            Self::Control(Control::MoveHorizon(horizon)) => {
+                out.extend_from_slice(&[CONTROL, MOVE_HORIZON]);
+                horizon.encode(out);
+            }
         }
     }
 
@@ -89,7 +105,8 @@ impl Operation {
                 ..,
             ] => false,
             [CONTROL, SET_LIMIT, limit, ..] => Limit::from_number(limit).is_none(),
-            [flags, ..] => flags & !LINKED > EXPIRE,
+            [CONTROL, SET_ID_WINDOW | MOVE_HORIZON, ..] => false,
+            [flags, ..] => flags & !TRANSFER_FLAGS > EXPIRE,
         }
     }
 }
@@ -112,6 +129,8 @@ impl Control {
             OPEN => Some(Self::Open {
                 incarnation: varint::take(bytes)?,
             }),
+            SET_ID_WINDOW => IdWindow::take(bytes).map(Self::SetIdWindow),
+            MOVE_HORIZON => Horizon::take(bytes).map(Self::MoveHorizon),
             _ => None,
         }
     }
@@ -148,6 +167,36 @@ impl SetLimit {
     }
 }
 
+impl IdWindow {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        varint::put(out, self.seconds.into());
+        varint::put(out, self.entries);
+    }
+
+    pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            seconds: take_u32(bytes)?,
+            entries: varint::take(bytes)?,
+        })
+    }
+}
+
+impl Horizon {
+    pub(crate) fn encode(&self, out: &mut Vec<u8>) {
+        varint::put(out, self.epochs.into());
+        varint::put(out, self.position.0);
+        varint::put(out, self.time.0);
+    }
+
+    pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            epochs: take_u32(bytes)?,
+            position: Position(varint::take(bytes)?),
+            time: Timestamp(varint::take(bytes)?),
+        })
+    }
+}
+
 impl Account {
     /// Appends the account's attributes to `out`.
     #[inline]
@@ -179,13 +228,24 @@ impl Transfer {
             TransferKind::Void { .. } => VOID,
             TransferKind::Expire { .. } => EXPIRE,
         };
-        out.push(if self.linked { kind | LINKED } else { kind });
+        let dated = match self.created_at.map(whole_seconds) {
+            None => 0,
+            Some(Some(_)) => DATED_IN_SECONDS,
+            Some(None) => DATED_IN_NANOS,
+        };
+        out.push(kind | dated | if self.linked { LINKED } else { 0 });
         if kind != EXPIRE {
             out.extend_from_slice(&self.id.0.to_be_bytes());
         }
         out.extend_from_slice(&self.debit.0.to_le_bytes());
         out.extend_from_slice(&self.credit.0.to_le_bytes());
         varint::put(out, self.amount);
+        if let Some(date) = self.created_at {
+            match whole_seconds(date) {
+                Some(seconds) => out.extend_from_slice(&seconds.to_le_bytes()),
+                None => out.extend_from_slice(&date.0.to_le_bytes()),
+            }
+        }
         if let TransferKind::Hold { timeout_seconds } = self.kind {
             varint::put(out, timeout_seconds.into());
         }
@@ -196,7 +256,7 @@ impl Transfer {
     }
 
     fn decode(flags: u8, mut bytes: &[u8]) -> Option<Self> {
-        let (kind, bytes) = (flags & !LINKED, &mut bytes);
+        let (kind, bytes) = (flags & !TRANSFER_FLAGS, &mut bytes);
         Some(Self {
             id: if kind == EXPIRE {
                 TransferId::NIL
@@ -206,6 +266,12 @@ impl Transfer {
             debit: take_account_id(bytes)?,
             credit: take_account_id(bytes)?,
             amount: varint::take(bytes)?,
+            created_at: match flags & (DATED_IN_SECONDS | DATED_IN_NANOS) {
+                0 => None,
+                DATED_IN_SECONDS => Some(take_date_in_seconds(bytes)?),
+                DATED_IN_NANOS => Some(take_date_in_nanos(bytes)?),
+                _ => return None,
+            },
             kind: match kind {
                 IMMEDIATE => TransferKind::Immediate,
                 HOLD => TransferKind::Hold {
@@ -259,4 +325,20 @@ pub(crate) fn take_transfer_id(bytes: &mut &[u8]) -> Option<TransferId> {
 
 fn take_account_id(bytes: &mut &[u8]) -> Option<AccountId> {
     take_array(bytes).map(u64::from_le_bytes).map(AccountId)
+}
+
+fn whole_seconds(date: Timestamp) -> Option<u32> {
+    let seconds = u32::try_from(date.0 / NANOS_PER_SECOND).ok()?;
+    date.0.is_multiple_of(NANOS_PER_SECOND).then_some(seconds)
+}
+
+fn take_date_in_seconds(bytes: &mut &[u8]) -> Option<Timestamp> {
+    let seconds = u32::from_le_bytes(take_array(bytes)?);
+    Some(Timestamp(u64::from(seconds) * NANOS_PER_SECOND))
+}
+
+/// A date that has the shorter encoding must use it.
+fn take_date_in_nanos(bytes: &mut &[u8]) -> Option<Timestamp> {
+    let date = Timestamp(u64::from_le_bytes(take_array(bytes)?));
+    whole_seconds(date).is_none().then_some(date)
 }

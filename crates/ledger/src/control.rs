@@ -7,7 +7,7 @@
 
 use mendlog_base::Hash;
 
-use crate::{BankId, Limit};
+use crate::{BankId, Horizon, IdWindow, Limit};
 
 /// One instruction from the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,13 +34,20 @@ pub enum Control {
         /// How many epochs, from the first.
         epochs: u32,
     },
+    /// Sets the size of the ID window, or later widens it. Only the cluster logs this.
+    SetIdWindow(IdWindow),
+    /// Lets history leave the ID window. Only the cluster logs this.
+    MoveHorizon(Horizon),
 }
 
 impl Control {
     /// Whether the cluster logs it by itself, outside any request. No request may contain such a
     /// control.
     pub fn is_cluster_written(&self) -> bool {
-        matches!(self, Self::Archived { .. })
+        matches!(
+            self,
+            Self::Archived { .. } | Self::SetIdWindow(_) | Self::MoveHorizon(_)
+        )
     }
 }
 

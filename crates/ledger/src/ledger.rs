@@ -10,8 +10,8 @@ use crate::holds::Holds;
 use crate::rules::EntryContext;
 use crate::snapshot::Scans;
 use crate::{
-    AccountHead, AccountId, BankId, Caller, Limits, Operation, Posting, Reference, Restores,
-    Transfer, TransferId, TransferKind,
+    AccountHead, AccountId, BankId, Caller, Control, Limits, Operation, Outcome, Posting,
+    Reference, Restores, Transfer, TransferId, TransferKind, WindowState,
 };
 
 /// How many operations are prefetched at a time: enough to overlap their misses, and few enough to
@@ -26,6 +26,7 @@ pub struct Ledger {
     pub(crate) limits: Arc<Limits>,
     /// Copied on write, like the limits.
     pub(crate) restores: Arc<Restores>,
+    pub(crate) window: WindowState,
     pub(crate) scans: Scans,
     /// The position of the last entry that may have changed anything.
     pub(crate) applied: Position,
@@ -40,6 +41,7 @@ impl Ledger {
             holds: Holds::new(seed),
             limits: Arc::default(),
             restores: Arc::default(),
+            window: WindowState::default(),
             scans: Scans::default(),
             applied: Position(0),
         }
@@ -55,7 +57,8 @@ impl Ledger {
     ///
     /// The operations must be well-formed, as those of a [`Request`](crate::Request) and decoded
     /// ones are. `taken` says for each whether an earlier entry from the same caller, in this
-    /// request or another, owns its transfer ID. It is ignored for accounts, controls and expiries.
+    /// request or another, owns its transfer ID. For a move of the horizon, it says that the
+    /// history before that horizon must not be forgotten yet. It is ignored for everything else.
     pub fn apply(
         &mut self,
         caller: Caller,
@@ -71,6 +74,10 @@ impl Ledger {
             self.applied
         );
         assert_eq!(operations.len(), taken.len());
+        let transfers = operations.iter().filter_map(Operation::as_transfer);
+        for created_at in transfers.filter_map(|transfer| transfer.created_at) {
+            self.window.note_date(created_at, time);
+        }
         // Skip prefetching for a single operation: there is nothing to overlap it with, and the
         // caller may already have prefetched it along with other requests.
         let mut prefetched = usize::from(operations.len() == 1);
@@ -95,8 +102,11 @@ impl Ledger {
                 [Operation::Transfer(transfer)] => {
                     out.push(self.run_alone(context, transfer, taken[done]))
                 }
+                [Operation::Control(Control::MoveHorizon(_))] if taken[done] => {
+                    out.push(Outcome::NotPermitted.into())
+                }
                 [Operation::Control(control)] => {
-                    out.push(self.run_control(caller, context.position, *control).into())
+                    out.push(self.run_control(context, *control).into())
                 }
                 _ => self.run_chain(context, chain, &taken[done..end], out),
             }
@@ -229,6 +239,25 @@ impl Ledger {
         self.holds.bytes()
     }
 
+    /// The ID window's policy and horizon.
+    pub fn window(&self) -> WindowState {
+        self.window
+    }
+
+    /// The position of the open hold that `sender` placed under this ID. It owns the ID, however
+    /// old it is.
+    pub fn open_hold(&self, sender: Caller, id: TransferId) -> Option<Position> {
+        self.holds.get(sender, id).map(|hold| hold.turn.position)
+    }
+
+    /// Brings what [`Self::open_hold`] will need for a few dozen IDs into the cache.
+    pub fn prefetch_open_holds(&self, ids: impl Iterator<Item = (Caller, TransferId)>) {
+        let ids = ids.filter(|&(sender, _)| self.holds.may_have_any_from(sender));
+        Burst::of(|burst| {
+            ids.for_each(|(sender, id)| self.holds.prefetch_index(sender, id, burst))
+        });
+    }
+
     /// The limits that are in force.
     pub fn limits(&self) -> &Arc<Limits> {
         &self.limits
@@ -253,6 +282,7 @@ impl Ledger {
             amount: hold.amount,
             linked: false,
             reference: Reference::EMPTY,
+            created_at: None,
         });
         expiries.collect()
     }

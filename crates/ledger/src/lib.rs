@@ -26,8 +26,9 @@ mod restores;
 mod rules;
 mod snapshot;
 mod validation;
+mod window;
 
-pub use clients::{ClientLimits, Clients, ClientsRestore, ClientsScan, Seen, TrackedBy};
+pub use clients::{Activity, ClientLimits, Clients, ClientsRestore, ClientsScan, Seen, TrackedBy};
 pub use control::{Control, Restored, SetLimit};
 pub use ledger::Ledger;
 pub use limits::{Limit, Limits};
@@ -40,3 +41,4 @@ pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
 pub use restores::{Restores, StaleCursor};
 pub use snapshot::{BadSnapshot, Restore, ScanId};
 pub use validation::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
+pub use window::{Horizon, IdWindow, MAX_DATE_LEAD, WindowState};

@@ -1,6 +1,7 @@
 //! The operations that a log entry can hold, their outcomes, and the types of their fields.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::Timestamp;
 
 use crate::Control;
 
@@ -177,6 +178,9 @@ pub struct Transfer {
     pub linked: bool,
     /// The sender's free text.
     pub reference: Reference,
+    /// When the sender first made it, if it says. A dated transfer is refused once it is too old to
+    /// be checked for being a duplicate.
+    pub created_at: Option<Timestamp>,
 }
 
 /// What one log entry asks the ledger to do.
@@ -200,8 +204,8 @@ impl Operation {
     }
 }
 
-/// The result of applying an operation, numbered as in the API. If several refusals apply, the one
-/// with the lowest number is given.
+/// Numbered as in the API. Where several refusals apply, the lowest is given, but `TooOld` comes
+/// second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -228,6 +232,8 @@ pub enum Outcome {
     ChainFailed = 10,
     /// The bank has reached a limit on open holds.
     TooManyHolds = 11,
+    /// The transfer is dated before the ID window, or far in the future.
+    TooOld = 12,
     /// The other possible sender has an open hold with this ID between the same accounts.
     HoldIdInUse = 15,
 }
@@ -247,6 +253,7 @@ impl Outcome {
             9 => Self::Overflow,
             10 => Self::ChainFailed,
             11 => Self::TooManyHolds,
+            12 => Self::TooOld,
             15 => Self::HoldIdInUse,
             _ => return None,
         })

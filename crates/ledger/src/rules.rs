@@ -58,25 +58,30 @@ impl Ledger {
     }
 
     /// Applies a control. Only the operator may send one.
-    pub(crate) fn run_control(
-        &mut self,
-        caller: Caller,
-        position: Position,
-        control: Control,
-    ) -> Outcome {
-        if caller != Caller::Operator {
+    pub(crate) fn run_control(&mut self, context: EntryContext, control: Control) -> Outcome {
+        if context.caller != Caller::Operator {
             return Outcome::NotPermitted;
         }
         match control {
             Control::SetLimit(change) => Arc::make_mut(&mut self.limits).set(change),
             Control::Restored(restored) => {
-                Arc::make_mut(&mut self.restores).restore(position, restored)
+                Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
             // These concern epochs, which the state machine around the ledger keeps track of.
             Control::Archived { .. } | Control::AcceptArchiveLoss { .. } => {}
             Control::Open { incarnation } => {
                 return Arc::make_mut(&mut self.restores).open(incarnation);
             }
+            Control::SetIdWindow(policy)
+                if !self.window.allows_policy(policy, context.position) =>
+            {
+                return Outcome::NotPermitted;
+            }
+            Control::SetIdWindow(policy) => self.window.policy = policy,
+            Control::MoveHorizon(to) if !self.window.allows(to, context.position, context.time) => {
+                return Outcome::NotPermitted;
+            }
+            Control::MoveHorizon(to) => self.window.horizon = to,
         }
         Outcome::Accepted
     }
@@ -130,12 +135,8 @@ impl Ledger {
                     made.iter().rev().for_each(|change| self.undo(change));
                     out.truncate(start);
                     out.extend(transfers.map(|(transfer, taken)| {
-                        let duplicate = is_duplicate(transfer, taken);
-                        Posting::from(if duplicate {
-                            Outcome::DuplicateId
-                        } else {
-                            Outcome::ChainFailed
-                        })
+                        let doubt = self.check_is_new(first.time, transfer, taken).err();
+                        Posting::from(doubt.unwrap_or(Outcome::ChainFailed))
                     }));
                     out[start + index] = refusal.into();
                     return;
@@ -158,7 +159,7 @@ impl Ledger {
         let &Transfer {
             id, kind, amount, ..
         } = transfer;
-        refuse_if(is_duplicate(transfer, taken), Outcome::DuplicateId)?;
+        self.check_is_new(context.time, transfer, taken)?;
 
         let debit = self
             .accounts
@@ -247,6 +248,24 @@ impl Ledger {
             opened,
             closed: closed.copied(),
         })
+    }
+
+    /// Refuses a transfer that may have been sent before. These refusals come before all others,
+    /// since any other tells the sender that no money has moved under the ID.
+    #[inline(always)]
+    fn check_is_new(
+        &self,
+        time: Timestamp,
+        transfer: &Transfer,
+        taken: bool,
+    ) -> Result<(), Outcome> {
+        refuse_if(is_duplicate(transfer, taken), Outcome::DuplicateId)?;
+        refuse_if(
+            transfer
+                .created_at
+                .is_some_and(|date| self.window.is_outside(date, time)),
+            Outcome::TooOld,
+        )
     }
 
     /// The open hold with this ID between these accounts. Only the debit account's bank and the

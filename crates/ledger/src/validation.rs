@@ -38,6 +38,7 @@ impl Operation {
             Self::Control(
                 Control::Open { .. } | Control::Archived { .. } | Control::AcceptArchiveLoss { .. },
             ) => None,
+            Self::Control(Control::SetIdWindow(_) | Control::MoveHorizon(_)) => None,
         }
     }
 }
@@ -100,12 +101,17 @@ impl Transfer {
             "amount must be from 1 to 2^63 - 1"
         } else if self.kind.closes() == Some(TransferId::NIL) {
             "hold_id must be a UUID other than nil"
+        } else if self.created_at.is_some_and(|date| date.0 == 0) {
+            "created_at must be after 1970, or left out"
         } else {
             return None;
         })
     }
 
     fn is_bare(&self) -> bool {
-        self.id == TransferId::NIL && !self.linked && self.reference == Reference::EMPTY
+        self.id == TransferId::NIL
+            && !self.linked
+            && self.reference == Reference::EMPTY
+            && self.created_at.is_none()
     }
 }

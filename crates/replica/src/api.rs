@@ -81,7 +81,9 @@ impl std::ops::Sub for ScrubReport {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Rejection {
     /// ALREADY_EXISTS.
-    #[error("this client_id and request_number were used for other contents; nothing ran")]
+    #[error(
+        "this client_id and request_number were used for other contents, or the number has lapsed; nothing ran"
+    )]
     NumberUsed,
     /// RESOURCE_EXHAUSTED.
     #[error("the cluster is overloaded: {0}; send the same request again later")]

@@ -204,7 +204,7 @@ pub(crate) enum Finished {
 
 pub(crate) enum StateMachineFinished {
     LogChecked(Walked<Hash>),
-    Manifests(Result<Manifests, Box<Unread>>),
+    Manifests(Result<Box<Manifests>, Box<Unread>>),
     Opening(Stepped<StateMachine>),
     ApplyPipeline(Progress),
     MaintenanceTask(u64, Stepped<Option<Manifest>>),

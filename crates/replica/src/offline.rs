@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Position, ReplicaId};
+use mendlog_ledger::IdWindow;
 use mendlog_state::Manifest;
 use mendlog_store::superblock::{Change, DirectoryId, Reading, Writer};
 use mendlog_store::{
@@ -24,20 +25,24 @@ const CACHE_BLOCKS: usize = 1024;
 
 /// Prepares a blank disk to take part in founding a cluster, which happens once all of its replicas
 /// have been formatted and started. Nothing else makes a blank disk that is not marked empty.
-/// `seed` must be fresh randomness: it gives the directory its ID.
+/// `seed` must be fresh randomness: it gives the directory its ID. The replica logs `id_window`
+/// when it leads, if the ledger will take it.
 pub fn format(
     disk: &dyn Disk,
     cluster: &Cluster,
     me: ReplicaId,
+    id_window: Option<IdWindow>,
     seed: u64,
 ) -> Result<(), OpenError> {
     if !disk.list()?.is_empty() {
         return Err(OpenError::NotEmpty);
     }
+    let mut state = State::default();
+    state.critical.id_window = id_window;
     let superblock = Superblock {
         cluster: cluster.clone(),
         me,
-        state: State::default(),
+        state,
     };
     let mut writer = Writer::new(DirectoryId(seed));
     superblock.write(disk, &mut writer, Change::Other)?;

@@ -196,6 +196,12 @@ pub enum Mark {
     AdoptedLackingAccountTables,
     /// A replica finished fetching the history before its checkpoint.
     HistoryFetched,
+    /// The primary logged a move of the ID window's horizon.
+    HorizonMoved,
+    /// An ID whose owner had left the window got a new one.
+    ForgottenIdReused,
+    /// A request was refused because its skipped number had lapsed.
+    NumberLapsed,
     /// A replica noticed a failed write or flush.
     WriteFailureSeen,
     /// A replica noticed that its disk was full.

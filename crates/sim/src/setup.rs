@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_ledger::IdWindow;
 use mendlog_replica::{Cluster, Tuning};
 use mendlog_store::Geometry;
 
@@ -23,6 +24,8 @@ pub struct Setup {
     pub replicas: u8,
     /// The sizes of log files, segments and tables.
     pub geometry: Geometry,
+    /// What the replicas are formatted with.
+    pub id_window: Option<IdWindow>,
     /// Every replica's timeouts and limits.
     pub tuning: Tuning,
     /// How many buckets the archive has: 0, 1 or 2.
@@ -56,6 +59,7 @@ impl Setup {
     pub fn of(replicas: u8) -> Self {
         Self {
             seed: 0,
+            id_window: None,
             replicas,
             geometry: Geometry::default(),
             tuning: Tuning {
@@ -139,6 +143,7 @@ impl Setup {
             seed,
             replicas,
             geometry,
+            id_window: None,
             tuning,
             buckets: 0,
             keep: Duration::MAX,

@@ -234,6 +234,7 @@ fn payment(rng: &mut Rng, accounts: u64) -> Operation {
         credit: AccountId((debit + rng.u64(..accounts - 1)) % accounts + 1),
         amount: rng.u64(1..1_000_000),
         linked: false,
+        created_at: None,
         reference: Reference::EMPTY,
     })
 }

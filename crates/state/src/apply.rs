@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Head, Position};
-use mendlog_ledger::{Caller, Clients, Operation, Outcome, Posting, TrackedBy};
+use mendlog_ledger::{Caller, Clients, Control, Operation, Outcome, Posting, TrackedBy};
 use mendlog_store::Damage;
 use parking_lot::RwLockWriteGuard;
 
 use crate::catalog::Catalog;
+use crate::client_table::Flush;
 use crate::feed::Recipients;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
@@ -20,7 +21,7 @@ use crate::outcome::OutcomeRecord;
 use crate::resolve::{Decoded, Findings, Group};
 use crate::snapshot::{Mark, Scan};
 use crate::state_machine::{State, Stats};
-use crate::{Resolved, StateMachine, account_table};
+use crate::{Resolved, StateMachine, account_table, id_window};
 
 /// The size of the first segment, in blocks. Each segment is twice as large as the previous one, up
 /// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and a bug in
@@ -77,7 +78,7 @@ impl StateMachine {
         );
         let (catalog, findings) =
             self.with_catalog(|catalog| Ok((catalog.clone(), self.refresh(catalog, batch)?)))?;
-        Ok(self.execute(catalog.open(), &batch.decoded, findings, None))
+        Ok(self.execute(&catalog, &batch.decoded, findings, None))
     }
 
     /// Like [`apply`](Self::apply), but only if that takes a short, bounded time. It returns `None`
@@ -100,18 +101,19 @@ impl StateMachine {
         // takes the write lock.
         let findings = self.refresh(&catalog, batch).ok()?;
         let locks = (self.0.state.try_write()?, self.0.clients.try_write()?);
-        Some(self.execute(catalog.open(), &batch.decoded, findings, Some(locks)))
+        Some(self.execute(&catalog, &batch.decoded, findings, Some(locks)))
     }
 
     /// The part of applying that cannot fail. If `locks` is `None`, it takes each lock itself and
     /// holds it as briefly as possible.
     fn execute(
         &self,
-        open: &OpenSegment,
+        catalog: &Catalog,
         decoded: &Decoded,
         mut findings: Findings,
         locks: Option<(RwLockWriteGuard<State>, RwLockWriteGuard<Clients>)>,
     ) -> Vec<RequestResult> {
+        let open = catalog.open();
         let head = decoded.batch.head();
         assert!(
             decoded.batch.follows(open.end()),
@@ -119,6 +121,13 @@ impl StateMachine {
             decoded.batch,
             open.end()
         );
+        let held = match &locks {
+            _ if catalog.horizon == 0 => Vec::new(),
+            Some((state, _)) => id_window::take_held_claims(&state.ledger, decoded, &mut findings),
+            None => {
+                id_window::take_held_claims(&self.0.state.read().ledger, decoded, &mut findings)
+            }
+        };
         open.claim(&findings.claims, |lost| {
             findings.taken[decoded.offset(lost)] = true
         });
@@ -127,13 +136,22 @@ impl StateMachine {
         // position must be in place before it is released.
         let (state, clients) = locks.unzip();
         let mut state = state.unwrap_or_else(|| self.0.state.write());
-        let mut results = self.run(&mut state, decoded, &findings);
+        let mut results = self.run(&mut state, catalog, decoded, &mut findings, &held);
         let clients = clients.unwrap_or_else(|| self.0.clients.write());
         Self::note_requests(clients, decoded, &findings, &mut results.keys);
         open.claim(&results.keys, |_| {});
         open.append(&decoded.batch, &results.records, &results.recipients);
         self.0.watches.tell(&decoded.operations);
         state.position = head.position;
+        let horizon = state.ledger.window().horizon.epochs;
+        if horizon != catalog.horizon {
+            self.0.maintenance.lock().move_horizon(horizon);
+        }
+        let ends_segment = self.ends_segment(open, head);
+        if ends_segment {
+            // Under the state's lock, so that a state hash at this position is the same everywhere.
+            self.flush_clients_if_due(open.number + 1, horizon);
+        }
         let stats = Stats::at(&state.ledger, state.archive);
         self.0
             .published
@@ -145,7 +163,7 @@ impl StateMachine {
 
         *self.0.stats.lock() = stats;
         self.0.maintenance.lock().account_tables_full = account_tables;
-        if self.ends_segment(open, head) {
+        if ends_segment {
             self.end_segment(open.number + 1, head, account_tables);
         }
         results.verdicts
@@ -157,11 +175,13 @@ impl StateMachine {
         head.blocks - open.start.blocks >= limit.min(FIRST_SEGMENT_BLOCKS << open.number.min(32))
     }
 
-    /// Returns whether `findings` cover every segment that is on disk, so that the rest of the
-    /// search needs no I/O.
+    /// Whether these findings cover every segment that is on disk, so that the rest of the search
+    /// is in memory. They must also have been made with the present horizon and clients.
     fn is_current(&self, catalog: &Catalog, findings: &Findings) -> bool {
         findings.state_machine.as_ptr() == Arc::as_ptr(&self.0)
             && findings.segments >= catalog.written()
+            && findings.horizon == catalog.horizon
+            && findings.clients_flushed_through == catalog.clients.flushed_through()
     }
 
     /// Updates a batch's findings for whatever has been applied since it was resolved, except for
@@ -186,12 +206,15 @@ impl StateMachine {
             Ok::<_, Damage>(found)
         };
         let known = findings.repeated.clone();
-        Self::mark_repeats(
+        // Whatever the client tables had to say has been taken into account.
+        let unsure = Self::mark_used(
             self.0.clients.read(),
             &decoded.groups,
             &mut findings.repeated,
-            |keys| look_up(unsearched, keys),
-        )?;
+        );
+        Self::mark_spilled(&unsure, &mut findings.repeated, |keys| {
+            look_up(unsearched, keys)
+        })?;
         if findings.repeated != known {
             findings.claims.retain(|&(_, position)| {
                 !findings.repeated[decoded
@@ -208,7 +231,16 @@ impl StateMachine {
         Ok(findings)
     }
 
-    fn run(&self, state: &mut State, decoded: &Decoded, findings: &Findings) -> Results {
+    /// `held` has the claims, in order, to the IDs of holds that were open when the batch began.
+    fn run(
+        &self,
+        state: &mut State,
+        catalog: &Catalog,
+        decoded: &Decoded,
+        findings: &mut Findings,
+        held: &[(Key, Position)],
+    ) -> Results {
+        let mut held = held.iter().copied().peekable();
         let State {
             ledger, archive, ..
         } = state;
@@ -238,7 +270,21 @@ impl StateMachine {
                 prefetched = group.operations.start + PREFETCH_WINDOW;
             }
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
-            let taken = &findings.taken[offset..][..operations.len()];
+            let taken = &mut findings.taken[offset..][..operations.len()];
+            let end = group.first + operations.len() as u64;
+            while let Some((key, position)) = held.next_if(|&(_, position)| position < end) {
+                let nth = (position - group.first) as usize;
+                let id = operations[nth].as_transfer().map(|transfer| transfer.id);
+                taken[nth] = id.is_some_and(|id| ledger.open_hold(caller, id).is_some());
+                if !taken[nth] {
+                    catalog
+                        .open()
+                        .claim(&[(key, position)], |_| taken[nth] = true);
+                }
+            }
+            if let [Operation::Control(Control::MoveHorizon(to))] = *operations {
+                taken[0] = !id_window::is_sound(to, catalog, ledger.window(), *archive);
+            }
             postings.clear();
             ledger.apply(caller, time, group.first, operations, taken, &mut postings);
             if caller == Caller::Operator && matches!(operations[0], Operation::Control(_)) {
@@ -262,20 +308,31 @@ impl StateMachine {
         findings: &Findings,
         keys: &mut Vec<(Key, Position)>,
     ) {
-        for (group, _) in decoded
-            .groups
-            .iter()
-            .zip(&findings.repeated)
-            .filter(|(_, repeated)| !**repeated)
-        {
-            let Some(id) = group.request else { continue };
+        for (nth, group) in decoded.groups.iter().enumerate() {
+            let Some(id) = group.request.filter(|_| !findings.repeated[nth]) else {
+                continue;
+            };
+            let flushed = findings.highest_flushed.get(&nth).copied().unwrap_or(0);
             let owns_first_id = matches!(
                 decoded.operations[group.operations.start],
                 Operation::Transfer(_)
             ) && !findings.taken[decoded.offset(group.first)];
-            if clients.insert(id) == TrackedBy::Spilled || !owns_first_id {
+            if clients.insert(id, flushed) == TrackedBy::Spilled || !owns_first_id {
                 keys.push((Key::request(id), group.first));
             }
+        }
+    }
+
+    /// At the end of an epoch, or of a segment that leaves too many clients in memory, hands what
+    /// the clients have used over to the client tables.
+    fn flush_clients_if_due(&self, segments: u32, horizon: u32) {
+        let epoch_segments = self.0.store.geometry().epoch_segments();
+        // The lock is held until the rows are in the catalog, so that readers miss no client.
+        let mut clients = self.0.clients.write();
+        if segments.is_multiple_of(epoch_segments) || clients.is_crowded() {
+            let epoch = (segments - 1) / epoch_segments;
+            let flush = Flush::new(segments, epoch, clients.flush(epoch, horizon));
+            self.0.maintenance.lock().add_client_flush(flush);
         }
     }
 
@@ -372,6 +429,7 @@ mod tests {
             credit: AccountId(2),
             amount: 3,
             linked: false,
+            created_at: None,
             reference: Reference::EMPTY,
         };
         let id = RequestId {

@@ -6,9 +6,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_base::Position;
-use mendlog_store::{Damage, Store};
+use mendlog_base::{Head, Position};
+use mendlog_store::{Damage, Geometry, Store, Table};
 
+use crate::client_table::ClientTables;
 use crate::index::{self, Key, Run};
 use crate::open_segment::OpenSegment;
 use crate::{Epoch, SegmentIndex};
@@ -16,14 +17,34 @@ use crate::{Epoch, SegmentIndex};
 /// The segments, epochs and runs that make up history at one moment.
 #[derive(Clone)]
 pub(crate) struct Catalog {
+    pub geometry: Geometry,
+    /// How many epochs have left the ID window.
+    pub horizon: u32,
+    pub clients: ClientTables,
     /// The epochs whose base checkpoints have been made, from the first.
     pub epochs: Arc<[Epoch]>,
     /// The newest written segments, without gaps. Earlier ones are found through `epochs`.
     pub segments: Arc<[SegmentIndex]>,
-    /// The runs, oldest first. Together they index every written segment.
+    /// Between them they index all the segments that have been written since the horizon, oldest
+    /// first. Runs from before it stay until their epochs have been merged.
     pub runs: Vec<Run>,
     /// The segments that are still in memory. The last one is being appended to.
     pub open_segments: Vec<Arc<OpenSegment>>,
+}
+
+/// The index of some consecutive epochs, oldest first.
+pub(crate) struct IndexPart<'a> {
+    /// The runs that are only in the archive.
+    pub unloaded: Vec<Table>,
+    pub runs: &'a [Run],
+    pub open_segments: &'a [Arc<OpenSegment>],
+}
+
+impl IndexPart<'_> {
+    /// For a part that reaches the end of the log: its open segments that have been finished.
+    fn finished(&self) -> &[Arc<OpenSegment>] {
+        &self.open_segments[..self.open_segments.len() - 1]
+    }
 }
 
 impl Catalog {
@@ -57,6 +78,63 @@ impl Catalog {
         }
     }
 
+    /// Drops the runs that are behind the horizon, once their epochs know where to find them.
+    pub fn drop_forgotten_runs(&mut self) {
+        let is_forgotten = |run: &&Run| {
+            let number = run.segments().start / self.geometry.epoch_segments();
+            number < self.horizon && self.epoch_run(number) == Some(run.table())
+        };
+        let count = self.runs.iter().take_while(is_forgotten).count();
+        self.runs.drain(..count);
+    }
+
+    /// The run that covers a whole epoch, once it has been merged.
+    pub fn epoch_run(&self, number: u32) -> Option<Table> {
+        self.epochs.get(number as usize)?.run
+    }
+
+    /// The head of the log after so many epochs, if it has come that far.
+    pub fn end_of_epochs(&self, count: u32) -> Option<Head> {
+        let Some(last) = count.checked_sub(1) else {
+            return Some(Head::GENESIS);
+        };
+        if let Some(epoch) = self.epochs.get(last as usize) {
+            return Some(epoch.end);
+        }
+        let next = count.checked_mul(self.geometry.epoch_segments())?;
+        let written = self.segments_in(next - 1..next).first();
+        let open = self.open_segments.iter().find(|it| it.number == next);
+        written.map(|it| it.end).or(open.map(|it| it.start))
+    }
+
+    /// The index of some epochs.
+    pub fn index_of(&self, epochs: Range<u32>) -> IndexPart<'_> {
+        let size = self.geometry.epoch_segments();
+        let run_at = |epoch: u32| {
+            let runs = &self.runs;
+            runs.partition_point(|run| run.segments().start / size < epoch)
+        };
+        let open_at = |epoch: u32| {
+            let open = &self.open_segments;
+            open.partition_point(|it| it.number / size < epoch)
+        };
+        let first_loaded = self
+            .runs
+            .first()
+            .map_or(self.written(), |run| run.segments().start);
+        let forgotten = epochs.start..epochs.end.min(first_loaded / size);
+        IndexPart {
+            unloaded: forgotten.filter_map(|it| self.epoch_run(it)).collect(),
+            runs: &self.runs[run_at(epochs.start)..run_at(epochs.end)],
+            open_segments: &self.open_segments[open_at(epochs.start)..open_at(epochs.end)],
+        }
+    }
+
+    /// The index of the ID window. None of it is unloaded.
+    pub fn window(&self) -> IndexPart<'_> {
+        self.index_of(self.horizon..u32::MAX)
+    }
+
     /// Returns the segment that is being appended to.
     pub fn open(&self) -> &OpenSegment {
         self.open_segments
@@ -69,14 +147,16 @@ impl Catalog {
         &self.open_segments[..self.open_segments.len() - 1]
     }
 
-    /// Looks keys up in all the segments before the open one.
+    /// Looks keys up in all the segments from the horizon to the open one, which is left out.
     pub fn look_up_finished(
         &self,
         store: &Store,
         keys: &[Key],
     ) -> Result<Vec<Option<Position>>, Damage> {
-        let mut found = index::look_up(store, &self.runs, keys)?;
-        self.finished()
+        let window = self.window();
+        let mut found = index::look_up(store, window.runs, keys)?;
+        window
+            .finished()
             .iter()
             .for_each(|open_segment| open_segment.look_up(keys, &mut found));
         Ok(found)
@@ -89,8 +169,10 @@ impl Catalog {
         store: &Store,
         keys: &[Key],
     ) -> Option<Vec<Option<Position>>> {
-        let mut found = index::look_up_cached(store, &self.runs, keys)?;
-        self.finished()
+        let window = self.window();
+        let mut found = index::look_up_cached(store, window.runs, keys)?;
+        window
+            .finished()
             .iter()
             .for_each(|open_segment| open_segment.look_up(keys, &mut found));
         Some(found)

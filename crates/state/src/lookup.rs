@@ -4,27 +4,100 @@
 //! sender gets that sender's entry alone. One that does not gets the caller's own entry if there is
 //! one, and otherwise every other sender's that the caller may see. Nothing picks one of those over
 //! another, so no bank can hide another's payment by using its ID first.
+//!
+//! Those queries search the ID window. `TransfersDuring` searches a range of time instead, in which
+//! one sender's ID may have had several owners in turn, and gives all that the caller may see.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 
-use mendlog_base::Position;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Caller, MAX_ITEMS, Operation, Outcome, TransferId};
 use mendlog_store::Damage;
 
 use crate::index::{AnyBankKey, Key};
 use crate::reader::LogReader;
-use crate::{Entry, StateMachine};
+use crate::{Entry, Found, StateMachine};
 
 impl StateMachine {
-    /// The entries up to `position` that answer `caller`'s look-up, in the order of `ids`.
+    /// Answers `caller`'s look-up in the ID window.
     pub(crate) fn transfers(
+        &self,
+        caller: Caller,
+        sender: Option<Caller>,
+        ids: &[TransferId],
+    ) -> Result<(Position, Found), Damage> {
+        let (position, (horizon, old_holds)) = self.with_ledger(|ledger| {
+            let horizon = ledger.window().horizon;
+            let mut old_holds = BTreeMap::new();
+            for &id in ids.iter().filter(|_| horizon.epochs > 0) {
+                let hold = ledger.open_hold(sender.unwrap_or(caller), id);
+                old_holds.extend(hold.filter(|&it| it <= horizon.position).map(|it| (id, it)));
+            }
+            (horizon, old_holds)
+        });
+        let window = horizon.epochs..u32::MAX;
+        let candidates = self.read(position, |reader| {
+            let owners = owners(reader, window.clone(), sender.unwrap_or(caller), ids)?;
+            let mut positions = Vec::new();
+            let mut not_own = Vec::new();
+            for (id, owner) in ids.iter().zip(owners) {
+                match owner.or(old_holds.get(id).copied()) {
+                    Some(position) => positions.push(position),
+                    None => not_own.push(*id),
+                }
+            }
+            if sender.is_none() {
+                positions.extend(all_owners(reader, window.clone(), not_own)?);
+            }
+            Ok(positions)
+        })?;
+        let visible = self.visible_at(position, caller, sender, candidates)?;
+        Ok((
+            position,
+            Found::Transfers(in_order_asked(visible, ids), horizon),
+        ))
+    }
+
+    /// Answers `caller`'s look-up among the entries that were logged at these times.
+    pub(crate) fn transfers_during(
+        &self,
+        caller: Caller,
+        sender: Option<Caller>,
+        ids: &[TransferId],
+        times: &RangeInclusive<Timestamp>,
+    ) -> Result<(Position, Found), Damage> {
+        let (position, horizon) = self.with_ledger(|ledger| ledger.window().horizon);
+        let candidates = self.read(position, |reader| {
+            let mut positions = Vec::new();
+            for epochs in epochs_during(reader, horizon.epochs, times) {
+                match sender {
+                    Some(sender) => {
+                        positions.extend(owners(reader, epochs, sender, ids)?.into_iter().flatten())
+                    }
+                    None => positions.extend(all_owners(reader, epochs, ids.to_vec())?),
+                }
+            }
+            Ok(positions)
+        })?;
+        let mut visible = self.visible_at(position, caller, sender, candidates)?;
+        visible.retain(|entry| times.contains(&entry.time));
+        Ok((
+            position,
+            Found::Transfers(in_order_asked(visible, ids), horizon),
+        ))
+    }
+
+    /// Those of the entries at some positions that `caller` is shown.
+    fn visible_at(
         &self,
         position: Position,
         caller: Caller,
         sender: Option<Caller>,
-        ids: &[TransferId],
+        mut candidates: Vec<Position>,
     ) -> Result<Vec<Entry>, Damage> {
-        let candidates = self.read(position, |reader| candidates(reader, caller, sender, ids))?;
+        candidates.sort_unstable();
+        candidates.dedup();
         let mut visible = Vec::new();
         // Filter in chunks, to bound memory: there can be a candidate for every ID at every bank.
         for candidates in candidates.chunks(MAX_ITEMS) {
@@ -42,39 +115,52 @@ impl StateMachine {
             visible.extend(own);
             visible.extend(self.visible_entries(caller, others));
         }
-        Ok(in_order_asked(visible, ids))
+        Ok(visible)
     }
 }
 
-/// Returns the positions of the entries that may answer a look-up, in ascending order.
-fn candidates(
+/// The stretches of the log that have entries from these times, in each of which an ID has at most
+/// one owner: single epochs before the horizon, and then the whole window.
+fn epochs_during(
     reader: &LogReader,
-    caller: Caller,
-    sender: Option<Caller>,
-    ids: &[TransferId],
-) -> Result<Vec<Position>, Damage> {
-    let look_up = |sender, ids: &[TransferId]| {
-        reader.look_up(
-            &ids.iter()
-                .map(|&id| Key::transfer(sender, id))
-                .collect::<Vec<_>>(),
-        )
+    horizon: u32,
+    times: &RangeInclusive<Timestamp>,
+) -> Vec<Range<u32>> {
+    let time_after = |epochs| reader.catalog.end_of_epochs(epochs).map(|end| end.time);
+    let overlaps = |epochs: &Range<u32>| {
+        time_after(epochs.start).is_some_and(|start| start <= *times.end())
+            && time_after(epochs.end).is_none_or(|end| end >= *times.start())
     };
-    let owners = look_up(sender.unwrap_or(caller), ids)?;
-    let mut positions: Vec<Position> = owners.iter().copied().flatten().collect();
-    if sender.is_none() {
-        let not_own = ids.iter().zip(&owners).filter(|(_, owner)| owner.is_none());
-        let mut not_own: Vec<TransferId> = not_own.map(|(&id, _)| id).collect();
-        not_own.sort_unstable();
-        not_own.dedup();
-        if caller != Caller::Operator {
-            positions.extend(look_up(Caller::Operator, &not_own)?.into_iter().flatten());
-        }
-        let keys: Vec<AnyBankKey> = not_own.into_iter().map(AnyBankKey::new).collect();
-        positions.extend(reader.look_up_any_bank(&keys)?);
-    }
-    positions.sort_unstable();
-    positions.dedup();
+    let forgotten = (0..horizon).map(|epoch| epoch..epoch + 1);
+    forgotten
+        .chain(std::iter::once(horizon..u32::MAX))
+        .filter(overlaps)
+        .collect()
+}
+
+/// For each ID, the position of one sender's entry in these epochs.
+fn owners(
+    reader: &LogReader,
+    epochs: Range<u32>,
+    sender: Caller,
+    ids: &[TransferId],
+) -> Result<Vec<Option<Position>>, Damage> {
+    let keys: Vec<Key> = ids.iter().map(|&id| Key::transfer(sender, id)).collect();
+    reader.look_up_in(epochs, &keys)
+}
+
+/// The positions of every sender's entries with these IDs in these epochs, in no order.
+fn all_owners(
+    reader: &LogReader,
+    epochs: Range<u32>,
+    mut ids: Vec<TransferId>,
+) -> Result<Vec<Position>, Damage> {
+    ids.sort_unstable();
+    ids.dedup();
+    let of_operator = owners(reader, epochs.clone(), Caller::Operator, &ids)?;
+    let keys: Vec<AnyBankKey> = ids.into_iter().map(AnyBankKey::new).collect();
+    let mut positions = reader.look_up_any_bank(epochs, &keys)?;
+    positions.extend(of_operator.into_iter().flatten());
     Ok(positions)
 }
 

@@ -14,6 +14,7 @@ use mendlog_base::Position;
 use mendlog_store::{Geometry, Table, TableKind, TableName};
 
 use crate::catalog::Catalog;
+use crate::client_table::Flush;
 use crate::epoch::SegmentRow;
 use crate::index::Run;
 use crate::index::schedule::{self, Span};
@@ -32,6 +33,8 @@ const LARGE_MERGE: usize = 64;
 /// With this many snapshots unwritten, applying waits. Each holds the old balances of the accounts
 /// that have changed since it began, and base checkpoints cannot be skipped.
 const MAX_OPEN_SNAPSHOTS: usize = 4;
+/// With this many flushes of clients unwritten, applying waits, since each is held in memory.
+const MAX_PENDING_FLUSHES: usize = 4;
 
 /// The kinds of [`MaintenanceTask`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +45,8 @@ pub enum MaintenanceKind {
     Merge,
     /// Writing an account table.
     AccountTable,
+    /// Writing a flush of the clients in memory, merged with the newest client tables.
+    ClientTable,
     /// Writing a checkpoint's snapshot or manifest.
     Checkpoint,
 }
@@ -78,6 +83,11 @@ pub(crate) struct Maintenance {
     enrolling: bool,
     /// The segment count of the newest complete checkpoint.
     checkpointed: u32,
+    /// That checkpoint's horizon in epochs, and its client tables.
+    checkpointed_horizon: u32,
+    checkpointed_clients: Vec<Table>,
+    /// Whether the next client table is being written.
+    is_writing_clients: bool,
     /// The checkpoints in progress, oldest first. All but the first are base checkpoints.
     checkpoints: VecDeque<Making>,
     /// The next checkpoint is skipped if it falls due before this position.
@@ -95,6 +105,10 @@ struct Making {
     segments: u32,
     account_tables: u32,
     archive: ArchiveMarks,
+    /// How many epochs had left the ID window.
+    horizon: u32,
+    /// Once every flush of clients up to this checkpoint has been written.
+    client_tables: Option<Vec<Table>>,
     /// The view to snapshot. `None` once the task that writes it has been handed out.
     scan: Option<Scan>,
     /// The snapshot, once it is on disk. The manifest then waits for the segments, runs and account
@@ -113,6 +127,7 @@ impl StateMachine {
         let maintenance = &mut *self.0.maintenance.lock();
         self.segment_task(maintenance)
             .or_else(|| self.account_table_task(maintenance))
+            .or_else(|| self.client_table_task(maintenance))
             .or_else(|| self.checkpoint_task(maintenance))
             .or_else(|| self.merge_task(maintenance))
     }
@@ -142,14 +157,16 @@ impl StateMachine {
             .iter()
             .filter(|making| making.snapshot.is_none())
             .count();
+        let flushes = maintenance.catalog.clients.pending.len();
+        let late = late || flushes > 1;
+        let must_wait = open_snapshots >= MAX_OPEN_SNAPSHOTS || flushes >= MAX_PENDING_FLUSHES;
         let waiting = maintenance.catalog.finished().len().saturating_sub(1);
         let is_crowded = waiting > 0
             && maintenance
                 .merging
                 .iter()
                 .any(|output| output.len() >= LARGE_MERGE);
-        (waiting + usize::from(is_crowded))
-            .max(usize::from(late) + usize::from(open_snapshots >= MAX_OPEN_SNAPSHOTS))
+        (waiting + usize::from(is_crowded)).max(usize::from(late) + usize::from(must_wait))
     }
 
     /// Returns the segments, and the runs and account tables, that are complete on disk and in use.
@@ -160,6 +177,7 @@ impl StateMachine {
         let others = maintenance
             .runs()
             .chain(maintenance.account_tables.iter().copied())
+            .chain(maintenance.catalog.clients.tables.iter().copied())
             .collect();
         drop(maintenance);
         (segments.to_vec(), others)
@@ -173,6 +191,10 @@ impl StateMachine {
         match name.kind {
             TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
             TableKind::Run => maintenance.needs_run(name),
+            TableKind::Clients => {
+                let mut listed = maintenance.checkpointed_clients.iter();
+                name.end > maintenance.checkpointed || listed.any(|table| table.name == name)
+            }
             TableKind::Snapshot | TableKind::Manifest => name.end >= maintenance.checkpointed,
         }
     }
@@ -247,6 +269,7 @@ impl StateMachine {
                 catalog.segments = segments;
                 catalog.runs.push(run);
                 catalog.open_segments.remove(0);
+                catalog.drop_forgotten_runs();
             });
         }
     }
@@ -299,6 +322,23 @@ impl StateMachine {
         ))
     }
 
+    /// One at a time, since each table may be an input of the next.
+    fn client_table_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        if maintenance.is_writing_clients {
+            return None;
+        }
+        let writing = maintenance.catalog.clients.write_next(&self.0.store)?;
+        maintenance.is_writing_clients = true;
+        let install = |state_machine: &Self, table| {
+            let mut maintenance = state_machine.0.maintenance.lock();
+            maintenance.is_writing_clients = false;
+            maintenance.revise_catalog(|catalog| catalog.clients.install(table));
+            maintenance.note_client_tables();
+            None
+        };
+        Some(self.task(MaintenanceKind::ClientTable, writing, install))
+    }
+
     /// Returns the next checkpoint task. Snapshots start at once. Manifests are written in order,
     /// since each names the base checkpoints before it.
     fn checkpoint_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
@@ -314,11 +354,14 @@ impl StateMachine {
             .front()
             .filter(|making| !making.is_listing)?;
         let (segments, snapshot) = (making.segments, making.snapshot?);
-        let listed = schedule::runs(segments, maintenance.geometry);
-        let runs = listed
+        // The manifest names the runs behind its horizon too, in their epochs, so it waits for all.
+        let geometry = maintenance.geometry;
+        let mut runs = schedule::runs_after(maintenance.checkpointed_horizon, segments, geometry)
             .iter()
             .map(|span| maintenance.run(span))
-            .collect::<Option<_>>()?;
+            .collect::<Option<Vec<_>>>()?;
+        runs.retain(|run| run.name.first / geometry.epoch_segments() >= making.horizon);
+        let client_tables = making.client_tables.clone()?;
         let account_tables = maintenance
             .account_tables
             .get(..making.account_tables as usize)?
@@ -330,6 +373,7 @@ impl StateMachine {
             segments: Vec::new(),
             runs,
             account_tables,
+            client_tables,
             snapshot,
             archive: making.archive,
         };
@@ -364,6 +408,8 @@ impl StateMachine {
                 let mut maintenance = state_machine.0.maintenance.lock();
                 maintenance.checkpoints.pop_front();
                 maintenance.checkpointed = count;
+                maintenance.checkpointed_horizon = manifest.horizon(maintenance.geometry);
+                maintenance.checkpointed_clients = manifest.client_tables.clone();
                 if manifest.epochs.len() > maintenance.catalog.epochs.len() {
                     let epochs = maintenance
                         .catalog
@@ -455,6 +501,9 @@ impl Maintenance {
     pub fn new(geometry: Geometry, catalog: Catalog, account_tables: Vec<Table>) -> Self {
         Self {
             checkpointed: catalog.written(),
+            checkpointed_horizon: catalog.horizon,
+            checkpointed_clients: catalog.clients.tables.clone(),
+            is_writing_clients: false,
             merged_through: catalog.written(),
             halves_begun: 2 * catalog.written(),
             catalog: Arc::new(catalog),
@@ -487,6 +536,8 @@ impl Maintenance {
                 segments: next.number,
                 account_tables: self.account_tables_full,
                 archive,
+                horizon: self.catalog.horizon,
+                client_tables: None,
                 scan,
                 snapshot: None,
 
@@ -494,7 +545,32 @@ impl Maintenance {
                 late: false,
             });
         }
+        self.note_client_tables();
         self.revise_catalog(|catalog| catalog.open_segments.push(Arc::new(next)));
+    }
+
+    /// From now on, the ID window begins after so many epochs. The runs before that are dropped
+    /// when the next segment has been written, so that `apply` does not wait for their memory.
+    pub fn move_horizon(&mut self, epochs: u32) {
+        self.revise_catalog(|catalog| catalog.horizon = epochs);
+    }
+
+    /// Takes the rows of a flush of the clients in memory.
+    pub fn add_client_flush(&mut self, flush: Flush) {
+        self.revise_catalog(|catalog| catalog.clients.pending.push_back(Arc::new(flush)));
+    }
+
+    /// Gives the present client tables to each checkpoint that was waiting for just these.
+    fn note_client_tables(&mut self) {
+        let clients = &self.catalog.clients;
+        let next_flush = clients.pending.front().map(|flush| flush.segments);
+        for making in &mut self.checkpoints {
+            if next_flush.is_none_or(|segments| segments > making.segments) {
+                making
+                    .client_tables
+                    .get_or_insert_with(|| clients.tables.clone());
+            }
+        }
     }
 
     /// Takes the oldest in-memory segment's table and run, if both are written. No other can be
@@ -549,7 +625,7 @@ impl Maintenance {
 
     /// Whether all the runs that a checkpoint after so many segments lists have been made.
     fn has_runs_for(&self, segments: u32) -> bool {
-        schedule::runs(segments, self.geometry)
+        schedule::runs_after(self.checkpointed_horizon, segments, self.geometry)
             .iter()
             .all(|span| self.run(span).is_some())
     }
@@ -563,11 +639,16 @@ impl Maintenance {
     }
 
     fn run(&self, span: &Span) -> Option<Table> {
+        let of_epoch = self
+            .catalog
+            .epoch_run(span.start / self.geometry.epoch_segments());
         self.runs()
+            .chain(of_epoch)
             .find(|run| (run.name.first..run.name.end) == *span)
     }
 
     fn needs_run(&self, name: TableName) -> bool {
-        schedule::is_needed(&(name.first..name.end), self.checkpointed, self.geometry)
+        name.first / self.geometry.epoch_segments() >= self.checkpointed_horizon
+            && schedule::is_needed(&(name.first..name.end), self.checkpointed, self.geometry)
     }
 }

@@ -32,10 +32,12 @@ pub struct Manifest {
     /// The newest segments, without a gap: all since the last epoch, and those of the epochs that
     /// were above the store's floor when this was read.
     pub segments: Vec<SegmentIndex>,
-    /// The ID index's runs, oldest first.
+    /// Those of the ID window, oldest first.
     pub runs: Vec<Table>,
     /// Every account table, from the first.
     pub account_tables: Vec<Table>,
+    /// Oldest first.
+    pub client_tables: Vec<Table>,
     /// The snapshot of balances, holds and clients.
     pub snapshot: Table,
     /// What the log said about the archive at this point.
@@ -50,6 +52,7 @@ pub(crate) struct Listing {
     pub segments: Vec<SegmentRow>,
     pub runs: Vec<Table>,
     pub account_tables: Vec<Table>,
+    pub client_tables: Vec<Table>,
     pub snapshot: Table,
     /// What the log said about the archive at this point.
     pub archive: ArchiveMarks,
@@ -91,7 +94,7 @@ impl Manifest {
         let listing = Listing::try_from_slice(&bytes).ok();
         let manifest = listing.and_then(|listing| listing.into_manifest(table, store.geometry()));
         manifest
-            .filter(|it| it.checkpoint == checkpoint && it.is_whole())
+            .filter(|it| it.checkpoint == checkpoint && it.is_whole(store.geometry()))
             .ok_or_else(|| nonsense(table))
     }
 
@@ -135,6 +138,7 @@ impl Manifest {
     /// are not among them. Replicas remove the earlier ones sooner than the later ones.
     pub fn tables(&self) -> impl Iterator<Item = Table> {
         let older = self.runs.iter().rev().chain(&self.account_tables).copied();
+        let older = self.client_tables.iter().rev().copied().chain(older);
         [self.checkpoint.manifest, self.snapshot]
             .into_iter()
             .chain(older)
@@ -151,12 +155,28 @@ impl Manifest {
                 .sum::<u64>()
     }
 
-    /// Whether the account tables follow one another, and the runs cover exactly the segments.
-    fn is_whole(&self) -> bool {
-        let covered = self.runs.iter().try_fold(0, |end, run| {
-            (run.name.first == end).then_some(run.name.end)
-        });
-        covered == Some(self.checkpoint.manifest.name.end)
+    /// How many epochs had left the ID window.
+    pub fn horizon(&self, geometry: Geometry) -> u32 {
+        self.runs
+            .first()
+            .map_or(0, |run| run.name.first / geometry.epoch_segments())
+    }
+
+    /// Whether the tables of each kind follow one another, the runs cover exactly the segments
+    /// since the horizon, and each epoch before it has a run.
+    fn is_whole(&self, geometry: Geometry) -> bool {
+        let end_of = |tables: &[Table], start| {
+            tables.iter().try_fold(start, |end, table| {
+                (table.name.first == end && table.name.end > end).then_some(table.name.end)
+            })
+        };
+        let horizon = self.horizon(geometry);
+        let forgotten = self.epochs.get(..horizon as usize);
+        let segments = self.checkpoint.manifest.name.end;
+        let covered = end_of(&self.runs, horizon * geometry.epoch_segments());
+        forgotten.is_some_and(|epochs| epochs.iter().all(|epoch| epoch.run.is_some()))
+            && end_of(&self.client_tables, 0).is_some_and(|end| end <= segments)
+            && covered == Some(segments)
             && self
                 .account_tables
                 .iter()
@@ -237,6 +257,7 @@ impl Listing {
             segments,
             runs: self.runs,
             account_tables: self.account_tables,
+            client_tables: self.client_tables,
             snapshot: self.snapshot,
             archive: self.archive,
         })

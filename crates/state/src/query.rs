@@ -4,10 +4,13 @@
 //! Everything else is read from history up to that position. History never changes, so that part
 //! needs no lock.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use mendlog_base::Position;
-use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation, Restores, TransferId};
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{
+    AccountId, AccountState, BankId, Caller, Horizon, Operation, Restores, TransferId,
+};
 use mendlog_store::Damage;
 
 use crate::balances::ITEMS_PER_TURN;
@@ -27,6 +30,16 @@ pub enum Query {
     Transfers(Vec<TransferId>),
     /// The entries that own these IDs of one sender.
     TransfersFrom(Caller, Vec<TransferId>),
+    /// The entries that were logged at these times and have owned these IDs, in the ID window or
+    /// before it. Without a sender, they are the caller's own and those of others that it may see.
+    TransfersDuring {
+        /// Whose IDs are meant.
+        sender: Option<Caller>,
+        /// In the order in which they are answered.
+        ids: Vec<TransferId>,
+        /// By the cluster's clock.
+        times: RangeInclusive<Timestamp>,
+    },
     /// One page of an account's accepted transfers, newest first.
     Statement {
         /// The account.
@@ -57,7 +70,9 @@ impl Query {
     pub fn items(&self) -> usize {
         match self {
             Self::Accounts(ids) => ids.len(),
-            Self::Transfers(ids) | Self::TransfersFrom(_, ids) => ids.len(),
+            Self::Transfers(ids)
+            | Self::TransfersFrom(_, ids)
+            | Self::TransfersDuring { ids, .. } => ids.len(),
             Self::Statement { limit, .. } | Self::Log { limit, .. } => *limit,
             Self::Limits(_) | Self::Restores => 1,
         }
@@ -78,8 +93,9 @@ pub struct Answer {
 pub enum Found {
     /// The requested accounts that exist and that the caller may see.
     Accounts(Vec<AccountState>),
-    /// The entries that own the requested transfer IDs.
-    Transfers(Vec<Entry>),
+    /// With the horizon at the answer's position. Of an ID that a search of the window does not
+    /// find, nothing is known before that.
+    Transfers(Vec<Entry>, Horizon),
     /// The account's state, and one page of its transfers.
     Statement(AccountState, Vec<Entry>),
     /// For a statement of an account that does not exist, or that the caller may not see.
@@ -107,20 +123,13 @@ impl StateMachine {
                 accounts.retain(|state| may_see(caller, state));
                 (position, Found::Accounts(accounts))
             }
-            Query::Transfers(ref ids) => {
-                let position = self.position();
-                (
-                    position,
-                    Found::Transfers(self.transfers(position, caller, None, ids)?),
-                )
-            }
-            Query::TransfersFrom(sender, ref ids) => {
-                let position = self.position();
-                (
-                    position,
-                    Found::Transfers(self.transfers(position, caller, Some(sender), ids)?),
-                )
-            }
+            Query::Transfers(ref ids) => self.transfers(caller, None, ids)?,
+            Query::TransfersFrom(sender, ref ids) => self.transfers(caller, Some(sender), ids)?,
+            Query::TransfersDuring {
+                sender,
+                ref ids,
+                ref times,
+            } => self.transfers_during(caller, sender, ids, times)?,
             Query::Statement {
                 account,
                 before,

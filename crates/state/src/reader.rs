@@ -110,10 +110,29 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    /// Looks keys up in the index, ignoring any that were added after the reader's position.
+    /// Where each key leads in the ID window, leaving out those that came later.
     pub fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
-        let mut found = self.catalog.look_up_finished(self.store, keys)?;
-        self.catalog.open().look_up(keys, &mut found);
+        self.look_up_in(self.catalog.horizon..u32::MAX, keys)
+    }
+
+    /// Where each key first leads in some epochs, leaving out those that came later. An epoch that
+    /// has left the ID window is searched in the archive.
+    pub fn look_up_in(
+        &self,
+        epochs: Range<u32>,
+        keys: &[Key],
+    ) -> Result<Vec<Option<Position>>, Damage> {
+        let part = self.catalog.index_of(epochs);
+        let mut found = index::look_up(self.store, part.runs, keys)?;
+        for open_segment in part.open_segments {
+            open_segment.look_up(keys, &mut found);
+        }
+        for &run in part.unloaded.iter().rev() {
+            let older = index::look_up_unloaded(self.store, run, keys)?;
+            for (found, older) in found.iter_mut().zip(older) {
+                *found = older.or(*found);
+            }
+        }
         let within = Position(1)..=self.position;
         Ok(found
             .into_iter()
@@ -121,14 +140,21 @@ impl<'a> LogReader<'a> {
             .collect())
     }
 
-    /// Returns the positions of all keys that match any of `wanted`, in no particular order,
-    /// ignoring any after the reader's position.
-    pub fn look_up_any_bank(&self, wanted: &[AnyBankKey]) -> Result<Vec<Position>, Damage> {
-        let mut found = index::look_up_any_bank(self.store, &self.catalog.runs, wanted)?;
-        self.catalog
-            .open_segments
-            .iter()
-            .for_each(|open_segment| open_segment.look_up_any_bank(wanted, &mut found));
+    /// Where the keys that any of `wanted` stands for lead in some epochs, in no order, leaving out
+    /// those that came later.
+    pub fn look_up_any_bank(
+        &self,
+        epochs: Range<u32>,
+        wanted: &[AnyBankKey],
+    ) -> Result<Vec<Position>, Damage> {
+        let part = self.catalog.index_of(epochs);
+        let mut found = index::look_up_any_bank(self.store, part.runs, wanted)?;
+        for open_segment in part.open_segments {
+            open_segment.look_up_any_bank(wanted, &mut found);
+        }
+        for &run in &part.unloaded {
+            found.extend(index::look_up_any_bank_unloaded(self.store, run, wanted)?);
+        }
         found.retain(|position| (Position(1)..=self.position).contains(position));
         Ok(found)
     }

@@ -1,11 +1,15 @@
 //! Resolving: the work that can be done for a batch before it is applied, namely decoding it and
 //! searching the index for its IDs.
 //!
-//! A transfer ID belongs to the first entry that uses it, whatever that entry's outcome, and a
-//! finished segment never changes. So the search of finished segments does not depend on any
-//! balance, and can run for many batches in parallel. [`apply`](StateMachine::apply), which takes
-//! one batch at a time, then has only the in-memory segments left to search.
+//! A sender's transfer ID belongs to its first entry whatever the outcome, and a finished segment
+//! never changes. So the search of finished segments depends on no balance, and many batches can
+//! make it at once. What is left for [`apply`](StateMachine::apply), which takes one batch at a
+//! time, is the segment that was open.
+//!
+//! What is found depends on the horizon of the ID window, and on which clients are in memory. If
+//! either has changed by the time of `apply`, the search is made again.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
@@ -16,6 +20,7 @@ use parking_lot::RwLockReadGuard;
 
 use crate::StateMachine;
 use crate::catalog::Catalog;
+use crate::client_table::ClientHistory;
 use crate::index::Key;
 use crate::payload::{Label, payloads};
 use crate::state_machine::Shared;
@@ -58,6 +63,9 @@ pub(crate) struct Group {
     pub operations: Range<usize>,
 }
 
+/// The number of a group, its name, and where to find out whether that has been used.
+type Unsure = (usize, RequestId, Seen);
+
 /// What the search of history has found so far for a batch.
 #[derive(Clone)]
 pub(crate) struct Findings {
@@ -66,6 +74,11 @@ pub(crate) struct Findings {
     pub state_machine: Weak<Shared>,
     /// How many segments have been searched.
     pub segments: u32,
+    /// The horizon and the last flush of clients that the search was made with.
+    pub horizon: u32,
+    pub clients_flushed_through: u32,
+    /// By group, the highest number of its client in the client tables, if those were asked.
+    pub highest_flushed: BTreeMap<usize, u64>,
     /// For each group, whether its request ID is known to have been used.
     pub repeated: Vec<bool>,
     /// The transfer IDs that were not found, each with the position of the entry that would own it.
@@ -93,7 +106,13 @@ impl StateMachine {
                 .ok_or(())
         };
         let findings = self
-            .search_with(&catalog, &decoded, self.0.clients.try_read()?, look_up)
+            .search_with(
+                &catalog,
+                &decoded,
+                self.0.clients.try_read()?,
+                look_up,
+                |_| Err(()),
+            )
             .ok()?;
         Some(Resolved { decoded, findings })
     }
@@ -101,7 +120,8 @@ impl StateMachine {
     /// Searches every finished segment in the catalog.
     pub(crate) fn search(&self, catalog: &Catalog, decoded: &Decoded) -> Result<Findings, Damage> {
         let look_up = |keys: &[Key]| catalog.look_up_finished(&self.0.store, keys);
-        self.search_with(catalog, decoded, self.0.clients.read(), look_up)
+        let history = |id| catalog.clients.history(&self.0.store, id);
+        self.search_with(catalog, decoded, self.0.clients.read(), look_up, history)
     }
 
     fn search_with<E>(
@@ -110,11 +130,24 @@ impl StateMachine {
         decoded: &Decoded,
         clients: RwLockReadGuard<Clients>,
         look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
+        history: impl Fn(RequestId) -> Result<ClientHistory, E>,
     ) -> Result<Findings, E> {
         let (groups, mut repeated) = (&decoded.groups, vec![false; decoded.groups.len()]);
         // `apply` checks for repeats again. Checking here does the disk reads early, and lets the
         // code below skip repeated requests.
-        Self::mark_repeats(clients, groups, &mut repeated, &look_up)?;
+        let mut highest_flushed = BTreeMap::new();
+        let mut unsure = Vec::new();
+        for (nth, id, seen) in Self::mark_used(clients, groups, &mut repeated) {
+            if seen == Seen::AskTables {
+                let history = history(id)?;
+                repeated[nth] = id.number <= history.floor(catalog.horizon);
+                highest_flushed.insert(nth, history.highest());
+            }
+            if !repeated[nth] {
+                unsure.push((nth, id, seen));
+            }
+        }
+        Self::mark_spilled(&unsure, &mut repeated, &look_up)?;
         decoded.mark_inner_repeats(&mut repeated);
 
         // Leave out repeated requests. Otherwise each transfer of a late retry would cost a disk
@@ -138,6 +171,9 @@ impl StateMachine {
         let mut findings = Findings {
             state_machine,
             segments,
+            horizon: catalog.horizon,
+            clients_flushed_through: catalog.clients.flushed_through(),
+            highest_flushed,
             repeated,
             claims,
             taken,
@@ -146,41 +182,46 @@ impl StateMachine {
         Ok(findings)
     }
 
-    /// Marks the groups whose request IDs have been used. `look_up` searches the index for those
-    /// that the client table is unsure of.
-    pub(crate) fn mark_repeats<E>(
+    /// Marks the groups whose names are known in memory to be used, and gives those that it is
+    /// unsure of.
+    pub(crate) fn mark_used(
         clients: RwLockReadGuard<Clients>,
         groups: &[Group],
         repeated: &mut [bool],
-        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
-    ) -> Result<(), E> {
+    ) -> Vec<Unsure> {
         let mut ids = Vec::with_capacity(groups.len());
         ids.extend(groups.iter().filter_map(|group| group.request));
         let mut seen = clients.check_all(&ids).into_iter();
         drop(clients);
         let mut unsure = Vec::new();
-        for (group, repeated) in groups.iter().zip(repeated) {
+        for (nth, (group, repeated)) in groups.iter().zip(repeated).enumerate() {
             match group
                 .request
                 .and_then(|id| Some((id, seen.next()?)))
                 .filter(|_| !*repeated)
             {
                 Some((_, Seen::Used)) => *repeated = true,
-                Some((id, Seen::AskIndex)) => unsure.push((id, repeated)),
+                Some((id, seen @ (Seen::AskIndex | Seen::AskTables))) => {
+                    unsure.push((nth, id, seen))
+                }
                 Some((_, Seen::New)) | None => {}
             }
         }
-        if !unsure.is_empty() {
-            let found = look_up(
-                &unsure
-                    .iter()
-                    .map(|&(id, _)| Key::request(id))
-                    .collect::<Vec<_>>(),
-            )?;
-            unsure
-                .into_iter()
-                .zip(found)
-                .for_each(|((_, repeated), found)| *repeated = found.is_some());
+        unsure
+    }
+
+    /// Marks those of these groups whose names `look_up` finds in the index.
+    pub(crate) fn mark_spilled<E>(
+        unsure: &[Unsure],
+        repeated: &mut [bool],
+        look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
+    ) -> Result<(), E> {
+        if unsure.is_empty() {
+            return Ok(());
+        }
+        let keys: Vec<Key> = unsure.iter().map(|&(_, id, _)| Key::request(id)).collect();
+        for (&(nth, ..), found) in unsure.iter().zip(look_up(&keys)?) {
+            repeated[nth] = found.is_some();
         }
         Ok(())
     }
@@ -272,6 +313,20 @@ impl Decoded {
         names
             .array_windows()
             .for_each(|[(before, _), (id, nth)]| repeated[*nth] |= id == before);
+    }
+
+    /// The position, sender and ID of each transfer in a request, in order.
+    pub fn transfer_ids(&self) -> impl Iterator<Item = (Position, Caller, TransferId)> {
+        self.groups.iter().flat_map(|group| {
+            let operations = self.operations[group.operations.clone()].iter().zip(0..);
+            operations.filter_map(|(operation, nth)| {
+                Some((
+                    group.first + nth,
+                    group.request?.caller,
+                    operation.as_transfer()?.id,
+                ))
+            })
+        })
     }
 
     /// Returns the number of entries in the batch.

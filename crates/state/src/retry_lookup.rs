@@ -1,9 +1,14 @@
 //! Answers a retried request by finding the original in the log.
 //!
-//! No replies are cached. Nearly every request owns its first transfer's ID, so the ID index
-//! already leads to it. Only the other requests are indexed under their own request IDs. A retry
-//! with the same contents is therefore always found, and if a used request ID is not found, the
-//! original must have had other contents.
+//! No answers are kept. Nearly every request is the owner of its first transfer's ID, so the index
+//! of IDs already leads to it; only the others are indexed under their own names. A retry with the
+//! same contents is therefore always found, and a used name that is not found must have had other
+//! contents.
+//!
+//! A request that has left the ID window is found in the same way, in the archived index of its
+//! epoch. The client tables say which epoch that is.
+
+use std::ops::Range;
 
 use mendlog_base::Position;
 use mendlog_ledger::{Request, Seen};
@@ -20,7 +25,7 @@ use crate::{Receipt, StateMachine};
 pub enum RetryLookup {
     /// It ran with the same contents, and this was its answer.
     Same(Receipt),
-    /// The ID was used for a request with other contents.
+    /// The name was used for other contents, or was skipped and has lapsed.
     OtherContents,
     /// No request with this ID has been applied.
     NeverRan,
@@ -35,25 +40,50 @@ impl StateMachine {
         if seen == Seen::New {
             return Ok(RetryLookup::NeverRan);
         }
-        let found = self.read(self.position(), |reader| find(reader, request))?;
-        Ok(found.unwrap_or(if seen == Seen::Used {
-            RetryLookup::OtherContents
-        } else {
-            RetryLookup::NeverRan
-        }))
+        let (position, horizon) = self.with_ledger(|ledger| ledger.window().horizon.epochs);
+        self.read(position, |reader| {
+            if let Some(found) = find(reader, horizon..u32::MAX, request)? {
+                return Ok(found);
+            }
+            let mut is_used = seen == Seen::Used;
+            if horizon > 0 {
+                let number = request.id().number;
+                let history = reader.catalog.clients.history(reader.store, request.id())?;
+                for epoch in history
+                    .epochs_of(number)
+                    .into_iter()
+                    .filter(|&it| it < horizon)
+                {
+                    if let Some(found) = find(reader, epoch..epoch + 1, request)? {
+                        return Ok(found);
+                    }
+                }
+                is_used |= number <= history.floor(horizon);
+            }
+            Ok(if is_used {
+                RetryLookup::OtherContents
+            } else {
+                RetryLookup::NeverRan
+            })
+        })
     }
 }
 
-fn find(reader: &LogReader, request: &Request) -> Result<Option<RetryLookup>, Damage> {
+/// Searches some epochs, in which no transfer ID can have had two owners.
+fn find(
+    reader: &LogReader,
+    epochs: Range<u32>,
+    request: &Request,
+) -> Result<Option<RetryLookup>, Damage> {
     let first_id = request
         .operations()
         .next()
         .and_then(|first| claim_of(request.id().caller, &first));
     for key in first_id.into_iter().chain([Key::request(request.id())]) {
-        if let Some(first) = reader.look_up(&[key])?[0]
-            && let Some(look_up_retry) = compare(reader, first, request)?
+        if let Some(first) = reader.look_up_in(epochs.clone(), &[key])?[0]
+            && let Some(found) = compare(reader, first, request)?
         {
-            return Ok(Some(look_up_retry));
+            return Ok(Some(found));
         }
     }
     Ok(None)

@@ -187,6 +187,7 @@ impl Drop for Scan {
 
 /// Reads a checkpoint's account tables, and then its snapshot.
 pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(Ledger, Clients)> {
+    let horizon = manifest.horizon(store.geometry());
     let (account_tables, snapshot) = (manifest.account_tables.clone(), manifest.snapshot);
     let (position, geometry) = (manifest.checkpoint.head.position, store.geometry());
     // The loader is dropped for good if the bytes are malformed, since reading them again would not
@@ -219,6 +220,7 @@ pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(
         }
         let fits = |ledger: &Ledger| {
             ledger.applied() <= position
+                && ledger.window().horizon.epochs == horizon
                 && account_table::count(ledger, geometry) as usize == account_tables.len()
         };
         let ledger = streams.0.finish().ok().filter(fits);

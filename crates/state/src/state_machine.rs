@@ -13,12 +13,13 @@
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position, Timestamp};
-use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer};
+use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer, WindowState};
 use mendlog_store::{Damage, Flaw, Store};
 use parking_lot::{Mutex, RwLock};
 
 use crate::balances::ChangeTrackers;
 use crate::catalog::Catalog;
+use crate::client_table::ClientTables;
 use crate::index::Run;
 use crate::limits::Published;
 use crate::maintenance::Maintenance;
@@ -71,6 +72,8 @@ pub struct Stats {
     pub closed: bool,
     /// What the log says about the archive.
     pub archive: ArchiveMarks,
+    /// The policy and the horizon of the ID window.
+    pub window: WindowState,
 }
 
 impl Stats {
@@ -87,6 +90,7 @@ impl Stats {
             restored_at: ledger.restores().restored_at(),
             closed: ledger.restores().is_closed(),
             archive,
+            window: ledger.window(),
         }
     }
 }
@@ -149,8 +153,15 @@ impl StateMachine {
             .as_ref()
             .map(|manifest| manifest.archive)
             .unwrap_or_default();
-        let (epochs, segments, account_tables) = manifest
-            .map(|it| (it.epochs.into(), it.segments.into(), it.account_tables))
+        let (epochs, segments, account_tables, client_tables) = manifest
+            .map(|it| {
+                (
+                    it.epochs.into(),
+                    it.segments.into(),
+                    it.account_tables,
+                    it.client_tables,
+                )
+            })
             .unwrap_or_default();
         let last_due = Mark::new(head, &ledger, &clients);
         let open_segments = vec![Arc::new(OpenSegment::new(written, head, seed))];
@@ -158,6 +169,12 @@ impl StateMachine {
             maintenance: Mutex::new(Maintenance::new(
                 store.geometry(),
                 Catalog {
+                    geometry: store.geometry(),
+                    horizon: ledger.window().horizon.epochs,
+                    clients: ClientTables {
+                        tables: client_tables,
+                        ..ClientTables::default()
+                    },
                     epochs,
                     segments,
                     runs,

@@ -22,17 +22,20 @@ pub enum TableKind {
     AccountTable = 5,
     /// The list of an epoch's segments.
     Epoch = 6,
+    /// Each client's lowest and highest request number in some epochs.
+    Clients = 8,
 }
 
 impl TableKind {
     /// Every kind, for parsing names and headers.
-    pub(crate) const ALL: [Self; 6] = [
+    pub(crate) const ALL: [Self; 7] = [
         Self::SegmentIndex,
         Self::Run,
         Self::Snapshot,
         Self::Manifest,
         Self::AccountTable,
         Self::Epoch,
+        Self::Clients,
     ];
 
     fn word(self) -> &'static str {
@@ -43,6 +46,7 @@ impl TableKind {
             Self::Manifest => "manifest",
             Self::AccountTable => "account_table",
             Self::Epoch => "epoch",
+            Self::Clients => "clients",
         }
     }
 }

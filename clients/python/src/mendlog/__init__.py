@@ -11,6 +11,7 @@ from mendlog._errors import (
     OutcomeUnknown,
     Refused,
     StaleCursor,
+    TooOld,
     Unavailable,
 )
 from mendlog._idempotency import Receipt
@@ -47,6 +48,7 @@ __all__ = [
     "Refused",
     "StaleCursor",
     "Tls",
+    "TooOld",
     "Transfer",
     "TransferKind",
     "Unavailable",

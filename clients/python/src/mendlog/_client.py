@@ -6,11 +6,21 @@ from collections.abc import Callable, Generator, Iterable
 from typing import Literal
 from uuid import uuid4
 
-from mendlog._errors import Denied, Error, IdConflict, Invalid, OutcomeUnknown, Refused, Unavailable, Write
+from mendlog._errors import (
+    Denied,
+    Error,
+    IdConflict,
+    Invalid,
+    OutcomeUnknown,
+    Refused,
+    TooOld,
+    Unavailable,
+    Write,
+)
 from mendlog._feed import read_log
 from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route, Tls
-from mendlog._transfers import Id
+from mendlog._transfers import Id, Time, nanoseconds
 from mendlog.v1 import ledger_pb2 as api
 
 
@@ -54,11 +64,14 @@ class Client:
         """Makes one transfer, and returns its position. A refusal raises `Refused`.
 
         If you have sent the same transfer before under its ID, even from another process, this gives its first
-        outcome. If you have sent a different one, it raises `IdConflict`.
+        outcome. If you have sent a different one, it raises `IdConflict`. If its date is before the ID window, so
+        that the ledger cannot tell, it raises `TooOld`.
         """
         [receipt] = self.submit([transfer])
         if receipt.outcome == api.OUTCOME_DUPLICATE_ID:
             raise IdConflict(transfer.id)
+        if receipt.outcome == api.OUTCOME_TOO_OLD:
+            raise TooOld(transfer.id)
         if not receipt.accepted:
             raise Refused(receipt.position, receipt.outcome)
         return receipt.position
@@ -102,12 +115,33 @@ class Client:
 
         Each bank has its own IDs. `sender` says whose are meant: a bank's number, "operator" or "own". Without
         it, an ID gives your own entry if you have one, and otherwise every other sender's that you may see.
+
+        This searches only the ID window. `search_transfers` can look further back.
+        """
+        return list(self.search_transfers(ids, sender=sender).entries)
+
+    def search_transfers(
+        self,
+        ids: Iterable[Id],
+        *,
+        sender: int | Literal["own", "operator"] | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
+    ) -> api.GetTransfersResponse:
+        """Like `transfers`, but the answer's `not_in_window` also lists the IDs that are not known to be unused.
+
+        With `since` or `until`, it searches what was logged in that time instead of the window. Older history is
+        read from the archive, an epoch at a time, so keep the range short.
         """
         request = api.GetTransfersRequest(ids=map(str, ids), own_only=sender == "own")
+        if since is not None:
+            request.since = nanoseconds(since)
+        if until is not None:
+            request.until = nanoseconds(until)
         if sender is not None and sender != "own":
             request.sender_bank = 0 if sender == "operator" else sender
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.ids))
-        return list(attempts.call("GetTransfers", request, api.GetTransfersResponse).entries)
+        return attempts.call("GetTransfers", request, api.GetTransfersResponse)
 
     def statement(self, account: int, *, before: int = 0, limit: int = 100) -> api.GetStatementResponse:
         """The account and its accepted transfers, newest first. For more, pass the last one's position."""

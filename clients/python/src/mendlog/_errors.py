@@ -36,6 +36,17 @@ class IdConflict(Error):
         self.id = id
 
 
+class TooOld(Error):
+    """The transfer's date is outside the ID window. It did not run now, but may have when it was first sent.
+
+    Look it up with `Client.search_transfers([id], sender="own", since=...)` before you pay again.
+    """
+
+    def __init__(self, id: str) -> None:
+        super().__init__(f"transfer {id} is dated outside the ID window, so it may have run before")
+        self.id = id
+
+
 class OutcomeUnknown(Error):
     """The write may have run, and may yet: no answer came, or its ID was used and the look-up failed.
 

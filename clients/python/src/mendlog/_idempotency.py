@@ -47,7 +47,7 @@ def with_first_outcomes(
         first = receipt
         if receipt.outcome == api.OUTCOME_DUPLICATE_ID:
             owner = owners[transfer.id.lower()]
-            if owner.transfer == _in_lower_case(transfer):
+            if _is_repeat(transfer, owner.transfer):
                 first = Receipt(owner.position, owner.outcome, earlier=True)
         chain.append((receipt, first))
         if not transfer.linked:
@@ -57,9 +57,11 @@ def with_first_outcomes(
     return settled
 
 
-def _in_lower_case(transfer: api.Transfer) -> api.Transfer:
+def _is_repeat(transfer: api.Transfer, owner: api.Transfer) -> bool:
+    """Whether it is the same payment. Dates are left out, since a repeat may not know the first one."""
     copy = api.Transfer()
     copy.CopyFrom(transfer)
     copy.id = transfer.id.lower()
     copy.hold_id = transfer.hold_id.lower()
-    return copy
+    copy.created_at = owner.created_at
+    return copy == owner

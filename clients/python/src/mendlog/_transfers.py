@@ -1,21 +1,43 @@
 """Makers of the four kinds of transfer.
 
-Each gets a random ID unless it is given one. If a payment must survive a crash of your own process, give it
-an ID that you have stored: sent again with the same ID and contents, it runs once and gets its first outcome.
+Each gets a random ID and today's date, unless it is given an ID. If a payment must survive a crash of your own
+process, give it an ID and a `created_at` that you have stored: sent again with the same ID and contents, it runs
+once and gets its first outcome. With no date, it is paid again once its ID has left the ledger's ID window.
 That goes for a post or a void too, which has an ID of its own.
 """
 
+import time
+from datetime import datetime, timedelta, timezone
 from uuid import UUID, uuid4
 
 from mendlog.v1 import ledger_pb2 as api
 
 Id = UUID | str
+# A moment: a `datetime`, or nanoseconds since 1970 as in the API.
+Time = datetime | int
+
+
+def nanoseconds(moment: Time) -> int:
+    if isinstance(moment, int):
+        return moment
+    since_1970 = moment.astimezone(timezone.utc) - datetime.fromtimestamp(0, timezone.utc)
+    return since_1970 // timedelta(microseconds=1) * 1000
 
 
 def transfer(
-    debit: int, credit: int, amount: int, *, id: Id | None = None, reference: str = "", linked: bool = False
+    debit: int,
+    credit: int,
+    amount: int,
+    *,
+    id: Id | None = None,
+    created_at: Time | None = None,
+    reference: str = "",
+    linked: bool = False,
 ) -> api.Transfer:
     """Moves `amount`, in minor units, at once. If `linked`, it stands or falls with the next of its call."""
+    if created_at is None:
+        # An ID that was made earlier must not get today's date. Whole seconds take the least room in the log.
+        created_at = int(time.time()) * 10**9 if id is None else 0
     return api.Transfer(
         id=str(uuid4() if id is None else id),
         debit_account=debit,
@@ -23,6 +45,7 @@ def transfer(
         amount=amount,
         reference=reference,
         linked=linked,
+        created_at=nanoseconds(created_at),
     )
 
 
@@ -33,11 +56,12 @@ def hold(
     timeout_seconds: int,
     *,
     id: Id | None = None,
+    created_at: Time | None = None,
     reference: str = "",
     linked: bool = False,
 ) -> api.Transfer:
     """Reserves `amount` until it is posted, voided or expires."""
-    made = transfer(debit, credit, amount, id=id, reference=reference, linked=linked)
+    made = transfer(debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked)
     made.kind, made.timeout_seconds = api.TRANSFER_KIND_HOLD, timeout_seconds
     return made
 
@@ -47,22 +71,27 @@ def post(
     amount: int | None = None,
     *,
     id: Id | None = None,
+    created_at: Time | None = None,
     reference: str = "",
     linked: bool = False,
 ) -> api.Transfer:
     """Settles `amount` of a hold, or all of it, and releases the rest."""
     amount = hold.amount if amount is None else amount
-    made = transfer(
-        hold.debit_account, hold.credit_account, amount, id=id, reference=reference, linked=linked
-    )
+    debit, credit = hold.debit_account, hold.credit_account
+    made = transfer(debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked)
     made.kind, made.hold_id = api.TRANSFER_KIND_POST, hold.id
     return made
 
 
 def void(
-    hold: api.Transfer, *, id: Id | None = None, reference: str = "", linked: bool = False
+    hold: api.Transfer,
+    *,
+    id: Id | None = None,
+    created_at: Time | None = None,
+    reference: str = "",
+    linked: bool = False,
 ) -> api.Transfer:
     """Releases a hold, and moves nothing."""
-    made = post(hold, id=id, reference=reference, linked=linked)
+    made = post(hold, id=id, created_at=created_at, reference=reference, linked=linked)
     made.kind = api.TRANSFER_KIND_VOID
     return made

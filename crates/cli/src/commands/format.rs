@@ -1,6 +1,8 @@
 //! `mendlog format`: makes a founding member.
 
-use crate::data::Member;
+use mendlog_ledger::IdWindow;
+
+use crate::data::{Member, parse_id_window};
 use crate::error::Result;
 use crate::output::print;
 
@@ -19,10 +21,21 @@ pub struct Args {
     /// How many replicas the cluster has. Six survive the loss of one site in three
     #[arg(long, value_name = "N", env = "MENDLOG_REPLICAS")]
     replicas: usize,
+    /// With an archive, the least for which a transfer's ID stays in use: a time, and also a count
+    /// of entries, which is 4 billion for each 24h unless you give it. Use the same on all replicas
+    /// [default: 24h]
+    #[arg(long, value_name = "TIME[,ENTRIES]", env = "MENDLOG_ID_WINDOW", value_parser = parse_id_window)]
+    id_window: Option<IdWindow>,
 }
 
-pub fn run(Args { member, replicas }: Args) -> Result {
-    member.format(&member.cluster(replicas, "--replicas")?)?;
+pub fn run(
+    Args {
+        member,
+        replicas,
+        id_window,
+    }: Args,
+) -> Result {
+    member.format(&member.cluster(replicas, "--replicas")?, id_window)?;
     let Member {
         data,
         cluster,

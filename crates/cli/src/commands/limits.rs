@@ -179,6 +179,15 @@ pub fn describe(control: &Control) -> String {
         Control::AcceptArchiveLoss { epochs } => {
             format!("losses in the first {epochs} archived epochs as accepted")
         }
+        Control::SetIdWindow { seconds, entries } => {
+            format!("the ID window to at least {seconds} s and {entries} entries")
+        }
+        Control::MoveHorizon { position, time, .. } => {
+            format!(
+                "the ID window to begin after position {position} and {}",
+                output::time(time)
+            )
+        }
         Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
     }
 }

@@ -1,19 +1,22 @@
 //! `mendlog lookup`: what became of a transfer.
 
-use mendlog_client::{Entry, Outcome, TransferKind, Uuid};
+use std::time::SystemTime;
+
+use mendlog_client::{Entry, Found, Outcome, Search, TransferKind, Uuid};
 
 use crate::connect::Cluster;
-use crate::error::{Error, Result};
+use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
-use crate::payment::{SenderFilter, parse_id};
+use crate::payment::{SenderFilter, parse_id, parse_time};
 
 /// Show transfers by their IDs, whether they were accepted or refused
 #[derive(clap::Args)]
 #[command(after_help = "\
 Each bank has its own IDs. This shows your own transfer if you have one, and otherwise every other sender's
-that you may see.
+that you may see. If the ledger has an archive, this searches only the ID window, unless you give a time.
 
 Examples:
+  mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --since 2027-01-30 --until 2027-01-31
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --sender 17
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --json | jq -r .outcome")]
@@ -22,6 +25,12 @@ pub struct Args {
     ids: Vec<Uuid>,
     #[command(flatten)]
     sender: SenderFilter,
+    /// Search what was logged from this time on, in UTC, even if it has left the ID window
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<SystemTime>,
+    /// Search what was logged up to this time, in UTC. A day stands for its start
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<SystemTime>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -29,13 +38,34 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result {
-    let entries = args
-        .sender
-        .look_up(&args.cluster.client()?, &args.ids)
+    let search = Search {
+        since: args.since,
+        until: args.until,
+        ..args.sender.search()
+    };
+    let Found {
+        entries,
+        not_in_window,
+        window_start,
+    } = args
+        .cluster
+        .client()?
+        .search_transfers(search, &args.ids)
         .await?;
     args.format.print(&entries, |all| {
         all.iter().filter_map(card).collect::<Vec<_>>().join("\n\n")
     })?;
+    if !not_in_window.is_empty() {
+        let ids: Vec<String> = not_in_window.iter().map(Uuid::to_string).collect();
+        return Err(
+            Error::new(format!("not in the ID window: {}", ids.join(", ")))
+                .help(format!(
+                    "it begins at {}; to look before that, give --since",
+                    output::time(window_start)
+                ))
+                .exit(Exit::NotFound),
+        );
+    }
     let found = |id: Uuid| {
         entries
             .iter()
@@ -72,6 +102,10 @@ fn card(entry: &Entry) -> Option<String> {
         ("to", transfer.credit.to_string()),
         ("amount", transfer.amount.to_string()),
         ("reference", output::reference(transfer)),
+        (
+            "created",
+            transfer.created_at.map(output::time).unwrap_or_default(),
+        ),
         (
             "sent by",
             entry

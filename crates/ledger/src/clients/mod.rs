@@ -1,10 +1,17 @@
 //! The client table: which request numbers each client has used, so that a new request can be told
 //! from a retry without reading the disk.
 //!
-//! A client numbers its requests upward, so everything that it has sent is usually one range of
-//! numbers. Unlike VSR's client table, this one has no sessions to evict. Its memory is still
-//! bounded: a request that would take the table past a limit is *spilled*. The caller then stores
-//! the request's ID in the index on disk, and [`Seen::AskIndex`] tells it when to look there.
+//! A client numbers its requests upward, so all that it has ever sent is usually one range of
+//! numbers. There are no sessions to evict, and yet memory is bounded, in three ways:
+//!
+//! - A request that would take the table past a limit is *spilled*: the caller keeps its name in
+//!   the ID index.
+//! - Each [flush](Clients::flush) hands over every client's lowest and highest number since the
+//!   last, which the caller keeps in the client tables on disk. A client's *floor* is its highest
+//!   number in the epochs that have left the ID window. No request at or below the floor can run,
+//!   so nothing else need be known about those epochs.
+//! - At a flush, a client leaves memory if the disk has all that matters about it: either all of
+//!   its requests in the window were spilled, or it has none.
 //!
 //! Clients are stored in small reference-counted groups that are copied on write, so a snapshot
 //! only has to clone the references.
@@ -12,9 +19,10 @@
 mod numbers;
 mod snapshot;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use self::numbers::Numbers;
+use self::numbers::{Numbers, Span};
 pub use self::snapshot::{ClientsRestore, ClientsScan};
 use crate::hash_table::{Burst, Hasher, Index, Pages, Slot, Tag};
 use crate::{Caller, ClientId, RequestId};
@@ -28,7 +36,8 @@ const WINDOW: usize = 32;
 /// replicated state, so all replicas of a cluster must use the same limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientLimits {
-    /// The most clients in the table.
+    /// The most clients that have ranges in memory. Others are *visitors*, whose requests are all
+    /// spilled.
     pub clients: usize,
     /// The most ranges of request numbers for one client.
     pub ranges_per_client: usize,
@@ -46,7 +55,12 @@ impl Default for ClientLimits {
     }
 }
 
-/// What the client table knows about whether a request has run.
+/// A flush is due once there is one visitor for every so many places in the table. That keeps
+/// visitors a small part of the memory, and the work of a flush in proportion to the requests since
+/// the last.
+const PLACES_PER_VISITOR: usize = 4;
+
+/// Whether a request has run, or may never run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seen {
     /// It has run.
@@ -55,6 +69,21 @@ pub enum Seen {
     New,
     /// It may have been spilled. It has run if and only if the index on disk has its ID.
     AskIndex,
+    /// The client tables must be asked. It cannot run if it is at or below its client's floor, and
+    /// is new if it is above the client's highest number there. In between, it is as for
+    /// [`Self::AskIndex`].
+    AskTables,
+}
+
+/// The numbers that one client used between two flushes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Activity {
+    /// Whose client it is.
+    pub caller: Caller,
+    /// Which client.
+    pub client: ClientId,
+    /// From the lowest to the highest. It need not have used all of them.
+    pub numbers: RangeInclusive<u64>,
 }
 
 /// Where the fact that a request has run is recorded.
@@ -87,9 +116,10 @@ pub struct Clients {
     count: usize,
     /// The total number of ranges, not counting the first of each client.
     extra_ranges: usize,
-    /// Whether any client has been left out for lack of room. From then on, a client that is not in
-    /// the table may have sent requests before.
-    overflowed: bool,
+    /// How many of them are visitors.
+    visitors: usize,
+    /// Whether any client has left memory. From then on, any stranger may have been here before.
+    any_left: bool,
     index: Index,
     hasher: Hasher<3>,
 }
@@ -103,7 +133,8 @@ impl Clients {
             groups: Vec::new(),
             count: 0,
             extra_ranges: 0,
-            overflowed: false,
+            visitors: 0,
+            any_left: false,
             index,
             hasher,
         }
@@ -139,7 +170,16 @@ impl Clients {
                 }
             });
             let clients = places.iter().flatten().map(|&place| self.client(place));
-            Burst::of(|burst| clients.for_each(|client| burst.add(&client.numbers.ranges[0])));
+            Burst::of(|burst| {
+                clients.for_each(|client| {
+                    client
+                        .numbers
+                        .ranges
+                        .first()
+                        .into_iter()
+                        .for_each(|range| burst.add(range))
+                })
+            });
             seen.extend(ids.iter().zip(places).map(|(&id, place)| match place {
                 Some(place) if !self.client(place).is(id.caller, id.client) => self.check(id),
                 place => self.check_at(place, id.number),
@@ -151,45 +191,85 @@ impl Clients {
     fn check_at(&self, place: Option<usize>, number: u64) -> Seen {
         match place {
             Some(place) => self.client(place).numbers.check(number),
-            None if self.overflowed => Seen::AskIndex,
+            None if self.any_left => Seen::AskTables,
             None => Seen::New,
         }
     }
 
-    /// Returns whether this client is in the table. A client that was left out for lack of room is
-    /// not.
+    /// Whether this client is in memory.
     pub fn contains(&self, caller: Caller, client: ClientId) -> bool {
         self.find(caller, client).is_some()
     }
 
-    /// Records that a request has run, if there is room.
-    pub fn insert(&mut self, id: RequestId) -> TrackedBy {
+    /// Notes that a request has run. `flushed` is its client's highest number in the client tables,
+    /// or 0 if it has none. That matters only if [`check`](Self::check) gave [`Seen::AskTables`].
+    pub fn insert(&mut self, id: RequestId, flushed: u64) -> TrackedBy {
         if let Some(place) = self.find(id.caller, id.client) {
             let numbers =
                 &mut Arc::make_mut(&mut self.groups[place / GROUP])[place % GROUP].numbers;
             let before = numbers.ranges.len();
             let room =
                 before < self.limits.ranges_per_client && self.extra_ranges < self.limits.ranges;
-            let noted = numbers.insert(id.number, room);
+            let noted = numbers.insert(id.number, room && !numbers.is_visitor());
             self.extra_ranges = self.extra_ranges + numbers.ranges.len() - before;
-            noted
-        } else if self.overflowed || self.count >= self.limits.clients {
-            self.overflowed = true;
-            TrackedBy::Spilled
-        } else {
-            self.add(Client {
-                caller: id.caller,
-                id: id.client,
-                numbers: Numbers::of(id.number),
-            });
-            TrackedBy::Kept
+            return noted;
         }
+        let mut numbers = Numbers {
+            flushed,
+            ..Numbers::default()
+        };
+        let noted = numbers.insert(id.number, self.count - self.visitors < self.limits.clients);
+        self.add(Client {
+            caller: id.caller,
+            id: id.client,
+            numbers,
+        });
+        noted
+    }
+
+    /// Whether there are so many visitors that a flush is due before the end of the epoch.
+    pub fn is_crowded(&self) -> bool {
+        self.visitors > self.limits.clients / PLACES_PER_VISITOR
+    }
+
+    /// Gives what each client has used since the last flush, and drops what is no longer needed in
+    /// memory.
+    ///
+    /// Those requests must all be in `epoch`. `horizon` is how many epochs have left the ID window.
+    pub fn flush(&mut self, epoch: u32, horizon: u32) -> Vec<Activity> {
+        let groups = std::mem::take(&mut self.groups);
+        self.index = Index::new(Pages::Small);
+        self.count = 0;
+        self.visitors = 0;
+        self.extra_ranges = 0;
+        let mut activity = Vec::new();
+        for mut client in groups.into_iter().flat_map(Arc::unwrap_or_clone) {
+            if let Some(Span { first, last }) = client.numbers.flush(epoch, horizon) {
+                activity.push(Activity {
+                    caller: client.caller,
+                    client: client.id,
+                    numbers: first..=last,
+                });
+            }
+            if client.numbers.is_visitor() || client.numbers.last_epoch < horizon {
+                self.any_left = true;
+            } else {
+                self.add(client);
+            }
+        }
+        activity
+    }
+
+    /// How many clients are in memory.
+    pub fn count(&self) -> usize {
+        self.count
     }
 
     fn add(&mut self, client: Client) {
         self.index
             .insert(self.tag(client.caller, client.id), self.count as Slot);
-        self.extra_ranges += client.numbers.ranges.len() - 1;
+        self.extra_ranges += client.numbers.ranges.len().saturating_sub(1);
+        self.visitors += usize::from(client.numbers.is_visitor());
         if self.count.is_multiple_of(GROUP) {
             self.groups.push(Arc::default());
         }
@@ -239,7 +319,7 @@ mod tests {
             .collect();
         let mut clients = Clients::new(1, ClientLimits::default());
         let (known, strangers) = ids.split_at(200_000);
-        known.iter().for_each(|&id| _ = clients.insert(id));
+        known.iter().for_each(|&id| _ = clients.insert(id, 0));
         let first_with_tag = |id: &RequestId| {
             clients
                 .index

@@ -17,28 +17,49 @@ impl Span {
         }
     }
 
+    /// The smallest span that has `number` and all of `span`.
+    fn covering(span: Option<Self>, number: u64) -> Self {
+        let span = span.unwrap_or(Self::of(number));
+        Self {
+            first: span.first.min(number),
+            last: span.last.max(number),
+        }
+    }
+
     fn contains(self, number: u64) -> bool {
         (self.first..=self.last).contains(&number)
     }
 }
 
-/// One client's used request numbers.
-#[derive(Clone)]
+/// What one client's floor is known to reach once an epoch has left the ID window.
+#[derive(Clone, Copy, Default)]
+pub(super) struct NextFloor {
+    pub epoch: u32,
+    pub number: u64,
+}
+
+#[derive(Clone, Default)]
 pub(super) struct Numbers {
-    /// The used numbers, as one or more sorted ranges that neither overlap nor touch.
+    /// Numbers that have been used or have lapsed, in order, with a gap between each range and the
+    /// next. A visitor has none.
     pub ranges: Vec<Span>,
     /// The range from the lowest spilled number to the highest. A client that counts upward is
     /// always above it, so its new requests need no disk read even if every one of them spills.
     pub spilled: Option<Span>,
+    /// From the lowest number since the last flush to the highest.
+    pub recent: Option<Span>,
+    /// The highest number in the client tables, or 0.
+    pub flushed: u64,
+    /// The last epoch in which it was active, as of the last flush.
+    pub last_epoch: u32,
+    /// Lets gaps be closed without reading the floor from the disk. No outcome depends on it.
+    pub next_floor: NextFloor,
 }
 
 impl Numbers {
     /// Creates the set for a client whose first request has this number.
-    pub fn of(number: u64) -> Self {
-        Self {
-            ranges: vec![Span::of(number)],
-            spilled: None,
-        }
+    pub fn is_visitor(&self) -> bool {
+        self.ranges.is_empty()
     }
 
     /// Returns whether the number has been used.
@@ -49,6 +70,8 @@ impl Numbers {
             .is_some_and(|range| range.contains(number))
         {
             Seen::Used
+        } else if number <= self.flushed {
+            Seen::AskTables
         } else if self.spilled.is_some_and(|spilled| spilled.contains(number)) {
             Seen::AskIndex
         } else {
@@ -58,6 +81,12 @@ impl Numbers {
 
     /// Adds a number. `room` says whether a new range may be created for it.
     pub fn insert(&mut self, number: u64, room: bool) -> TrackedBy {
+        self.recent = Some(Span::covering(self.recent, number));
+        if room && self.is_visitor() {
+            // Most clients never have a second range, so no space is reserved for one.
+            self.ranges = vec![Span::of(number)];
+            return TrackedBy::Kept;
+        }
         let at = self.ranges_below(number);
         let (below, above) = self.ranges.split_at_mut(at);
         let below = below.last_mut().filter(|range| range.last + 1 == number);
@@ -78,15 +107,48 @@ impl Numbers {
             (None, Some(above)) => above.first = above.first.min(number),
             (None, None) if room => self.ranges.insert(at, Span::of(number)),
             (None, None) => {
-                let spilled = self.spilled.get_or_insert(Span::of(number));
-                *spilled = Span {
-                    first: spilled.first.min(number),
-                    last: spilled.last.max(number),
-                };
+                self.spilled = Some(Span::covering(self.spilled, number));
                 return TrackedBy::Spilled;
             }
         }
         TrackedBy::Kept
+    }
+
+    /// Gives what it has used since the last flush. See [`Clients::flush`](super::Clients::flush).
+    pub fn flush(&mut self, epoch: u32, horizon: u32) -> Option<Span> {
+        let recent = self.recent.take();
+        if let Some(recent) = recent {
+            self.flushed = self.flushed.max(recent.last);
+            self.last_epoch = epoch;
+        }
+        // Every spilled number is now at or below `flushed`.
+        self.spilled = None;
+        let has_lapsed = self.next_floor.epoch < horizon;
+        if has_lapsed && !self.is_visitor() {
+            self.close_gaps_through(self.next_floor.number);
+        }
+        if has_lapsed || self.next_floor.number == 0 {
+            self.next_floor = NextFloor {
+                epoch,
+                number: self.flushed,
+            };
+        }
+        recent
+    }
+
+    /// Makes one range of all the numbers from 1 to `floor`.
+    fn close_gaps_through(&mut self, floor: u64) {
+        if floor == 0 {
+            return;
+        }
+        let joined = self
+            .ranges
+            .partition_point(|range| range.first.saturating_sub(1) <= floor);
+        let last = self.ranges[..joined]
+            .last()
+            .map_or(floor, |range| range.last.max(floor));
+        self.ranges.splice(..joined, [Span { first: 1, last }]);
+        self.ranges.shrink_to_fit();
     }
 
     fn ranges_below(&self, number: u64) -> usize {

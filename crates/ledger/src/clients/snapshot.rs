@@ -7,19 +7,19 @@ use std::sync::Arc;
 
 use mendlog_base::varint;
 
-use super::numbers::{Numbers, Span};
+use super::numbers::{NextFloor, Numbers, Span};
 use super::{Client, ClientLimits, Clients};
 use crate::codec::{take_array, take_flag, take_u32};
 use crate::snapshot::{ChunkBuffer, require};
 use crate::{BadSnapshot, Caller, ClientId};
 
-const USUAL_CLIENT_SIZE: u64 = 24;
+const USUAL_CLIENT_SIZE: u64 = 32;
 const USUAL_RANGE_SIZE: u64 = 3;
 
 impl Clients {
     /// Takes a consistent view of the table as it is now, to be written out incrementally.
     pub fn begin_scan(&self) -> ClientsScan {
-        let heading = Some((self.count, self.overflowed));
+        let heading = Some((self.count, self.any_left));
         ClientsScan {
             heading,
             groups: self.groups.iter().rev().cloned().collect(),
@@ -46,9 +46,9 @@ impl ClientsScan {
     /// true when it is complete.
     pub fn scan(&mut self, out: &mut Vec<u8>, budget: usize) -> bool {
         let end = out.len().saturating_add(budget.max(1));
-        if let Some((count, overflowed)) = self.heading.take() {
+        if let Some((count, any_left)) = self.heading.take() {
             varint::put(out, count as u64);
-            out.push(overflowed.into());
+            out.push(any_left.into());
         }
         while let Some(group) = self.groups.last().filter(|_| out.len() < end) {
             put_client(out, &group[self.next]);
@@ -113,13 +113,14 @@ impl Reader {
         match (self.left, self.unfinished.take()) {
             (None, _) => {
                 self.left = Some(take_u32(bytes).ok_or(BadSnapshot::UNREADABLE)?);
-                self.clients.overflowed = take_flag(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+                self.clients.any_left = take_flag(bytes).ok_or(BadSnapshot::UNREADABLE)?;
             }
             (Some(0), _) => return Err(BadSnapshot::TOO_LONG),
             (Some(_), None) => {
-                self.unfinished = Some(take_client(bytes).ok_or(BadSnapshot::UNREADABLE)?)
+                let (client, count) = take_client(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+                self.add_if_whole(client, count)?;
             }
-            (Some(left), Some((mut client, count))) => {
+            (Some(_), Some((mut client, count))) => {
                 let ranges = &mut client.numbers.ranges;
                 let floor = ranges
                     .last()
@@ -129,19 +130,25 @@ impl Reader {
                         .and_then(|floor| take_span(bytes, floor))
                         .ok_or(BadSnapshot::UNREADABLE)?,
                 );
-                if ranges.len() < count {
-                    self.unfinished = Some((client, count));
-                } else {
-                    ranges.shrink_to_fit();
-                    require(
-                        self.clients.find(client.caller, client.id).is_none(),
-                        "a client is there twice",
-                    )?;
-                    self.clients.add(client);
-                    self.left = Some(left - 1);
-                }
+                self.add_if_whole(client, count)?;
             }
         }
+        Ok(())
+    }
+
+    /// Adds the client to the table if all `count` of its ranges have been read.
+    fn add_if_whole(&mut self, mut client: Client, count: usize) -> Result<(), BadSnapshot> {
+        if client.numbers.ranges.len() < count {
+            self.unfinished = Some((client, count));
+            return Ok(());
+        }
+        client.numbers.ranges.shrink_to_fit();
+        require(
+            self.clients.find(client.caller, client.id).is_none(),
+            "a client is there twice",
+        )?;
+        self.clients.add(client);
+        self.left = self.left.map(|left| left - 1);
         Ok(())
     }
 }
@@ -156,10 +163,16 @@ fn put_client(
 ) {
     varint::put(out, caller.number());
     out.extend_from_slice(&id.0.to_be_bytes());
-    out.push(numbers.spilled.is_some().into());
-    if let Some(spilled) = numbers.spilled {
-        put_span(out, spilled, 0);
+    for span in [numbers.spilled, numbers.recent] {
+        out.push(span.is_some().into());
+        if let Some(span) = span {
+            put_span(out, span, 0);
+        }
     }
+    varint::put(out, numbers.flushed);
+    varint::put(out, numbers.last_epoch.into());
+    varint::put(out, numbers.next_floor.epoch.into());
+    varint::put(out, numbers.next_floor.number);
     varint::put(out, numbers.ranges.len() as u64);
     let mut floor = 0;
     for &range in &numbers.ranges {
@@ -172,22 +185,32 @@ fn put_client(
 fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
     let caller = Caller::from_number(varint::take(bytes)?)?;
     let id = ClientId(u128::from_be_bytes(take_array(bytes)?));
-    let spilled = if take_flag(bytes)? {
-        Some(take_span(bytes, 0)?)
-    } else {
-        None
+    let numbers = Numbers {
+        ranges: Vec::new(),
+        spilled: if take_flag(bytes)? {
+            Some(take_span(bytes, 0)?)
+        } else {
+            None
+        },
+        recent: if take_flag(bytes)? {
+            Some(take_span(bytes, 0)?)
+        } else {
+            None
+        },
+        flushed: varint::take(bytes)?,
+        last_epoch: take_u32(bytes)?,
+        next_floor: NextFloor {
+            epoch: take_u32(bytes)?,
+            number: varint::take(bytes)?,
+        },
     };
-    let count = take_u32(bytes).filter(|&count| count > 0)?;
     Some((
         Client {
             caller,
             id,
-            numbers: Numbers {
-                ranges: Vec::new(),
-                spilled,
-            },
+            numbers,
         },
-        count as usize,
+        take_u32(bytes)? as usize,
     ))
 }
 

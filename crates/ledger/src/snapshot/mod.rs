@@ -1,8 +1,8 @@
 //! Snapshots of the ledger: a byte stream that is written incrementally while payments continue.
 //!
-//! The stream depends only on the ledger's state. It holds some counts, the accounts in the order
-//! in which they were opened, the holds by queue and deadline, and the limits that the operator has
-//! set. `records.rs` has the layout.
+//! The stream is a function of the state alone: some counts, the accounts in the order in which
+//! they were opened, the holds by queue and deadline, the ID window, and the limits that the
+//! operator has set. Its layout is in `records.rs`.
 //!
 //! Most of an account's bytes are its attributes, which never change. So the attributes of all but
 //! the newest accounts are written once, to *account tables*, and are left out of every snapshot.

@@ -1,5 +1,7 @@
 //! The encoding of each kind of record in a snapshot, with its encoder and decoder side by side.
 
+use std::time::Duration;
+
 use mendlog_base::{Position, Timestamp, varint};
 
 use crate::accounts::Balances;
@@ -7,7 +9,9 @@ use crate::codec::{take_array, take_transfer_id, take_u32};
 use crate::expiry::{ExpiryKey, QueueId};
 use crate::hash_table::Slot;
 use crate::holds::Hold;
-use crate::{Account, BankId, Caller, Limits, PackedLink};
+use crate::{
+    Account, BankId, Caller, Horizon, IdWindow, Limits, MAX_DATE_LEAD, PackedLink, WindowState,
+};
 
 /// The nominal cost of writing one account, in bytes. It is fixed however short the encoding is,
 /// because visiting the account is most of the work.
@@ -185,6 +189,22 @@ fn deadline_before(queue: QueueId, previous: ExpiryKey) -> Timestamp {
     } else {
         Timestamp(0)
     }
+}
+
+/// Appends the policy, the horizon and the lead of dates.
+pub(super) fn put_window(out: &mut Vec<u8>, window: WindowState) {
+    window.policy.encode(out);
+    window.horizon.encode(out);
+    varint::put(out, window.date_lead.as_nanos() as u64);
+}
+
+pub(super) fn take_window(bytes: &mut &[u8]) -> Option<WindowState> {
+    Some(WindowState {
+        policy: IdWindow::take(bytes)?,
+        horizon: Horizon::take(bytes)?,
+        date_lead: Some(Duration::from_nanos(varint::take(bytes)?))
+            .filter(|&lead| lead <= MAX_DATE_LEAD)?,
+    })
 }
 
 /// Encodes the number of settings, and then each setting in the same form as in the log.

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use super::chunks::{BadSnapshot, ChunkBuffer, require};
-use super::records::{Counts, Digest, take_balances, take_hold};
+use super::records::{Counts, Digest, take_balances, take_hold, take_window};
 use crate::accounts::{Balances, Record};
 use crate::codec::take_u32;
 use crate::expiry::ExpiryKey;
@@ -166,9 +166,10 @@ impl Reader {
         Ok(())
     }
 
-    /// Reads the count of settings, or the next of them.
+    /// Reads the ID window and the count of settings, or the next setting.
     fn read_limits(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let Some(left) = &mut self.settings_left else {
+            self.ledger.window = take_window(bytes).ok_or(BadSnapshot::UNREADABLE)?;
             self.settings_left = Some(take_u32(bytes).ok_or(BadSnapshot::UNREADABLE)?);
             return Ok(());
         };

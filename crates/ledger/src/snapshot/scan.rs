@@ -13,14 +13,14 @@ use std::sync::Arc;
 use mendlog_base::Position;
 
 use super::records::{
-    ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_balances, put_hold, put_limits,
+    ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_balances, put_hold, put_limits, put_window,
 };
 use crate::accounts::{Accounts, Balances};
 use crate::expiry::ExpiryKey;
 use crate::hash_table::Slot;
 use crate::holds::{Hold, Holds};
 use crate::rules::Change;
-use crate::{Ledger, Limits, PackedLink, Restores};
+use crate::{Ledger, Limits, PackedLink, Restores, WindowState};
 
 /// Saved balances are kept unsorted, in one list for each range of this many accounts.
 const PILE: Slot = 2048;
@@ -75,6 +75,7 @@ impl Ledger {
             last_written: ExpiryKey::default(),
             holds_left: counts.holds,
             closed_holds: BTreeMap::new(),
+            window: self.window,
             limits: Some(self.limits.clone()),
             restores: self.restores.clone(),
         });
@@ -120,6 +121,7 @@ impl Ledger {
         );
         let ended = scan.next_account == scan.counts.accounts && scan.holds_left == 0;
         if let Some(limits) = scan.limits.take_if(|_| ended) {
+            put_window(out, scan.window);
             put_limits(out, &limits);
             scan.restores.encode(out);
         }
@@ -156,6 +158,7 @@ struct Scan {
     last_written: ExpiryKey,
     holds_left: u32,
     closed_holds: BTreeMap<ExpiryKey, Hold>,
+    window: WindowState,
     /// The limits as they were when the scan began. `None` once they have been written.
     limits: Option<Arc<Limits>>,
     restores: Arc<Restores>,

@@ -6,6 +6,7 @@
 //! which gives the expected bytes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use fastrand::Rng;
 use mendlog_ledger::*;
@@ -233,6 +234,14 @@ impl Run {
                 ..pay(debit, credit, held.amount)
             },
             _ => recent,
+        };
+        // Either side of the latest date that is allowed. No history leaves the window here.
+        let latest = self.busy.time + MAX_DATE_LEAD;
+        let is_dated = self.sent.len().is_multiple_of(16);
+        let created_at = is_dated.then_some(latest + Duration::from_nanos(amount % 2));
+        let transfer = Transfer {
+            created_at,
+            ..transfer
         };
         self.sent.push(transfer);
         Transfer {

@@ -25,6 +25,7 @@ fn one_of_each() -> Vec<Operation> {
     let reference = Reference::new(&("é".repeat(17) + "!")).unwrap();
     let longest = Transfer {
         reference,
+        created_at: Some(mendlog_base::Timestamp(u64::MAX)),
         ..post(held, MAX_AMOUNT)
     };
     let mut all = transfers(&[
@@ -237,5 +238,5 @@ fn a_request_from_a_peer_is_checked_like_one_from_a_client() {
 fn outcomes_are_numbered_as_in_the_api() {
     let numbers =
         (0..=u8::MAX).filter_map(|number| Some((number, Outcome::from_number(number)? as u8)));
-    assert!(numbers.eq((1..=11).chain([15]).map(|number| (number, number))));
+    assert!(numbers.eq((1..=12).chain([15]).map(|number| (number, number))));
 }

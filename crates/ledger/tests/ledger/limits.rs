@@ -154,7 +154,7 @@ fn a_snapshot_with_impossible_limits_is_refused() {
         (&[1, 99, 0, 1, 5], "garbled"),
         (&[2, 1, 0, 1, 5], "ends before"),
     ] {
-        let error = restore(&[&[0, 0, 0], limits].concat(), 5, 1)
+        let error = restore(&[&[0, 0, 0], &UNTOUCHED_WINDOW[..], limits].concat(), 5, 1)
             .err()
             .unwrap()
             .to_string();

@@ -116,6 +116,9 @@ impl Model {
                     transfer.id != TransferId::NIL && !self.owned.insert((caller, transfer.id));
                 let outcome = match (duplicate, failed) {
                     (true, _) => DuplicateId,
+                    _ if transfer.created_at > Some(Timestamp(time.0 + 3_600_000_000_000)) => {
+                        TooOld
+                    }
                     (_, true) => ChainFailed,
                     _ => self.judge(caller, transfer, &self.history[before.len()..]),
                 };

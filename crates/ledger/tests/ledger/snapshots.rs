@@ -26,10 +26,14 @@ fn the_bytes_are_as_documented() {
         &[2, 0, 2 * 4 + 1, 6, 2],
         &0xab_u128.to_be_bytes(),
         &[0, 1, 9, 0, 0x80, 0x94, 0xeb, 0xdc, 0x03, 4],
+        &UNTOUCHED_WINDOW,
         &[0],
     ];
     assert_eq!(small_world().snapshot(), expected.concat());
-    assert_eq!(World::new(1).snapshot(), [0, 0, 0, 0]);
+    assert_eq!(
+        World::new(1).snapshot(),
+        [&[0, 0, 0], &UNTOUCHED_WINDOW[..], &[0]].concat()
+    );
 }
 
 #[test]
@@ -58,7 +62,10 @@ fn an_account_table_takes_the_terms_out_of_a_snapshot_and_leaves_a_digest() {
 #[test]
 fn an_untouched_account_takes_one_byte_and_as_much_of_the_budget_as_any_other() {
     let mut world = World::with_limits([5; 10_000]);
-    assert_eq!(world.snapshot_after(10_000).len(), 5 + 10_000 + 8 + 1);
+    assert_eq!(
+        world.snapshot_after(10_000).len(),
+        5 + 10_000 + 8 + UNTOUCHED_WINDOW.len() + 1
+    );
     let slices = |world: &mut World| {
         let scan = world.ledger.begin_scan(10_000);
         (1..).find(|_| world.ledger.scan(scan, &mut Vec::new(), 2600))
@@ -206,7 +213,7 @@ fn a_snapshot_with_a_hold_on_an_account_that_holds_nothing_is_refused() {
 fn a_snapshot_with_a_hold_in_it_twice_is_refused() {
     let mut good = small_world().snapshot();
     good[2] = 2;
-    let limits = good.split_off(good.len() - 1);
+    let limits = good.split_off(good.len() - UNTOUCHED_WINDOW.len() - 1);
     for (id, later, why) in [
         (0xab_u128, 1, "two holds have one ID"),
         (0xcd, 0, "out of order"),

@@ -6,6 +6,9 @@ use std::time::Duration;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::*;
 
+/// In a snapshot: the default policy of the ID window, no horizon and no lead of dates.
+pub const UNTOUCHED_WINDOW: [u8; 12] = [0x80, 0xa3, 5, 0x80, 0xd0, 0xac, 0xf3, 14, 0, 0, 0, 0];
+
 pub struct World {
     pub ledger: Ledger,
     pub caller: Caller,
@@ -168,6 +171,7 @@ pub fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
         amount,
         linked: false,
         reference: Reference::EMPTY,
+        created_at: None,
     }
 }
 
@@ -199,6 +203,7 @@ pub fn expire(hold: Transfer) -> Transfer {
     Transfer {
         id: TransferId::NIL,
         kind: TransferKind::Expire { hold: hold.id },
+        created_at: None,
         ..void(hold)
     }
 }

@@ -182,7 +182,9 @@ impl Applier {
                 cx.run(Lane::Background, "read manifest", move |store| {
                     Finished::StateMachine(
                         generation,
-                        StateMachineFinished::Manifests(Manifests::read(store, current, previous)),
+                        StateMachineFinished::Manifests(
+                            Manifests::read(store, current, previous).map(Box::new),
+                        ),
                     )
                 });
             }
@@ -277,7 +279,7 @@ impl Applier {
                     .as_ref()
                     .map(|manifest| manifest.checkpoint);
                 checkpoints.listing = None;
-                checkpoints.manifests = Some(manifests);
+                checkpoints.manifests = Some(*manifests);
                 self.stage = Stage::Read;
             }
             (StateMachineFinished::Manifests(Err(unread)), _) => {

@@ -2,6 +2,7 @@
 //!
 //! A checkpoint that a peer is fetching stays, or that peer could be outrun by new ones for ever.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use mendlog_base::Instant;
@@ -20,6 +21,8 @@ pub(super) struct FileGc {
     after: u32,
     /// The floor that it last removed history up to.
     removed: Floor,
+    /// For each horizon of the ID window, the segments of the first checkpoint seen to have it.
+    horizons: BTreeMap<u32, u32>,
     listing: bool,
     /// When a listing that failed may be tried again.
     not_before: Instant,
@@ -73,10 +76,27 @@ impl FileGc {
             return;
         };
         let geometry = cx.store.geometry();
-        let is_wanted = |name| {
-            wanted
-                .iter()
-                .any(|&segments| is_part(name, segments, geometry))
+        if let Some(manifest) = checkpoints.manifest() {
+            let first_seen = self.horizons.entry(manifest.horizon(geometry));
+            first_seen.or_insert(checkpoints.segments());
+        }
+        let client_tables: Vec<TableName> = files.iter().filter_map(as_client_table).collect();
+        // A manifest that could not be read is not known to be lost, so what it must list is kept.
+        let manifests = checkpoints.manifests.as_ref();
+        let unread = checkpoints
+            .previous
+            .filter(|_| manifests.is_none_or(|it| it.previous.is_none()));
+        let wanted = wanted
+            .iter()
+            .copied()
+            .chain(unread.map(|it| it.manifest.name.end));
+        let wanted: Vec<(u32, u32)> = wanted.map(|it| (it, self.horizon_by(it))).collect();
+        let is_wanted = |name: TableName| {
+            wanted.iter().any(|&(segments, horizon)| match name.kind {
+                TableKind::Run if name.first / geometry.epoch_segments() < horizon => false,
+                TableKind::Clients => is_unmerged(name, segments, &client_tables),
+                _ => is_part(name, segments, geometry),
+            })
         };
         files.retain(|&file| {
             removable.covers_file(file, geometry)
@@ -93,6 +113,27 @@ impl FileGc {
             Finished::Removed
         });
     }
+
+    /// The least that the horizon can be in the checkpoint with so many segments.
+    fn horizon_by(&self, segments: u32) -> u32 {
+        let reached = self.horizons.iter().rfind(|&(_, &first)| first <= segments);
+        reached.map_or(0, |(&horizon, _)| horizon)
+    }
+}
+
+fn as_client_table(file: &FileName) -> Option<TableName> {
+    match *file {
+        FileName::Table(name) if name.kind == TableKind::Clients => Some(name),
+        _ => None,
+    }
+}
+
+/// Whether a client table had been written after so many segments, and not yet merged into another.
+fn is_unmerged(name: TableName, segments: u32, all: &[TableName]) -> bool {
+    let replaces = |other: &TableName| {
+        other.first <= name.first && (name.end + 1..=segments).contains(&other.end)
+    };
+    name.end <= segments && !all.iter().any(replaces)
 }
 
 /// Not until the superblock on the disk has stopped speaking of them.
@@ -110,24 +151,21 @@ fn is_spent(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bool 
     // let go.
     let may_be_listed = match name.kind {
         TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
-        TableKind::Run => schedule::is_needed(
-            &(name.first..name.end),
-            checkpoints.segments(),
-            cx.store.geometry(),
-        ),
-        TableKind::Snapshot | TableKind::Manifest => name.end > checkpoints.segments(),
+        TableKind::Run => {
+            let geometry = cx.store.geometry();
+            let horizon = checkpoints.manifest().map_or(0, |it| it.horizon(geometry));
+            name.first / geometry.epoch_segments() >= horizon
+                && schedule::is_needed(&(name.first..name.end), checkpoints.segments(), geometry)
+        }
+        TableKind::Snapshot | TableKind::Manifest | TableKind::Clients => {
+            name.end > checkpoints.segments()
+        }
     };
-    // A manifest that could not be read is not known to be lost, so what it must list is kept.
-    let is_previous = match previous {
-        Some(manifest) => lists(manifest, name),
-        None => checkpoints
-            .previous
-            .is_some_and(|it| is_part(name, it.manifest.name.end, cx.store.geometry())),
-    };
+    let is_previous = previous.is_some_and(|manifest| lists(manifest, name));
     !(may_be_listed || checkpoints.keeps(name) || is_previous)
 }
 
-/// Whether a run, snapshot or manifest is part of the checkpoint with so many segments.
+/// Whether a run, snapshot or manifest may be part of the checkpoint with so many segments.
 fn is_part(name: TableName, segments: u32, geometry: Geometry) -> bool {
     match name.kind {
         TableKind::Run => schedule::is_listed(&(name.first..name.end), segments, geometry),

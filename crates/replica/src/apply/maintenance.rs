@@ -70,9 +70,9 @@ impl MaintenanceRunner {
                 continue;
             };
             let (allowance, cost) = match kind {
-                MaintenanceKind::SegmentIndex | MaintenanceKind::AccountTable => {
-                    (&mut budget.segments, step_bytes)
-                }
+                MaintenanceKind::SegmentIndex
+                | MaintenanceKind::AccountTable
+                | MaintenanceKind::ClientTable => (&mut budget.segments, step_bytes),
                 MaintenanceKind::Merge => (&mut budget.merges, step_bytes / merges),
                 MaintenanceKind::Checkpoint => (&mut budget.snapshots, step_bytes),
             };
@@ -86,6 +86,7 @@ impl MaintenanceRunner {
                     MaintenanceKind::SegmentIndex => "write chapter",
                     MaintenanceKind::Merge => "merge",
                     MaintenanceKind::AccountTable => "write roster",
+                    MaintenanceKind::ClientTable => "write client table",
                     MaintenanceKind::Checkpoint => "checkpoint",
                 };
                 self.last = number;

@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
+use mendlog_ledger::IdWindow;
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
@@ -51,6 +52,8 @@ pub struct Replica {
     /// stand-ins.
     unreadable: Option<Unreadable>,
     founder: Founder,
+    /// What `format` was given, which the superblock keeps.
+    formatted_id_window: Option<IdWindow>,
     divergence: Divergence,
     /// Scrubs and state hashes that were asked for during [standby](standby), and when each runs
     /// out of time.
@@ -209,6 +212,7 @@ impl Replica {
             }),
             unreadable: None,
             founder,
+            formatted_id_window: state.critical.id_window,
             divergence: Divergence::default(),
             deferred: VecDeque::new(),
             stopped: None,
@@ -661,6 +665,7 @@ impl Replica {
                     disk: DiskActivity::of(&self.log, &self.superblock_writer),
                     control,
                     controls_only,
+                    id_window: self.formatted_id_window,
                 },
             )
         {
@@ -749,6 +754,7 @@ impl Replica {
             floor: checkpoints.floor,
             loss: self.repairer.summary().loss.map(|(loss, _)| loss),
             membership: self.founder.membership(),
+            id_window: self.formatted_id_window,
         };
         let hints = Hints {
             commit: self.log.commit().min(self.log.flushed()),

@@ -69,7 +69,7 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
             archive: Default::default(),
         };
         let disk = Arc::new(MemoryDisk::default());
-        crate::format(&*disk, &config.cluster, config.me, 1).unwrap();
+        crate::format(&*disk, &config.cluster, config.me, None, 1).unwrap();
         let mut replica = open(&disk, &config, 1);
 
         // A garbled entry of a known kind means nothing to any version, and only holds its place.

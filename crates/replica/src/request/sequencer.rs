@@ -8,7 +8,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
-use mendlog_ledger::{Control, Operation, Request, Transfer, TransferKind};
+use mendlog_ledger::{
+    Control, IdWindow, MAX_DATE_LEAD, Operation, Request, Transfer, TransferKind,
+};
 use mendlog_state::{RequestResult, StateMachine, seal, seal_control};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
@@ -70,6 +72,8 @@ pub(crate) struct PrimaryState<'a> {
     pub control: Option<Control>,
     /// If set, only controls may be logged, and other writes are refused for this reason.
     pub controls_only: Option<Rejection>,
+    /// The ID window that this replica was formatted with.
+    pub id_window: Option<IdWindow>,
 }
 
 type Taken = (Vec<Origin>, Vec<Request>);
@@ -298,7 +302,10 @@ impl Sequencer {
     /// effect yet.
     fn seal_control(&mut self, cx: &mut Context, lead: &PrimaryState) -> Option<Batch> {
         let is_current = lead.applied.blocks >= self.control_end.max(lead.start.blocks);
-        let control = lead.control.filter(|_| is_current)?;
+        if !is_current {
+            return None;
+        }
+        let control = lead.control.or_else(|| self.id_window_control(lead))?;
         let batch = seal_control(cx.store.ledger(), lead.head, self.view, self.time, control);
         self.control_end = batch.head().blocks;
         let inflight_batch = InflightBatch {
@@ -310,6 +317,18 @@ impl Sequencer {
         self.inflight.push_back(inflight_batch);
         cx.counters.batches += 1;
         Some(batch)
+    }
+
+    /// The entry that would next change the ID window's size or move its horizon.
+    fn id_window_control(&self, lead: &PrimaryState) -> Option<Control> {
+        let position = lead.head.position + 1;
+        let window = lead.state_machine.stats().window;
+        let is_due = |&new: &IdWindow| new != window.policy && window.allows_policy(new, position);
+        if let Some(policy) = lead.id_window.filter(is_due) {
+            return Some(Control::SetIdWindow(policy));
+        }
+        let horizon = lead.state_machine.next_horizon(position, self.time);
+        horizon.map(Control::MoveHorizon)
     }
 
     /// Tells the other frontends where their writes are in the batch that was sealed last.
@@ -462,19 +481,19 @@ impl Sequencer {
         controls.into_iter().unzip()
     }
 
+    /// Leaves out what depends on the time: holds, and transfers whose dates only seem to be far in
+    /// the future. Refusing one of those would be final.
     fn without_holds(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
-        let is_hold = |it| {
-            matches!(
-                it,
-                Operation::Transfer(Transfer {
-                    kind: TransferKind::Hold { .. },
-                    ..
-                })
-            )
+        let latest_date = self.time + MAX_DATE_LEAD;
+        let needs_time = |it: Operation| {
+            it.as_transfer().is_some_and(|transfer| {
+                matches!(transfer.kind, TransferKind::Hold { .. })
+                    || transfer.created_at > Some(latest_date)
+            })
         };
         let (mut kept, mut refusals) = (Taken::default(), Answers::default());
         for (origin, request) in origins.into_iter().zip(requests) {
-            if request.operations().any(is_hold) {
+            if request.operations().any(needs_time) {
                 self.window.release(&request);
                 let waiting = self.echoes.conclude(origin, &request);
                 if matches!(self.doubt, Some((Doubt::Lasting, _))) {

@@ -12,6 +12,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, ReplicaId, View};
+use mendlog_ledger::IdWindow;
 use mendlog_state::Checkpoint;
 use mendlog_store::superblock::{self, Change, Reading, Writer};
 use mendlog_store::{BlockRef, Disk, FORMAT_VERSION, Floor};
@@ -53,6 +54,8 @@ pub(crate) struct Critical {
     pub floor: Floor,
     pub loss: Option<Loss>,
     pub membership: Membership,
+    /// The ID window that `format` was given. Only the one in the log decides anything.
+    pub id_window: Option<IdWindow>,
 }
 
 /// What only saves work, and can be written at leisure.

@@ -2,7 +2,7 @@
 //! between the ledger's types and the API's messages. The calls that use them are in `ledger.rs`.
 
 use mendlog_api as api;
-use mendlog_ledger::{BankId, Control, Limit, Operation, SetLimit};
+use mendlog_ledger::{BankId, Control, Horizon, IdWindow, Limit, Operation, SetLimit};
 use mendlog_state::BankLimits;
 
 /// Decodes one control. An error starts with the rest of the field's path, as in `decode.rs`.
@@ -34,6 +34,9 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         api::control::KindView::Open(open) => Control::Open {
             incarnation: open.incarnation,
         },
+        api::control::KindView::SetIdWindow(_) | api::control::KindView::MoveHorizon(_) => {
+            return Err(".kind must not be one that only the cluster logs");
+        }
     };
     Ok(Operation::Control(control))
 }
@@ -67,6 +70,23 @@ pub fn encode(control: Control) -> api::Control {
         .into(),
         Control::Open { incarnation } => api::Open {
             incarnation,
+            ..Default::default()
+        }
+        .into(),
+        Control::SetIdWindow(IdWindow { seconds, entries }) => api::SetIdWindow {
+            seconds,
+            entries,
+            ..Default::default()
+        }
+        .into(),
+        Control::MoveHorizon(Horizon {
+            epochs,
+            position,
+            time,
+        }) => api::MoveHorizon {
+            position: position.0,
+            time: time.0,
+            epochs,
             ..Default::default()
         }
         .into(),

@@ -6,7 +6,7 @@
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
-use mendlog_base::Position;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference,
     Request, RequestId, Transfer, TransferId, TransferKind,
@@ -67,15 +67,31 @@ pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> R
             .ok_or(" must be a UUID, with its hyphens")
     };
     let ids = list("ids", &request.ids, id)?;
-    match (request.own_only, request.sender_bank) {
-        (false, None) => Ok(Query::Transfers(ids)),
-        (true, None) => Ok(Query::TransfersFrom(caller, ids)),
-        (false, Some(0)) => Ok(Query::TransfersFrom(Caller::Operator, ids)),
-        (false, Some(bank)) => Ok(Query::TransfersFrom(Caller::Bank(BankId(bank)), ids)),
-        (true, Some(_)) => Err(ConnectError::invalid_argument(
-            "sender_bank must not be set with own_only",
-        )),
+    let sender = match (request.own_only, request.sender_bank) {
+        (false, None) => None,
+        (true, None) => Some(caller),
+        (false, Some(0)) => Some(Caller::Operator),
+        (false, Some(bank)) => Some(Caller::Bank(BankId(bank))),
+        (true, Some(_)) => {
+            return Err(ConnectError::invalid_argument(
+                "sender_bank must not be set with own_only",
+            ));
+        }
+    };
+    if request.since.is_some() || request.until.is_some() {
+        let times =
+            Timestamp(request.since.unwrap_or(0))..=Timestamp(request.until.unwrap_or(u64::MAX));
+        if times.is_empty() {
+            return Err(ConnectError::invalid_argument(
+                "since must not be later than until",
+            ));
+        }
+        return Ok(Query::TransfersDuring { sender, ids, times });
     }
+    Ok(match sender {
+        None => Query::Transfers(ids),
+        Some(sender) => Query::TransfersFrom(sender, ids),
+    })
 }
 
 /// Decodes a `GetStatement` request.
@@ -152,6 +168,7 @@ fn transfer(transfer: &api::TransferView) -> std::result::Result<Operation, Flaw
         credit: AccountId(transfer.credit_account),
         amount: transfer.amount,
         linked: transfer.linked,
+        created_at: (transfer.created_at != 0).then_some(Timestamp(transfer.created_at)),
         reference: Reference::new(transfer.reference)
             .ok_or(".reference must be at most 35 bytes")?,
     }))

@@ -261,9 +261,12 @@ fn size_up(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::Accounts(ids)) => {
             (CallKind::Read, ids.len() * size_of::<AccountState>())
         }
-        Call::Read(_, Query::Transfers(ids) | Query::TransfersFrom(_, ids)) => {
-            (CallKind::Read, entries(ids.len()))
-        }
+        Call::Read(
+            _,
+            Query::Transfers(ids)
+            | Query::TransfersFrom(_, ids)
+            | Query::TransfersDuring { ids, .. },
+        ) => (CallKind::Read, entries(ids.len())),
         Call::Read(_, Query::Statement { limit, .. }) => (CallKind::Read, entries(*limit)),
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),

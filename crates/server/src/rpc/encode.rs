@@ -1,10 +1,13 @@
 //! Converts the ledger's types and the replica's replies to the API's messages.
 
+use std::collections::BTreeSet;
+
 use buffa::EnumValue;
 use connectrpc::{ConnectError, ErrorCode};
 use mendlog_api as api;
+use mendlog_base::Position;
 use mendlog_ledger::{
-    Account, AccountState, Caller, Operation, Outcome, RequestId, Transfer, TransferId,
+    Account, AccountState, Caller, Horizon, Operation, Outcome, RequestId, Transfer, TransferId,
     TransferKind,
 };
 use mendlog_replica::{Rejection, Reply};
@@ -54,6 +57,35 @@ pub fn account_state(state: AccountState) -> api::AccountState {
         account: account(state.account).into(),
         balance,
         held,
+        ..Default::default()
+    }
+}
+
+/// The answer to `request`, which has been decoded without error.
+pub fn transfers(
+    request: &api::GetTransfersRequestView,
+    position: Position,
+    found: Vec<Entry>,
+    horizon: Horizon,
+) -> api::GetTransfersResponse {
+    let mut not_in_window = Vec::new();
+    if horizon.epochs > 0 && request.since.is_none() && request.until.is_none() {
+        let transfers = found
+            .iter()
+            .filter_map(|entry| entry.result.as_ref()?.0.as_transfer());
+        let found_ids: BTreeSet<u128> = transfers.map(|transfer| transfer.id.0).collect();
+        let asked = request.ids.iter().filter_map(|id| api::id::parse(id));
+        not_in_window.extend(
+            asked
+                .filter(|id| !found_ids.contains(id))
+                .map(api::id::format),
+        );
+    }
+    api::GetTransfersResponse {
+        position: position.0,
+        entries: entries(found),
+        not_in_window,
+        window_start: horizon.time.0,
         ..Default::default()
     }
 }
@@ -129,6 +161,7 @@ fn transfer(transfer: Transfer) -> api::Transfer {
         hold_id: transfer.kind.closes().map(spell).unwrap_or_default(),
         timeout_seconds,
         linked: transfer.linked,
+        created_at: transfer.created_at.map_or(0, |date| date.0),
         reference: transfer.reference.as_str().to_owned(),
         ..Default::default()
     }

@@ -184,15 +184,15 @@ impl api::LedgerService for Ledger {
     ) -> ServiceResult<api::GetTransfersResponse> {
         let query = decode::transfer_ids(CallerContext::of(&context)?.caller, request.view())?;
         let answer = self.read(&context, query).await?;
-        let Found::Transfers(entries) = answer.found else {
+        let Found::Transfers(entries, horizon) = answer.found else {
             return Err(encode::mismatch());
         };
-        let entries = encode::entries(entries);
-        Response::ok(api::GetTransfersResponse {
-            position: answer.position.0,
+        Response::ok(encode::transfers(
+            request.view(),
+            answer.position,
             entries,
-            ..Default::default()
-        })
+            horizon,
+        ))
     }
 
     async fn get_statement(

@@ -31,7 +31,12 @@ impl Display for Brief<'_, Call> {
                 request.count()
             ),
             Call::Read(_, Query::Accounts(ids)) => write!(f, "look up {} accounts", ids.len()),
-            Call::Read(_, Query::Transfers(ids) | Query::TransfersFrom(_, ids)) => {
+            Call::Read(
+                _,
+                Query::Transfers(ids)
+                | Query::TransfersFrom(_, ids)
+                | Query::TransfersDuring { ids, .. },
+            ) => {
                 write!(f, "look up {} transfers", ids.len())
             }
             Call::Read(_, query) => write!(f, "{query:?}"),

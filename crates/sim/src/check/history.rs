@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
-use mendlog_ledger::{Caller, Operation, Outcome, Request, RequestId, TransferKind};
+use mendlog_ledger::{Caller, Control, Operation, Outcome, Request, RequestId, TransferKind};
 use mendlog_replica::{Call, CallToken, Rejection, Reply};
 use mendlog_state::feed::Page;
 use mendlog_state::{Answer, Entry, Query, Receipt};
@@ -227,7 +227,11 @@ impl History {
             );
         }
         for (id, write) in &self.writes {
-            write.check(id, replay.ran.get(id));
+            let has_lapsed = replay.model.window.has_lapsed(*id);
+            write.check(id, replay.ran.get(id), has_lapsed);
+            if has_lapsed && !write.told_number_used.is_empty() && !replay.ran.contains_key(id) {
+                coverage.reach(Mark::NumberLapsed);
+            }
         }
         if let Some((hold, _)) = replay
             .model
@@ -275,7 +279,7 @@ impl Write {
     }
 
     /// Checks this request's answers against `ran`, which is what the log shows under its ID.
-    fn check(&self, id: &RequestId, ran: Option<&(Request, Receipt)>) {
+    fn check(&self, id: &RequestId, ran: Option<&(Request, Receipt)>, has_lapsed: bool) {
         if let Some((_, receipt)) = &self.acknowledged {
             ensure!(
                 ran == self.acknowledged.as_ref(),
@@ -287,7 +291,7 @@ impl Write {
             );
         }
         for refused in &self.told_number_used {
-            let rightly = ran.is_some_and(|(other, _)| other != refused);
+            let rightly = ran.map_or(has_lapsed, |(other, _)| other != refused);
             ensure!(
                 rightly,
                 Guarantee::Once,
@@ -314,15 +318,19 @@ impl Replay<'_> {
             let entry = &self.log[self.done];
             let count = match (entry.request, entry.result) {
                 (Some(id), Some(_)) => self.run_request(id, coverage),
-                (None, Some((operation @ Operation::Control(control), _)))
-                    if control.is_cluster_written() =>
-                {
-                    self.run(Caller::Operator, &[operation], coverage).len()
+                (None, Some((Operation::Control(control), _))) if control.is_cluster_written() => {
+                    if matches!(control, Control::MoveHorizon(_)) {
+                        coverage.reach(Mark::HorizonMoved);
+                    }
+                    self.model.window.observe(&self.log[..=self.done]);
+                    1
                 }
                 (None, Some(_)) => self.run_expiry(coverage),
                 (id, None) => {
                     coverage.reach(Mark::RetryReachedLog);
-                    let is_retry = id.is_none_or(|id| self.ran.contains_key(&id));
+                    let is_retry = id.is_none_or(|id| {
+                        self.ran.contains_key(&id) || self.model.window.has_lapsed(id)
+                    });
                     ensure!(
                         is_retry,
                         Guarantee::Once,
@@ -358,6 +366,12 @@ impl Replay<'_> {
             !self.ran.contains_key(&id),
             Guarantee::Once,
             "{} ran again, at position {first}",
+            Brief(&id)
+        );
+        ensure!(
+            !self.model.window.has_lapsed(id),
+            Guarantee::Once,
+            "{} ran at position {first}, after its number had lapsed",
             Brief(&id)
         );
         let entries = rest.iter().take_while(|entry| entry.request == Some(id));
@@ -431,6 +445,19 @@ impl Replay<'_> {
         let outcomes = self
             .model
             .run(caller, (entries[0].position, entries[0].time), operations);
+        for (entry, operation) in entries.iter().zip(operations) {
+            let Some(transfer) = operation.as_transfer() else {
+                continue;
+            };
+            let mut own = self
+                .model
+                .owners(transfer.id)
+                .iter()
+                .filter(|it| it.0 == caller);
+            if own.clone().count() > 1 && own.any(|it| it.1 == entry.position) {
+                coverage.reach(Mark::ForgottenIdReused);
+            }
+        }
         for (entry, &outcome) in entries.iter().zip(&outcomes) {
             coverage.check(outcome);
             let agrees = entry.result.is_some_and(|(_, logged)| logged == outcome);

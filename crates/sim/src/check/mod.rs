@@ -10,6 +10,7 @@
 
 mod brief;
 mod history;
+mod id_window;
 mod model;
 mod reads;
 mod real_time;

@@ -13,13 +13,15 @@ use mendlog_ledger::{
 };
 use mendlog_state::{BankLimits, LimitValue};
 
+use super::id_window::WindowModel;
 use crate::seconds;
 
 /// The ledger's expected state after some prefix of the log.
 #[derive(Default)]
 pub(crate) struct Model {
     money: Money,
-    /// For each ID, the first entry of each sender that has used it, oldest first.
+    pub(crate) window: WindowModel,
+    /// For each ID, every entry that has ever owned it, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
     /// The deadlines of the holds that have ever been accepted under each name.
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
@@ -82,7 +84,15 @@ impl Model {
             .is_some_and(|deadlines| deadlines.iter().any(|&it| it <= time))
     }
 
-    /// Each sender that has used the ID, with the position of its first entry. Oldest first.
+    /// The position of the open hold that a sender placed under an ID.
+    pub(crate) fn open_hold(&self, sender: Caller, id: TransferId) -> Option<Position> {
+        let mut holds = self.money.open_holds.values();
+        let is_open = holds.any(|&(owner, hold, _)| (owner, hold.id) == (sender, id));
+        let last = self.owners(id).iter().rfind(|&&(owner, _)| owner == sender);
+        last.filter(|_| is_open).map(|&(_, position)| position)
+    }
+
+    /// Each entry that has ever owned the ID, by its sender and position. Oldest first.
     pub(crate) fn owners(&self, id: TransferId) -> &[(Caller, Position)] {
         self.owners.get(&id).map_or(&[], Vec::as_slice)
     }
@@ -126,6 +136,15 @@ impl Model {
     ) -> Vec<Outcome> {
         let is_linked =
             |operation: &Operation| matches!(operation, Operation::Transfer(t) if t.linked);
+        let ids = operations
+            .iter()
+            .filter_map(|it| Some(it.as_transfer()?.id));
+        let held: BTreeSet<TransferId> = match self.window.horizon.epochs {
+            0 => BTreeSet::new(),
+            _ => ids
+                .filter(|&id| self.open_hold(caller, id).is_some())
+                .collect(),
+        };
         let mut outcomes = Vec::new();
         for chain in operations.split_inclusive(|operation| !is_linked(operation)) {
             let start = outcomes.len();
@@ -142,9 +161,15 @@ impl Model {
                     }
                     Operation::Control(control) => self.money.control(caller, control),
                     Operation::Transfer(transfer)
-                        if !self.claim(caller, transfer, first + outcomes.len() as u64) =>
+                        if held.contains(&transfer.id)
+                            || !self.claim(caller, transfer, first + outcomes.len() as u64) =>
                     {
                         Outcome::DuplicateId
+                    }
+                    Operation::Transfer(transfer)
+                        if self.window.is_too_old(transfer.created_at, time) =>
+                    {
+                        Outcome::TooOld
                     }
                     Operation::Transfer(_) if failed => Outcome::ChainFailed,
                     Operation::Transfer(transfer) => {
@@ -180,10 +205,9 @@ impl Model {
 
     /// Gives a transfer's ID to its sender. Returns false if that sender has used the ID before.
     fn claim(&mut self, caller: Caller, transfer: Transfer, position: Position) -> bool {
-        let is_new = self
-            .owners(transfer.id)
-            .iter()
-            .all(|&(sender, _)| sender != caller);
+        let is_new = self.owners(transfer.id).iter().all(|&(sender, position)| {
+            sender != caller || position <= self.window.horizon.position
+        });
         if is_new && transfer.id != TransferId::NIL {
             self.owners
                 .entry(transfer.id)
@@ -225,7 +249,10 @@ impl Money {
                 self.closed = true;
             }
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
-            Control::Archived { .. } | Control::AcceptArchiveLoss { .. } => {}
+            Control::AcceptArchiveLoss { .. } => {}
+            Control::Archived { .. } | Control::SetIdWindow(_) | Control::MoveHorizon(_) => {
+                unreachable!("no request has {control:?}")
+            }
             Control::Open { .. } => return Outcome::NotPermitted,
         }
         Outcome::Accepted

@@ -1,7 +1,9 @@
 //! The expected answer to each kind of read, computed from the log and the model at the answer's
 //! position. The history checker compares every read with it.
 
-use mendlog_base::Position;
+use std::ops::RangeInclusive;
+
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{AccountId, Caller, ClientId, Operation, Outcome, RequestId, TransferId};
 use mendlog_state::{Entry, Found, Query};
 
@@ -22,11 +24,15 @@ pub(crate) fn is_right(
                 .filter_map(|&id| model.account(id))
                 .eq(states.iter().copied())
         }
-        (Query::Transfers(ids), Found::Transfers(entries)) => {
-            look_up(model, log, caller, None, ids) == *entries
+        (_, Found::Transfers(_, horizon)) if *horizon != model.window.horizon => false,
+        (Query::Transfers(ids), Found::Transfers(entries, _)) => {
+            look_up(model, log, caller, (None, None), ids) == *entries
         }
-        (Query::TransfersFrom(sender, ids), Found::Transfers(entries)) => {
-            look_up(model, log, caller, Some(*sender), ids) == *entries
+        (Query::TransfersFrom(sender, ids), Found::Transfers(entries, _)) => {
+            look_up(model, log, caller, (Some(*sender), None), ids) == *entries
+        }
+        (Query::TransfersDuring { sender, ids, times }, Found::Transfers(entries, _)) => {
+            look_up(model, log, caller, (*sender, Some(times)), ids) == *entries
         }
         (&Query::Statement { account, .. }, Found::NoAccount) => !model.may_see(caller, account),
         (
@@ -68,16 +74,26 @@ fn look_up(
     model: &Model,
     log: &[Entry],
     caller: Caller,
-    sender: Option<Caller>,
+    (sender, times): (Option<Caller>, Option<&RangeInclusive<Timestamp>>),
     ids: &[TransferId],
 ) -> Vec<Entry> {
     let mut answer = Vec::new();
     for (nth, &id) in ids.iter().enumerate() {
-        let owners = model.owners(id);
-        let only = sender.or(owners
+        let is_searched = |&(_, position): &(Caller, Position)| match times {
+            Some(times) => times.contains(&log[position.0 as usize - 1].time),
+            None => {
+                position > model.window.horizon.position
+                    || model.open_hold(sender.unwrap_or(caller), id) == Some(position)
+            }
+        };
+        let owners: Vec<_> = model
+            .owners(id)
             .iter()
-            .map(|&(owner, _)| owner)
-            .find(|&owner| owner == caller));
+            .copied()
+            .filter(is_searched)
+            .collect();
+        let is_own = times.is_none() && owners.iter().any(|&(owner, _)| owner == caller);
+        let only = sender.or(is_own.then_some(caller));
         let mut found = Vec::new();
         for &(owner, position) in owners
             .iter()

@@ -1,6 +1,7 @@
 //! The background clients of a random run. They call any replica, miss replies, send duplicates,
 //! and retry long after they were answered. [`Workload`] supplies the contents of their calls.
 
+mod late_traffic;
 mod limits;
 mod workload;
 
@@ -12,7 +13,8 @@ use mendlog_ledger::{Caller, Request};
 use mendlog_replica::{Call, CallToken, Rejection, Reply};
 use mendlog_state::{Found, Query};
 
-use crate::{Fault, Response, Rng, World, micros, millis, seconds};
+use crate::{Clock, Fault, Response, Rng, World, micros, millis, seconds};
+pub(crate) use late_traffic::LateTraffic;
 use limits::LimitChanges;
 use workload::Workload;
 
@@ -76,6 +78,12 @@ impl Clients {
         self.limits = Some(limits);
     }
 
+    /// Adds the traffic that tests the ID window.
+    pub(crate) fn send_late_traffic(&mut self, rng: Rng) {
+        let start = Clock::TRUE.wall(Duration::ZERO);
+        self.workload.late_traffic = Some(LateTraffic::new(rng, start));
+    }
+
     /// When the clients next need to act, if no response arrives before then.
     pub(crate) fn next_due(&self) -> Duration {
         self.waiting
@@ -128,6 +136,9 @@ impl Clients {
     /// Handles the responses that have arrived, and makes the calls that are due.
     pub(crate) fn act(&mut self, world: &mut World) {
         let now = world.now();
+        if let Some(late) = &mut self.workload.late_traffic {
+            late.now = Clock::TRUE.wall(now);
+        }
         let ours = world
             .responses
             .extract_if(.., |token, _| self.in_flight.contains_key(token));

@@ -8,6 +8,7 @@ use mendlog_ledger::{
 };
 use mendlog_state::Query;
 
+use super::late_traffic::LateTraffic;
 use crate::Rng;
 
 /// How many banks own the accounts.
@@ -23,6 +24,8 @@ pub(super) struct Workload {
     largest: u64,
     transfers: Vec<TransferId>,
     holds: Vec<Transfer>,
+    /// Only in runs that have a small ID window.
+    pub(super) late_traffic: Option<LateTraffic>,
 }
 
 impl Workload {
@@ -55,6 +58,7 @@ impl Workload {
             largest,
             transfers: Vec::new(),
             holds: Vec::new(),
+            late_traffic: None,
         }
     }
 
@@ -68,7 +72,11 @@ impl Workload {
             return self.request(0, &accounts);
         }
         let count = self.rng.scale(1..=self.largest) as usize;
-        self.payments(count)
+        let request = self.payments(count);
+        match &mut self.late_traffic {
+            Some(late) => late.vary_write(request, &mut self.clients),
+            None => request,
+        }
     }
 
     pub(super) fn largest_write(&mut self) -> Request {
@@ -93,9 +101,12 @@ impl Workload {
         let query = match self.rng.below(4) {
             0 => Query::Accounts((0..count).map(|_| self.account()).collect()),
             1 => {
-                let ids = (0..count).map(|_| self.old_id()).collect();
+                let ids: Vec<_> = (0..count).map(|_| self.old_id()).collect();
                 let sender = self.clients[self.rng.below(self.clients.len())].caller;
-                if self.rng.one_in(3) {
+                let late_traffic = self.late_traffic.as_mut();
+                if let Some(search) = late_traffic.and_then(|it| it.search(sender, &ids)) {
+                    search
+                } else if self.rng.one_in(3) {
                     Query::TransfersFrom(sender, ids)
                 } else {
                     Query::Transfers(ids)

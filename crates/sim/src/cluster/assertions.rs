@@ -134,7 +134,7 @@ impl Cluster {
             else {
                 unreachable!()
             };
-            let holds = matches!(&answer.found, Found::Transfers(entries)
+            let holds = matches!(&answer.found, Found::Transfers(entries, _)
                 if entries.iter().map(|entry| (entry.position, entry.result)).eq([expected]));
             ensure!(
                 holds,

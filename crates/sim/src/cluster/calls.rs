@@ -33,6 +33,7 @@ pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
         credit: AccountId(credit),
         amount,
         linked: false,
+        created_at: None,
         reference: Reference::EMPTY,
     }
 }

@@ -121,7 +121,7 @@ impl Cluster {
     /// The position of a transfer in the log, if it is there.
     #[track_caller]
     pub fn position_of(&mut self, id: TransferId) -> Option<Position> {
-        let Found::Transfers(entries) = self.read(Query::Transfers(vec![id])) else {
+        let Found::Transfers(entries, _) = self.read(Query::Transfers(vec![id])) else {
             unreachable!()
         };
         entries.first().map(|entry| entry.position)

@@ -24,7 +24,7 @@ use mendlog_store::BLOCK_SIZE;
 use nemesis::Nemesis;
 
 use crate::check::{Guarantee, ensure};
-use crate::clients::Clients;
+use crate::clients::{Clients, LateTraffic};
 use crate::{
     Cluster, Corruption, Coverage, FollowerSpec, Mark, Rng, Setup, Trace, World, millis, numbers,
     seconds,
@@ -70,6 +70,10 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         trace,
         ..Setup::draw(seed, replicas, &mut rng)
     };
+    let setup = Setup {
+        id_window: LateTraffic::draw_window(&setup),
+        ..setup
+    };
     let mut cluster = Cluster::formatted(setup.clone());
     cluster.world.trace(format_args!("{:?}", setup.geometry));
     cluster.world.trace(format_args!("{:?}", setup.tuning));
@@ -93,6 +97,10 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     // tests keep their later choices.
     if seed % 7 < 3 {
         clients.change_limits(Rng::new(seed.rotate_left(32) ^ u64::from(replicas)));
+    }
+    if let Some(window) = setup.id_window {
+        cluster.world.trace(format_args!("{window:?}"));
+        clients.send_late_traffic(Rng::new(seed.rotate_left(17)));
     }
     cluster.clients = Some(clients);
     cluster.start(cluster.all());

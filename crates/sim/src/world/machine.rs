@@ -413,8 +413,14 @@ impl World {
         self.end(me, CrashKind::PowerCut);
         self.inject(Fault::MistakenFormat, format_args!("r{me}"));
         let disk = SimulatedDisk::new(Medium::default(), Rng::new(0));
-        mendlog_replica::format(&disk, &self.setup.cluster(), me, self.rng.any())
-            .expect("a blank disk can be formatted");
+        mendlog_replica::format(
+            &disk,
+            &self.setup.cluster(),
+            me,
+            self.setup.id_window,
+            self.rng.any(),
+        )
+        .expect("a blank disk can be formatted");
         self.drive(me).medium = disk.drive().medium.clone();
         self.machine(me).condition.empty = true;
         self.machine(me).foreign = false;

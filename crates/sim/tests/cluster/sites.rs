@@ -111,7 +111,7 @@ fn rule_12_a_read_waits_for_what_a_backup_may_have_answered_before_the_primary_k
     let Ok(Reply::Read(answer)) = cluster.response(read) else {
         panic!("the read was refused")
     };
-    assert!(matches!(answer.found, Found::Transfers(entries) if entries.len() == 1));
+    assert!(matches!(answer.found, Found::Transfers(entries, _) if entries.len() == 1));
 }
 
 #[test]

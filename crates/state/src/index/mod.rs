@@ -1,4 +1,4 @@
-//! The ID index: an LSM tree that maps each [`Key`] to the log position that first used it.
+//! The index: from a [`Key`] to the position that first used it, exactly, within the ID window.
 //!
 //! IDs are random, so nearly every search is for an absent key, and must end without reading the
 //! disk. The keys of each log segment collect in a [`Memtable`], which is then flushed as a sorted
@@ -21,8 +21,10 @@ pub mod schedule;
 mod search;
 #[cfg(test)]
 mod tests;
+mod unloaded;
 
 pub use key::{AnyBankKey, Key};
 pub use memtable::Memtable;
 pub use run::Run;
 pub use search::{look_up, look_up_any_bank, look_up_cached};
+pub use unloaded::{look_up_any_bank_unloaded, look_up_unloaded};

@@ -32,7 +32,13 @@ pub struct Merge {
 /// The runs that a checkpoint after so many segments lists, oldest first. They cover each segment
 /// once.
 pub fn runs(segments: u32, geometry: Geometry) -> Vec<Span> {
-    let (mut spans, mut first) = (Vec::new(), 0);
+    runs_after(0, segments, geometry)
+}
+
+/// Those of [`runs`] that come after so many epochs, which must be no more than [`merged_epochs`].
+pub fn runs_after(epochs: u32, segments: u32, geometry: Geometry) -> Vec<Span> {
+    let mut spans = Vec::new();
+    let mut first = u64::from(epochs) * u64::from(geometry.epoch_segments());
     for size in sizes(geometry).into_iter().rev() {
         while (Group { first, size }).due() <= u64::from(segments) {
             spans.push(Group { first, size }.span());
@@ -42,10 +48,22 @@ pub fn runs(segments: u32, geometry: Geometry) -> Vec<Span> {
     spans
 }
 
+/// How many epochs have a single run each in a checkpoint after so many segments.
+pub fn merged_epochs(segments: u32, geometry: Geometry) -> u32 {
+    let size = u64::from(geometry.epoch_segments());
+    let is_due = |epoch: &u32| {
+        let first = u64::from(*epoch) * size;
+        Group { first, size }.due() <= u64::from(segments)
+    };
+    let last = (0..segments / geometry.epoch_segments()).rfind(is_due);
+    last.map_or(0, |epoch| epoch + 1)
+}
+
 /// The merges that may be under way after so many segments, smallest first. Each input is one of
 /// [`runs`], or the output of a merge earlier in the list.
 pub fn merges(segments: u32, geometry: Geometry) -> Vec<Merge> {
-    let (listed, mut merges) = (runs(segments, geometry), Vec::new());
+    let listed = runs_after(merged_epochs(segments, geometry), segments, geometry);
+    let mut merges = Vec::new();
     for &[part, size] in sizes(geometry).array_windows() {
         let unmerged = listed.iter().find(|span| (span.len() as u64) < size);
         let Some(mut first) = unmerged.map(|span| u64::from(span.start)) else {

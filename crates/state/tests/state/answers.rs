@@ -315,7 +315,10 @@ fn a_query_beside_apply_sees_exactly_the_position_that_it_names() {
                 .iter()
                 .map(|&(_, entry)| entry.clone())
                 .filter(|it| it.position <= answer.position);
-            assert_eq!(answer.found, Found::Transfers(expected.collect()));
+            assert_eq!(
+                answer.found,
+                Found::Transfers(expected.collect(), Default::default())
+            );
         }
     });
 }

@@ -7,6 +7,7 @@ mod checkpoints;
 mod epochs;
 mod faults;
 mod feeds;
+mod id_window;
 mod inline;
 mod model;
 mod rig;

@@ -1,19 +1,20 @@
 //! A reference model of the state machine: a list of entries that is searched linearly. It uses the
 //! real ledger for the business rules.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    AccountId, Caller, ClientId, Ledger, Operation, Outcome, Request, RequestId, Transfer,
-    TransferId,
+    AccountId, Caller, ClientId, Control, Horizon, Ledger, Operation, Outcome, Request, RequestId,
+    Transfer, TransferId,
 };
 use mendlog_state::{Entry, Found, Query, Receipt, RequestResult, RetryLookup};
 
 pub struct Model {
     ledger: Ledger,
     pub log: Vec<Entry>,
-    ids: BTreeSet<(Caller, TransferId)>,
+    /// The last entry that came to own each ID.
+    ids: BTreeMap<(Caller, TransferId), Position>,
     opened_at: BTreeMap<AccountId, Position>,
     requests: BTreeMap<RequestId, (Request, Receipt)>,
 }
@@ -23,7 +24,7 @@ impl Model {
         Self {
             ledger: Ledger::new(0),
             log: Vec::new(),
-            ids: BTreeSet::new(),
+            ids: BTreeMap::new(),
             opened_at: BTreeMap::new(),
             requests: BTreeMap::new(),
         }
@@ -45,8 +46,28 @@ impl Model {
         verdicts
     }
 
+    /// Applies a control that the cluster wrote itself.
+    pub fn apply_control(&mut self, time: Timestamp, control: Control) {
+        self.run(time, None, &[Operation::Control(control)]);
+    }
+
+    pub fn horizon(&self) -> Horizon {
+        self.ledger.window().horizon
+    }
+
+    /// Whether the client used this number or a higher one before the horizon.
+    pub fn has_lapsed(&self, id: RequestId) -> bool {
+        let mut higher = self.requests.range(
+            id..=RequestId {
+                number: u64::MAX,
+                ..id
+            },
+        );
+        higher.any(|(_, (_, receipt))| receipt.first <= self.horizon().position)
+    }
+
     fn submit(&mut self, time: Timestamp, request: &Request) -> RequestResult {
-        if self.requests.contains_key(&request.id()) {
+        if self.requests.contains_key(&request.id()) || self.has_lapsed(request.id()) {
             (0..request.count()).for_each(|_| self.push(time, Some(request.id()), None));
             return RequestResult::Repeated;
         }
@@ -67,9 +88,21 @@ impl Model {
         operations: &[Operation],
     ) -> Receipt {
         let caller = request.map_or(Caller::Operator, |id| id.caller);
-        let is_taken = |it: &Operation| matches!(it, Operation::Transfer(it) if !self.ids.insert((caller, it.id)));
-        let taken: Vec<bool> = operations.iter().map(is_taken).collect();
-        let (first, mut postings) = (Position(self.log.len() as u64 + 1), Vec::new());
+        let first = Position(self.log.len() as u64 + 1);
+        let horizon = self.horizon().position;
+        let is_taken = |(operation, nth): (&Operation, u64)| {
+            let Some(transfer) = operation.as_transfer() else {
+                return false;
+            };
+            let owner = self.ids.entry((caller, transfer.id)).or_default();
+            let is_taken = *owner > horizon || self.ledger.open_hold(caller, transfer.id).is_some();
+            if !is_taken {
+                *owner = first + nth;
+            }
+            is_taken
+        };
+        let taken: Vec<bool> = operations.iter().zip(0..).map(is_taken).collect();
+        let mut postings = Vec::new();
         self.ledger
             .apply(caller, time, first, operations, &taken, &mut postings);
         for (&operation, posting) in operations.iter().zip(&postings) {
@@ -103,6 +136,7 @@ impl Model {
         match self.requests.get(&request.id()) {
             Some((original, receipt)) if original == request => RetryLookup::Same(receipt.clone()),
             Some(_) => RetryLookup::OtherContents,
+            None if self.has_lapsed(request.id()) => RetryLookup::OtherContents,
             None => RetryLookup::NeverRan,
         }
     }
@@ -132,13 +166,44 @@ impl Model {
             },
             _ => entry.clone(),
         };
-        let owners = |id| {
+        let all_owners = |id| {
             self.log.iter().filter(move |entry| {
                 transfer_of(entry).is_some_and(|it| it.id == id)
                     && !has_outcome(entry, Outcome::DuplicateId)
             })
         };
+        let owners = |id| {
+            let sender = match *query {
+                Query::TransfersFrom(sender, _) => sender,
+                _ => caller,
+            };
+            all_owners(id).filter(move |entry| {
+                entry.position > self.horizon().position
+                    || self.ledger.open_hold(sender, id) == Some(entry.position)
+            })
+        };
         match *query {
+            Query::TransfersDuring {
+                sender,
+                ref ids,
+                ref times,
+            } => {
+                let is_shown = |entry: &&Entry| {
+                    let is_wanted = sender.is_some() || has_outcome(entry, Outcome::Accepted);
+                    let is_own = caller == Caller::Operator || entry.sender() == Some(caller);
+                    times.contains(&entry.time)
+                        && sender.is_none_or(|sender| entry.sender() == Some(sender))
+                        && (is_own || is_wanted && visible(entry))
+                };
+                let mut found = Vec::new();
+                for (nth, &id) in ids.iter().enumerate() {
+                    let shown: Vec<Entry> = all_owners(id).filter(is_shown).map(redacted).collect();
+                    if shown.len() == 1 || !ids[..nth].contains(&id) {
+                        found.extend(shown);
+                    }
+                }
+                Found::Transfers(found, self.horizon())
+            }
             Query::Restores => Found::Restores(Default::default()),
             Query::Accounts(ref ids) => {
                 Found::Accounts(ids.iter().copied().filter_map(account).collect())
@@ -158,7 +223,7 @@ impl Model {
                         found.extend(others);
                     }
                 }
-                Found::Transfers(found.into_iter().map(redacted).collect())
+                Found::Transfers(found.into_iter().map(redacted).collect(), self.horizon())
             }
             Query::TransfersFrom(sender, ref ids) => {
                 let found = ids
@@ -169,6 +234,7 @@ impl Model {
                         .filter(|entry| sender == caller || visible(entry))
                         .map(redacted)
                         .collect(),
+                    self.horizon(),
                 )
             }
             Query::Statement {

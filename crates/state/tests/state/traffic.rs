@@ -43,6 +43,7 @@ pub fn transfer(id: u128, debit: u64, credit: u64) -> Transfer {
         credit: AccountId(credit),
         amount: 1,
         linked: false,
+        created_at: None,
         reference: Reference::EMPTY,
     }
 }

@@ -8,6 +8,7 @@ mod sheet;
 
 use std::fs::File;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use mendlog_client::{Client, Outcome};
 use serde::Serialize;
@@ -17,6 +18,7 @@ use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
 use crate::once::{Item, Verdict};
 use crate::output::{self, Format};
+use crate::payment::parse_time;
 
 /// Lines to a request, but for the end of a chain.
 const STEP: usize = 2_000;
@@ -26,7 +28,7 @@ const STEP: usize = 2_000;
 #[command(after_help = "\
 The first line names the columns, in any order:
   transfers   from, to, amount; and if you like id, reference, linked (true chains a line to the next),
-              kind (pay, hold, post or void), timeout_seconds, hold_id
+              kind (pay, hold, post or void), timeout_seconds, hold_id, created_at
   accounts    id, bank, currency; and if you like overdraft_limit
 
 The whole file is checked first, and if any line is malformed nothing runs. Then lines run in order, and one
@@ -42,6 +44,11 @@ pub struct Args {
     /// line under the same name is never paid twice, so next month's file needs a new name
     #[arg(long)]
     name: Option<String>,
+    /// For transfers without a created_at: when they were first made, in UTC. Without it, a ledger
+    /// that has an archive must search all of its history for their IDs. Give the same time on
+    /// every run
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    created_at: Option<SystemTime>,
     /// Only check the file's form
     #[arg(long)]
     dry_run: bool,
@@ -78,7 +85,18 @@ pub async fn run(args: Args) -> Result {
     };
     match sheet {
         Sheet::Accounts(lines) => import(&args, lines).await,
-        Sheet::Transfers(lines) => import(&args, lines).await,
+        Sheet::Transfers(mut lines) => {
+            if let Some(date) = args.created_at {
+                for transfer in lines
+                    .items
+                    .iter_mut()
+                    .filter(|transfer| transfer.created_at.is_none())
+                {
+                    *transfer = transfer.clone().with_id_and_date(transfer.id, date);
+                }
+            }
+            import(&args, lines).await
+        }
     }
 }
 
@@ -108,6 +126,10 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
         .iter()
         .filter(|refusal| refusal.verdict.outcome == Outcome::DuplicateId)
         .count();
+    let too_old = refused
+        .iter()
+        .filter(|refusal| refusal.verdict.outcome == Outcome::TooOld)
+        .count();
     let refused = refused.len();
     args.format.print_one(&summary, || {
         format!(
@@ -122,6 +144,14 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
         ))
         .help("those lines did not run, but a transfer that owns such an ID may have moved money")
         .help("before you give a line a new ID, see `mendlog lookup ID`")
+        .exit(Exit::IdConflict));
+    }
+    if too_old > 0 {
+        return Err(Error::new(format!(
+            "{too_old} of {lines} lines are dated outside the ID window"
+        ))
+        .help("those lines did not run; check their dates and this machine's clock")
+        .help("before you give a line a new ID, see `mendlog lookup ID --since TIME`")
         .exit(Exit::IdConflict));
     }
     if refused > 0 {

@@ -9,6 +9,7 @@ use mendlog_client::{Account, MAX_ITEMS, Transfer, TransferKind, Uuid};
 
 use crate::error::{Context, Error, Exit, Result};
 use crate::once::Item;
+use crate::payment::parse_time;
 
 const ACCOUNT_COLUMNS: Columns = Columns {
     needed: &["id", "bank", "currency"],
@@ -23,6 +24,7 @@ const TRANSFER_COLUMNS: Columns = Columns {
         "kind",
         "timeout_seconds",
         "hold_id",
+        "created_at",
     ],
 };
 const MOST_FAULTS_SHOWN: usize = 50;
@@ -291,12 +293,18 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
             other => Err(format!("linked {other:?} is not true or false"))?,
         },
         reference: row.optional("reference", "text")?.unwrap_or_default(),
+        created_at: None,
     };
     transfer.id = match (row.optional("id", UUID)?, ids) {
         (Some(id), _) => id,
         (None, Some(ids)) => ids.next(&transfer),
         (None, None) => Err("it has no id, and the import has no --name to make one from")?,
     };
+    if let Some(text) = row.optional::<String>("created_at", "text")? {
+        let date = parse_time(&text)
+            .map_err(|rule| format!("created_at {text:?} is malformed: {rule}"))?;
+        transfer = transfer.clone().with_id_and_date(transfer.id, date);
+    }
     transfer.check().map_err(|error| error.to_string())?;
     Ok(transfer)
 }

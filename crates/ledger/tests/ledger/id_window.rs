@@ -1,0 +1,118 @@
+//! The policy of the ID window, its horizon, and dated transfers.
+
+use std::time::Duration;
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::Outcome::*;
+use mendlog_ledger::*;
+
+use crate::world::*;
+
+fn at(seconds: u64) -> Timestamp {
+    Timestamp(0) + Duration::from_secs(seconds)
+}
+
+fn control(world: &mut World, control: Control) -> Outcome {
+    world.apply(&[Operation::Control(control)])[0].outcome
+}
+
+fn set_window(world: &mut World, seconds: u32, entries: u64) -> Outcome {
+    control(world, Control::SetIdWindow(IdWindow { seconds, entries }))
+}
+
+fn move_horizon(world: &mut World, epochs: u32, position: u64, seconds: u64) -> Outcome {
+    let horizon = Horizon {
+        epochs,
+        position: Position(position),
+        time: at(seconds),
+    };
+    control(world, Control::MoveHorizon(horizon))
+}
+
+fn dated(transfer: Transfer, date: Timestamp) -> Transfer {
+    Transfer {
+        created_at: Some(date),
+        ..transfer
+    }
+}
+
+#[test]
+fn the_window_holds_both_a_day_and_four_billion_entries() {
+    let mut world = World::new(1);
+    // A clock that is a year fast does not empty it, and nor does a flood.
+    world.time = at(365 * 86_400);
+    world.next = Position(4_000_000_100);
+    assert_eq!(move_horizon(&mut world, 1, 100, 5), NotPermitted);
+    assert_eq!(
+        move_horizon(&mut world, 1, 100, 364 * 86_400 + 1),
+        NotPermitted
+    );
+    assert_eq!(move_horizon(&mut world, 1, 100, 364 * 86_400), Accepted);
+    assert_eq!(move_horizon(&mut world, 1, 100, 364 * 86_400), NotPermitted);
+    assert_eq!(move_horizon(&mut world, 2, 101, 5), NotPermitted);
+}
+
+#[test]
+fn only_the_first_entry_can_narrow_the_window() {
+    let mut world = World::new(1);
+    assert_eq!(set_window(&mut world, 10, 100), Accepted);
+    assert_eq!(set_window(&mut world, 9, 1000), NotPermitted);
+    assert_eq!(set_window(&mut world, 1000, 99), NotPermitted);
+    assert_eq!(set_window(&mut world, 20, 100), Accepted);
+    assert_eq!(
+        set_window(&mut World::with_limits([0]), 10, 100),
+        NotPermitted
+    );
+}
+
+#[test]
+fn a_date_outside_the_window_is_refused_before_anything_that_would_say_that_nothing_was_paid() {
+    let mut world = World::new(1);
+    set_window(&mut world, 10, 0);
+    world.open([account(1, 100), account(2, 0)]);
+    world.wait(100);
+    assert_eq!(move_horizon(&mut world, 1, 2, 50), Accepted);
+    world.ledger = restore(&world.snapshot(), 7, 2).unwrap();
+
+    let dates = [at(50), at(51), at(3700), at(3701)];
+    let outcomes = dates.map(|date| world.send(dated(pay(1, 2, 1), date)));
+    assert_eq!(outcomes, [TooOld, Accepted, Accepted, TooOld]);
+    let old = dated(pay(1, 99, 1000), at(50));
+    assert_eq!([old, old].map(|it| world.send(it)), [TooOld, DuplicateId]);
+    let chain = [
+        linked(pay(1, 2, 1000)),
+        linked(dated(pay(1, 2, 1), at(1))),
+        pay(1, 2, 1),
+    ];
+    assert_eq!(
+        world.request(chain),
+        [InsufficientFunds, TooOld, ChainFailed]
+    );
+    assert_eq!(world.ledger.window().date_lead, MAX_DATE_LEAD);
+}
+
+#[test]
+fn a_date_has_one_encoding_and_whole_seconds_are_the_shorter() {
+    let encode = |transfer| {
+        let mut bytes = Vec::new();
+        Operation::Transfer(transfer).encode(&mut bytes);
+        assert_eq!(
+            Operation::decode(&bytes),
+            Some(Operation::Transfer(transfer))
+        );
+        bytes
+    };
+    let plain = pay(1, 2, 1);
+    let dates = [
+        at(1_800_000_000),
+        Timestamp(at(1_800_000_000).0 + 1),
+        at(1 << 32),
+    ];
+    let extra = dates.map(|date| encode(dated(plain, date)).len() - encode(plain).len());
+    assert_eq!(extra, [4, 8, 8]);
+
+    let mut long = encode(dated(plain, Timestamp(1)));
+    let date = long.len() - 8;
+    long[date..].copy_from_slice(&at(5).0.to_le_bytes());
+    assert_eq!(Operation::decode(&long), None);
+}

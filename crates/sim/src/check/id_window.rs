@@ -1,0 +1,96 @@
+//! The ID window as `ledger.proto` describes it, for the model.
+//!
+//! The model cannot see epochs, so it does not predict when the horizon moves. It follows the log,
+//! and checks that each move keeps the promises.
+
+use std::collections::BTreeMap;
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{Caller, ClientId, Control, Horizon, IdWindow, Operation, Outcome, RequestId};
+use mendlog_state::Entry;
+
+use super::{Guarantee, ensure};
+use crate::seconds;
+
+/// How far in the future a transfer may be dated.
+const FUTURE_SECONDS: u64 = 3600;
+
+#[derive(Default)]
+pub(crate) struct WindowModel {
+    policy: Option<IdWindow>,
+    pub horizon: Horizon,
+    archived_epochs: u32,
+    /// Each client's highest request number behind the horizon.
+    floors: BTreeMap<(Caller, ClientId), u64>,
+}
+
+impl WindowModel {
+    /// Whether a transfer with this date, logged at `time`, must be refused.
+    pub fn is_too_old(&self, created_at: Option<Timestamp>, time: Timestamp) -> bool {
+        let latest = time + seconds(FUTURE_SECONDS);
+        created_at.is_some_and(|date| date <= self.horizon.time || date > latest)
+    }
+
+    /// Whether no request of this name may run any more, because its client had come at least as
+    /// far before the horizon.
+    pub fn has_lapsed(&self, id: RequestId) -> bool {
+        self.floors.get(&(id.caller, id.client)) >= Some(&id.number)
+    }
+
+    /// Follows the last entry of `log`, which is a control that the cluster wrote itself.
+    pub fn observe(&mut self, log: &[Entry]) {
+        let entry = &log[log.len() - 1];
+        let policy = self.policy.unwrap_or(IdWindow {
+            seconds: 24 * 3600,
+            entries: 4_000_000_000,
+        });
+        let Some((Operation::Control(control), outcome)) = entry.result else {
+            unreachable!("{entry:?} is not a control");
+        };
+        let is_right = match (control, outcome) {
+            (Control::Archived { epochs }, Outcome::Accepted) => {
+                self.archived_epochs = self.archived_epochs.max(epochs);
+                true
+            }
+            (Control::SetIdWindow(new), Outcome::Accepted) => {
+                self.policy = Some(new);
+                log.len() == 1 || new.seconds >= policy.seconds && new.entries >= policy.entries
+            }
+            (Control::MoveHorizon(to), Outcome::Accepted) => {
+                let goes_forward =
+                    to.position > self.horizon.position && to.time >= self.horizon.time;
+                let keeps_window = to.position.0 + policy.entries < entry.position.0
+                    && to.time + seconds(policy.seconds.into()) <= entry.time;
+                let is_archived = (1..=self.archived_epochs).contains(&to.epochs);
+                goes_forward && keeps_window && is_archived && self.move_to(to, log)
+            }
+            // A transfer that was logged just before may have made the proposed time too early.
+            (Control::MoveHorizon(_), Outcome::NotPermitted) => true,
+            _ => false,
+        };
+        ensure!(
+            is_right,
+            Guarantee::Once,
+            "{entry:?} does not keep the ID window, which is {policy:?} from {:?}",
+            self.horizon
+        );
+    }
+
+    /// Says whether the new horizon's time covers all that it leaves behind.
+    fn move_to(&mut self, to: Horizon, log: &[Entry]) -> bool {
+        let Position(start) = self.horizon.position;
+        let mut is_covered = true;
+        for entry in &log[start as usize..to.position.0 as usize] {
+            let (Some(id), Some((operation, outcome))) = (entry.request, entry.result) else {
+                continue;
+            };
+            let floor = self.floors.entry((id.caller, id.client)).or_default();
+            *floor = id.number.max(*floor);
+            let date = operation.as_transfer().and_then(|it| it.created_at);
+            let was_judged = !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
+            is_covered &= entry.time <= to.time && (!was_judged || date <= Some(to.time));
+        }
+        self.horizon = to;
+        is_covered
+    }
+}

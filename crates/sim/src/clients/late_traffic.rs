@@ -1,0 +1,111 @@
+//! Traffic that tests the ID window: dated transfers, payments that are sent again much later in
+//! new requests, skipped numbers that are used late, and clients that come and go.
+
+use mendlog_base::Timestamp;
+use mendlog_ledger::{
+    Caller, ClientId, IdWindow, Operation, Request, RequestId, Transfer, TransferId,
+};
+use mendlog_state::Query;
+
+use crate::{Rng, Setup, millis, seconds};
+
+/// Keeps the clients that do come back from being too few.
+const MAX_CLIENTS: usize = 60;
+
+/// Changes some of the requests and reads that the workload has drawn.
+pub(crate) struct LateTraffic {
+    rng: Rng,
+    /// When the run began, and the true time now.
+    start: Timestamp,
+    pub now: Timestamp,
+    sent: Vec<Request>,
+}
+
+impl LateTraffic {
+    /// Most runs with an archive get a window that is soon full. So do a few without one, where it
+    /// must make no difference.
+    pub fn draw_window(setup: &Setup) -> Option<IdWindow> {
+        let mut rng = Rng::new(setup.seed.rotate_left(23));
+        let has_window = if setup.buckets > 0 {
+            !rng.one_in(4)
+        } else {
+            rng.one_in(10)
+        };
+        has_window.then(|| IdWindow {
+            seconds: rng.of(&[0, 1, 1, 3]),
+            entries: rng.of(&[0, 10, 200]),
+        })
+    }
+
+    pub fn new(rng: Rng, start: Timestamp) -> Self {
+        Self {
+            rng,
+            start,
+            now: start,
+            sent: Vec::new(),
+        }
+    }
+
+    /// Returns a request of transfers to send in the place of `drawn`. It may add a client.
+    pub fn vary_write(&mut self, drawn: Request, clients: &mut Vec<RequestId>) -> Request {
+        let mut id = drawn.id();
+        let mut operations: Vec<Operation> = drawn.operations().map(|it| self.date(it)).collect();
+        match self.rng.below(12) {
+            0 | 1 => {
+                let own = self.sent.iter().filter(|it| it.id().caller == id.caller);
+                if let Some(old) = self.rng.pick(own) {
+                    operations = old.operations().collect();
+                }
+            }
+            2 => id.number = self.rng.within(1..=id.number),
+            3 if clients.len() < MAX_CLIENTS => {
+                id = RequestId {
+                    client: ClientId(self.rng.uuid()),
+                    number: 1,
+                    ..id
+                };
+                clients.push(id);
+            }
+            _ => {}
+        }
+        let request = Request::new(id, &operations).expect("it is well-formed");
+        self.sent.push(request.clone());
+        request
+    }
+
+    /// Half the time, a search of some range of time for these IDs and a few of any age.
+    pub fn search(&mut self, sender: Caller, ids: &[TransferId]) -> Option<Query> {
+        if self.rng.one_in(2) {
+            return None;
+        }
+        let old = self
+            .rng
+            .pick(self.sent.iter())
+            .into_iter()
+            .flat_map(Request::operations);
+        let old = old.filter_map(|it| Some(it.as_transfer()?.id)).take(3);
+        let since = Timestamp(self.rng.within(self.start.0 - 2_000_000_000..=self.now.0));
+        Some(Query::TransfersDuring {
+            sender: self.rng.one_in(2).then_some(sender),
+            ids: ids.iter().copied().chain(old).collect(),
+            times: since..=since + millis(self.rng.scale(1..=60_000)),
+        })
+    }
+
+    fn date(&mut self, operation: Operation) -> Operation {
+        let Operation::Transfer(transfer) = operation else {
+            return operation;
+        };
+        let created_at = match self.rng.below(60) {
+            0 => Some(self.now + seconds(7200)),
+            1..=2 => Some(self.now + millis(self.rng.within(0..=500))),
+            3..=12 => Some(Timestamp(self.now.0 - self.now.0 % 1_000_000_000)),
+            13..=24 => Some(self.now),
+            _ => None,
+        };
+        Operation::Transfer(Transfer {
+            created_at,
+            ..transfer
+        })
+    }
+}

@@ -1,0 +1,435 @@
+//! Client tables: each client's lowest and highest request number in each epoch, on the local disk.
+//!
+//! They are what is left of a request once its epoch has left the ID window. A client's highest
+//! number in those epochs is its *floor*, at or below which nothing runs, so no outcome needs the
+//! archive. The same rows tell a late retry which epochs of the archive to search.
+//!
+//! Each [flush](mendlog_ledger::Clients::flush) of the clients in memory becomes a table, which is
+//! merged at once with the newest tables that are not at least twice as long, in segments. So the
+//! tables are a function of the log, and their number grows with its logarithm.
+//!
+//! A table is a B-tree that is built from the bottom up: leaves of rows in order, and then each
+//! level of the index, with the root last. Nothing of it stays in memory but cached blocks.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::Hash;
+use mendlog_ledger::{Activity, Caller, ClientId, RequestId};
+use mendlog_store::{
+    BODY_SIZE, Block, Damage, Fault, Store, Table, TableKind, TableName, TableWriter,
+};
+
+use crate::work::{BoxedWork, Work, nonsense};
+
+/// A key, an epoch and two numbers.
+const ROW_SIZE: usize = Hash::SIZE + 4 + 8 + 8;
+/// A key and a leaf's number.
+const CHILD_SIZE: usize = Hash::SIZE + 4;
+/// The kind of a leaf, and the count of its items.
+const LEAF_HEADER_SIZE: usize = 1 + 4;
+const ROWS_PER_LEAF: usize = (BODY_SIZE - LEAF_HEADER_SIZE) / ROW_SIZE;
+const CHILDREN_PER_LEAF: usize = (BODY_SIZE - LEAF_HEADER_SIZE) / CHILD_SIZE;
+/// How many leaves of each input a merge holds at a time. A few inputs make a step of a megabyte.
+const READ_AHEAD_LEAVES: usize = 64;
+
+/// Stands for a caller and one of its client IDs. It is hashed as strongly as a block is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct ClientKey([u8; Hash::SIZE]);
+
+impl ClientKey {
+    fn new(caller: Caller, client: ClientId) -> Self {
+        let bytes = borsh::to_vec(&(caller, client)).expect("a Vec takes any write");
+        Self(Hash::of(&bytes).0)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct Row {
+    client: ClientKey,
+    epoch: u32,
+    lowest: u64,
+    highest: u64,
+}
+
+/// An index leaf's pointer to a leaf of the level below.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Child {
+    /// The highest key under it.
+    last: ClientKey,
+    leaf: u32,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Leaf {
+    Rows(Vec<Row>),
+    Index(Vec<Child>),
+}
+
+impl Leaf {
+    fn decode(block: &Block, table: Table) -> Result<Self, Damage> {
+        Self::try_from_slice(block.body()).map_err(|_| nonsense(table))
+    }
+
+    fn read(store: &Store, table: Table, leaf: u32) -> Result<Self, Damage> {
+        Self::decode(&table.block(store, leaf.into())?, table)
+    }
+
+    fn push_to(&self, writer: &mut TableWriter) {
+        writer.push(&borsh::to_vec(self).expect("a Vec takes any write"));
+    }
+}
+
+/// The rows of one flush, until they are in a table.
+pub(crate) struct Flush {
+    /// How many segments the log had.
+    pub segments: u32,
+    rows: Vec<Row>,
+}
+
+impl Flush {
+    /// Sorts what a flush gave, which was all in one epoch.
+    pub fn new(segments: u32, epoch: u32, activity: Vec<Activity>) -> Self {
+        let row = |it: Activity| Row {
+            client: ClientKey::new(it.caller, it.client),
+            epoch,
+            lowest: *it.numbers.start(),
+            highest: *it.numbers.end(),
+        };
+        let mut rows: Vec<Row> = activity.into_iter().map(row).collect();
+        rows.sort_unstable();
+        Self { segments, rows }
+    }
+}
+
+/// Everything that has been flushed.
+#[derive(Clone, Default)]
+pub(crate) struct ClientTables {
+    /// Oldest first.
+    pub tables: Vec<Table>,
+    /// The flushes that are not in those yet, oldest first.
+    pub pending: VecDeque<Arc<Flush>>,
+}
+
+/// What the tables say of one client.
+pub(crate) struct ClientHistory(Vec<Row>);
+
+impl ClientHistory {
+    /// Its highest number, or 0.
+    pub fn highest(&self) -> u64 {
+        self.floor(u32::MAX)
+    }
+
+    /// Its highest number in the first so many epochs, or 0.
+    pub fn floor(&self, epochs: u32) -> u64 {
+        let old = self.0.iter().filter(|row| row.epoch < epochs);
+        old.map(|row| row.highest).max().unwrap_or(0)
+    }
+
+    /// The epochs in which it may have used a number, in order.
+    pub fn epochs_of(&self, number: u64) -> Vec<u32> {
+        let rows = self.0.iter().filter(|row| row.numbers().contains(&number));
+        let mut epochs: Vec<u32> = rows.map(|row| row.epoch).collect();
+        epochs.dedup();
+        epochs
+    }
+}
+
+impl Row {
+    fn numbers(&self) -> RangeInclusive<u64> {
+        self.lowest..=self.highest
+    }
+}
+
+impl ClientTables {
+    /// How many segments the log had at the last flush.
+    pub fn flushed_through(&self) -> u32 {
+        match self.pending.back() {
+            Some(flush) => flush.segments,
+            None => self.tables.last().map_or(0, |table| table.name.end),
+        }
+    }
+
+    /// Reads what is known of a request's client.
+    pub fn history(&self, store: &Store, id: RequestId) -> Result<ClientHistory, Damage> {
+        let client = ClientKey::new(id.caller, id.client);
+        let mut rows = Vec::new();
+        for &table in &self.tables {
+            find(store, table, client, &mut rows)?;
+        }
+        for flush in &self.pending {
+            rows.extend(rows_of(&flush.rows, client));
+        }
+        Ok(ClientHistory(rows))
+    }
+
+    /// The work of writing the oldest pending flush. Give its result to [`Self::install`].
+    pub fn write_next(&self, store: &Store) -> Option<BoxedWork<Table>> {
+        let flush = self.pending.front()?;
+        let mut name = TableName {
+            kind: TableKind::Clients,
+            first: self.tables.last().map_or(0, |table| table.name.end),
+            end: flush.segments,
+        };
+        let mut inputs = vec![Input::Memory(flush.clone(), 0)];
+        for &table in self.tables.iter().rev() {
+            if (table.name.end - table.name.first) / 2 >= name.end - name.first {
+                break;
+            }
+            name.first = table.name.first;
+            inputs.push(Input::Disk(table, 0));
+        }
+        let source = |input| Source {
+            rows: VecDeque::new(),
+            unread: Some(input),
+        };
+        Some(Box::new(Merge {
+            store: store.clone(),
+            writer: TableWriter::new(store, name),
+            sources: inputs.into_iter().map(source).collect(),
+            leaf: Vec::new(),
+            children: Vec::new(),
+            is_filled: false,
+        }))
+    }
+
+    /// Puts a table in the place of the flush and the tables that it was made from.
+    pub fn install(&mut self, table: Table) {
+        self.pending.pop_front();
+        self.tables
+            .retain(|older| older.name.end <= table.name.first);
+        self.tables.push(table);
+    }
+}
+
+fn rows_of(rows: &[Row], client: ClientKey) -> impl Iterator<Item = Row> {
+    let start = rows.partition_point(|row| row.client < client);
+    let rest = rows[start..].iter().copied();
+    rest.take_while(move |row| row.client == client)
+}
+
+/// Adds a client's rows in one table to `found`.
+fn find(
+    store: &Store,
+    table: Table,
+    client: ClientKey,
+    found: &mut Vec<Row>,
+) -> Result<(), Damage> {
+    let mut number = table.leaves.saturating_sub(1);
+    let mut leaf = Leaf::read(store, table, number)?;
+    while let Leaf::Index(children) = &leaf {
+        let Some(child) = children.get(children.partition_point(|it| it.last < client)) else {
+            return Ok(());
+        };
+        if child.leaf >= number {
+            return Err(nonsense(table));
+        }
+        number = child.leaf;
+        leaf = Leaf::read(store, table, number)?;
+    }
+    // A client that has been active in many epochs has rows in several leaves.
+    while let Leaf::Rows(rows) = &leaf {
+        found.extend(rows_of(rows, client));
+        number += 1;
+        if number == table.leaves || rows.last().is_none_or(|last| last.client > client) {
+            break;
+        }
+        leaf = Leaf::read(store, table, number)?;
+    }
+    Ok(())
+}
+
+/// Writes a table. A step does all that can fail before it takes any row, so it can be repeated.
+struct Merge {
+    store: Store,
+    writer: TableWriter,
+    sources: Vec<Source>,
+    /// The rows of the leaf that is being filled.
+    leaf: Vec<Row>,
+    /// One for each leaf of rows that has been written.
+    children: Vec<Child>,
+    /// Whether every leaf has been given to the writer.
+    is_filled: bool,
+}
+
+struct Source {
+    /// Read and not yet merged.
+    rows: VecDeque<Row>,
+    unread: Option<Input>,
+}
+
+/// Where rows come from, and the next row or leaf there.
+enum Input {
+    Memory(Arc<Flush>, usize),
+    Disk(Table, u64),
+}
+
+impl Source {
+    fn is_starved(&self) -> bool {
+        self.rows.is_empty() && self.unread.is_some()
+    }
+
+    fn read_ahead(&mut self, store: &Store) -> Result<(), Damage> {
+        let mut has_ended = false;
+        match &mut self.unread {
+            None => {}
+            Some(Input::Memory(flush, next)) => {
+                let end = flush
+                    .rows
+                    .len()
+                    .min(*next + READ_AHEAD_LEAVES * ROWS_PER_LEAF);
+                self.rows.extend(&flush.rows[*next..end]);
+                *next = end;
+                has_ended = end == flush.rows.len();
+            }
+            Some(Input::Disk(table, next)) => {
+                for block in table.read_leaves(store, *next..*next + READ_AHEAD_LEAVES as u64)? {
+                    match Leaf::decode(&block, *table)? {
+                        Leaf::Rows(rows) => self.rows.extend(rows),
+                        Leaf::Index(_) => has_ended = true,
+                    }
+                    *next += 1;
+                }
+                has_ended |= *next >= u64::from(table.leaves);
+            }
+        }
+        self.unread.take_if(|_| has_ended);
+        Ok(())
+    }
+}
+
+impl Work for Merge {
+    type Output = Table;
+
+    fn step(&mut self) -> Result<Option<Table>, Fault> {
+        if !self.is_filled {
+            if self.writer.buffered() > 0 {
+                self.writer.drain()?;
+            }
+            for source in self.sources.iter_mut().filter(|source| source.is_starved()) {
+                source.read_ahead(&self.store)?;
+            }
+            self.merge_what_is_read();
+        }
+        if self.is_filled {
+            return Ok(Some(self.writer.finish()?));
+        }
+        Ok(None)
+    }
+}
+
+impl Merge {
+    fn merge_what_is_read(&mut self) {
+        while !self.sources.iter().any(Source::is_starved) {
+            let ready = self.sources.iter_mut().filter(|it| !it.rows.is_empty());
+            let lowest = ready.min_by_key(|source| source.rows[0]);
+            match lowest.and_then(|source| source.rows.pop_front()) {
+                Some(row) => self.add(row),
+                None => return self.add_index(),
+            }
+        }
+    }
+
+    fn add(&mut self, row: Row) {
+        if let Some(last) = self.leaf.last_mut()
+            && (last.client, last.epoch) == (row.client, row.epoch)
+        {
+            last.lowest = last.lowest.min(row.lowest);
+            last.highest = last.highest.max(row.highest);
+            return;
+        }
+        if self.leaf.len() == ROWS_PER_LEAF {
+            self.end_leaf();
+        }
+        self.leaf.push(row);
+    }
+
+    fn end_leaf(&mut self) {
+        let leaf = self.writer.leaves();
+        let last = self.leaf.last().map(|row| row.client);
+        self.children.extend(last.map(|last| Child { last, leaf }));
+        Leaf::Rows(std::mem::take(&mut self.leaf)).push_to(&mut self.writer);
+    }
+
+    fn add_index(&mut self) {
+        self.end_leaf();
+        while self.children.len() > 1 {
+            for children in std::mem::take(&mut self.children).chunks(CHILDREN_PER_LEAF) {
+                self.children.push(Child {
+                    last: children[children.len() - 1].last,
+                    leaf: self.writer.leaves(),
+                });
+                Leaf::Index(children.to_vec()).push_to(&mut self.writer);
+            }
+        }
+        self.is_filled = true;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_store::{Geometry, LedgerId, MemoryDisk};
+
+    use super::*;
+
+    fn id(client: u128) -> RequestId {
+        RequestId {
+            caller: Caller::Operator,
+            client: ClientId(client),
+            number: 1,
+        }
+    }
+
+    fn used(client: u128, numbers: RangeInclusive<u64>) -> Activity {
+        Activity {
+            caller: Caller::Operator,
+            client: ClientId(client),
+            numbers,
+        }
+    }
+
+    /// Client 0 is active throughout. Every other is seen once, and enough of them for an index of
+    /// two levels. There are two flushes in each epoch.
+    #[test]
+    fn every_row_is_found_in_a_few_reads_however_many_flushes_there_have_been() {
+        const FLUSHES: u32 = 600;
+        const NEW_CLIENTS: u128 = 50;
+        let disk = Arc::new(MemoryDisk::default());
+        let store = Store::new(disk.clone(), LedgerId(7), Geometry::default(), 0);
+        let mut tables = ClientTables::default();
+        for flush in 0..FLUSHES {
+            let first = 1 + u128::from(flush) * NEW_CLIENTS;
+            let visitors = (first..first + NEW_CLIENTS).map(|client| used(client, 3..=7));
+            let regular = used(0, 10 * u64::from(flush) + 1..=10 * u64::from(flush) + 10);
+            let activity = visitors.chain([regular]).collect();
+            tables
+                .pending
+                .push_back(Arc::new(Flush::new(flush + 1, flush / 2, activity)));
+            if flush + 1 < FLUSHES {
+                let table = tables.write_next(&store).unwrap().finish().unwrap();
+                tables.install(table);
+            }
+            assert!(tables.tables.len() <= 1 + FLUSHES.ilog2() as usize);
+        }
+        assert!(tables.tables[0].leaves as usize > CHILDREN_PER_LEAF);
+
+        let regular = tables.history(&store, id(0)).unwrap();
+        assert_eq!((regular.highest(), regular.floor(7)), (6000, 140));
+        assert!((1..=6000).all(|number| regular.epochs_of(number) == [(number as u32 - 1) / 20]));
+        for client in (1..=u128::from(FLUSHES) * NEW_CLIENTS).step_by(97) {
+            let epoch = ((client - 1) / NEW_CLIENTS / 2) as u32;
+            let history = tables.history(&store, id(client)).unwrap();
+            assert_eq!([epoch, epoch + 1].map(|it| history.floor(it)), [0, 7]);
+            assert_eq!(
+                [2, 3].map(|it| history.epochs_of(it)),
+                [vec![], vec![epoch]]
+            );
+        }
+        // With no cache, each block costs the tree of hashes above it too.
+        let before = disk.blocks_read();
+        assert_eq!(tables.history(&store, id(u128::MAX)).unwrap().highest(), 0);
+        assert!(disk.blocks_read() - before <= 6 * tables.tables.len());
+    }
+}

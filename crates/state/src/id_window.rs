@@ -1,0 +1,88 @@
+//! When the horizon of the ID window may move, and the holds that outlive it.
+//!
+//! The ledger has the policy and the horizon (see [`WindowState`](mendlog_ledger::WindowState)).
+//! This module adds what only the state machine knows: where epochs end, and which of them the
+//! archive can be searched for. `docs/design/archive.md` has the whole design.
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{Horizon, Ledger, WindowState};
+use mendlog_store::Geometry;
+
+use crate::catalog::Catalog;
+use crate::index::{Key, schedule};
+use crate::resolve::{Decoded, Findings};
+use crate::{ArchiveMarks, StateMachine};
+
+/// How many open holds are prefetched at a time.
+const PREFETCH_HOLDS: usize = 32;
+
+impl StateMachine {
+    /// The furthest that an entry at this position and time may move the horizon, if it may at all.
+    /// Quick.
+    pub fn next_horizon(&self, position: Position, time: Timestamp) -> Option<Horizon> {
+        let stats = self.stats();
+        let geometry = self.0.store.geometry();
+        let candidates = stats.window.horizon.epochs + 1..=forgettable(stats.archive, geometry);
+        if candidates.is_empty() {
+            return None;
+        }
+        let catalog = self.catalog();
+        let horizons = candidates.map_while(|it| horizon_after(&catalog, stats.window, it));
+        horizons
+            .take_while(|&horizon| stats.window.allows(horizon, position, time))
+            .last()
+    }
+}
+
+/// How many epochs may leave the window, as far as the archive is concerned. Late retries need an
+/// epoch's merged run, and that is in the archive once an archived checkpoint lists it.
+fn forgettable(archive: ArchiveMarks, geometry: Geometry) -> u32 {
+    let segments = archive
+        .archived_epochs
+        .saturating_mul(geometry.epoch_segments());
+    schedule::merged_epochs(segments, geometry)
+}
+
+fn horizon_after(catalog: &Catalog, window: WindowState, epochs: u32) -> Option<Horizon> {
+    let end = catalog.end_of_epochs(epochs)?;
+    Some(window.horizon_after(epochs, end.position, end.time))
+}
+
+/// Whether a proposed horizon is the end of an epoch that may be forgotten, with a time that covers
+/// every date behind it. A later transfer may have raised the lead of dates since it was proposed.
+pub(crate) fn is_sound(
+    proposed: Horizon,
+    catalog: &Catalog,
+    window: WindowState,
+    archive: ArchiveMarks,
+) -> bool {
+    let merged = schedule::merged_epochs(catalog.open().number, catalog.geometry);
+    proposed.epochs <= forgettable(archive, catalog.geometry).min(merged)
+        && horizon_after(catalog, window, proposed.epochs) == Some(proposed)
+}
+
+/// Takes out of `findings` the claims to IDs that open holds have. The index may have forgotten
+/// those holds, and each may close during the batch, so the claims must wait for their turn.
+pub(crate) fn take_held_claims(
+    ledger: &Ledger,
+    decoded: &Decoded,
+    findings: &mut Findings,
+) -> Vec<(Key, Position)> {
+    if ledger.hold_count() == 0 {
+        return Vec::new();
+    }
+    let ids: Vec<_> = decoded.transfer_ids().collect();
+    let mut held = Vec::new();
+    for ids in ids.chunks(PREFETCH_HOLDS) {
+        ledger.prefetch_open_holds(ids.iter().map(|&(_, sender, id)| (sender, id)));
+        let with_holds = ids
+            .iter()
+            .filter(|&&(_, sender, id)| ledger.open_hold(sender, id).is_some());
+        held.extend(with_holds.map(|&(position, ..)| position));
+    }
+    if held.is_empty() {
+        return Vec::new();
+    }
+    let is_held = |(_, position): &mut (Key, Position)| held.binary_search(position).is_ok();
+    findings.claims.extract_if(.., is_held).collect()
+}

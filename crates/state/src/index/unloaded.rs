@@ -1,0 +1,117 @@
+//! Looking keys up in a run whose filter and fences are not in memory.
+//!
+//! That is for runs that have left the ID window, and are only in the archive. Loading the filter
+//! of one would take hundreds of megabytes. Keys are spread evenly, so interpolation finds a key's
+//! leaf in three or four reads instead.
+
+use mendlog_base::Position;
+use mendlog_store::{Damage, Store, Table};
+
+use super::key::Pair;
+use super::layout::Shape;
+use super::{AnyBankKey, Key};
+
+/// After this many guesses the keys are not spread evenly, and halving is safer.
+const GUESSES: usize = 6;
+
+/// The position of each key in the run.
+pub fn look_up_unloaded(
+    store: &Store,
+    run: Table,
+    keys: &[Key],
+) -> Result<Vec<Option<Position>>, Damage> {
+    let run = Unloaded::open(store, run)?;
+    let find = |&key: &Key| {
+        let pairs = run.pairs_with(key.high)?;
+        Ok(pairs
+            .iter()
+            .find(|pair| pair.key() == key)
+            .map(Pair::position))
+    };
+    keys.iter().map(find).collect()
+}
+
+/// The positions of all the run's keys that any of `wanted` stands for, in no order.
+pub fn look_up_any_bank_unloaded(
+    store: &Store,
+    run: Table,
+    wanted: &[AnyBankKey],
+) -> Result<Vec<Position>, Damage> {
+    let run = Unloaded::open(store, run)?;
+    let mut found = Vec::new();
+    for wanted in wanted {
+        let pairs = run.pairs_with(wanted.last.high)?;
+        let matching = pairs.iter().filter(|pair| wanted.matches(pair.key()));
+        found.extend(matching.map(Pair::position));
+    }
+    Ok(found)
+}
+
+struct Unloaded<'a> {
+    store: &'a Store,
+    table: Table,
+    shape: Shape,
+}
+
+impl<'a> Unloaded<'a> {
+    fn open(store: &'a Store, table: Table) -> Result<Self, Damage> {
+        let last = table.directory_block(store, table.leaves.saturating_sub(1).into())?;
+        let shape = Shape::read(&last)?;
+        Ok(Self {
+            store,
+            table,
+            shape,
+        })
+    }
+
+    /// The pairs whose keys have this high word. There is nearly always one or none.
+    fn pairs_with(&self, high: u64) -> Result<Vec<Pair>, Damage> {
+        let mut found = Vec::new();
+        for leaf in self.first_leaf_reaching(high)?..self.shape.pair_leaves() {
+            let pairs = self.leaf(leaf)?;
+            found.extend(pairs.iter().filter(|pair| pair.key().high == high));
+            if pairs[pairs.len() - 1].key().high > high {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// The first leaf that has a key with this high word or a higher one.
+    fn first_leaf_reaching(&self, high: u64) -> Result<usize, Damage> {
+        let mut leaves = 0..self.shape.pair_leaves();
+        // Bounds on the high words in those leaves.
+        let mut words = 0..=u64::MAX;
+        let mut guesses = 0;
+        while !leaves.is_empty() {
+            let offset = if guesses < GUESSES {
+                let width = u128::from(words.end() - words.start()) + 1;
+                (u128::from(high - words.start()) * leaves.len() as u128 / width) as usize
+            } else {
+                leaves.len() / 2
+            };
+            guesses += 1;
+            let leaf = leaves.start + offset;
+            let pairs = self.leaf(leaf)?;
+            let first = pairs[0].key().high;
+            let last = pairs[pairs.len() - 1].key().high;
+            if last < high {
+                leaves.start = leaf + 1;
+                words = last..=*words.end();
+            } else if first >= high {
+                leaves.end = leaf;
+                words = *words.start()..=first;
+            } else {
+                return Ok(leaf);
+            }
+        }
+        Ok(leaves.start)
+    }
+
+    /// At least one pair.
+    fn leaf(&self, leaf: usize) -> Result<Vec<Pair>, Damage> {
+        let block = self.table.block(self.store, leaf as u64)?;
+        let pairs = self.shape.pairs(&block)?;
+        (0..pairs.len).map(|nth| pairs.get(nth)).collect()
+    }
+}

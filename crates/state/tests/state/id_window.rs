@@ -1,0 +1,513 @@
+//! The ID window: what is forgotten, what is still found in the archive, and what never runs twice.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use mendlog_base::{Position, Timestamp, View};
+use mendlog_ledger::{
+    Caller, ClientId, Control, Horizon, IdWindow, Operation, Outcome, Request, RequestId, Transfer,
+    TransferId, TransferKind,
+};
+use mendlog_state::{Found, Query, RequestResult, RetryLookup, StateMachine, seal_control};
+use mendlog_store::{
+    Batch, Block, BlockRef, BlockSource, Disk, FileName, Flaw, Geometry, MemoryDisk, Store,
+    TableKind,
+};
+
+use crate::rig::{Rig, TINY};
+use crate::traffic::{Traffic, account, payment, request, transfer};
+
+/// Epochs of four blocks.
+const GEOMETRY: Geometry = Geometry {
+    epoch_tiers: 1,
+    ..TINY
+};
+const WINDOW: IdWindow = IdWindow {
+    seconds: 2,
+    entries: 10,
+};
+/// The client that only fills the log.
+const FILLER: u128 = 1000;
+
+/// A rig that removes the files that it does not need, after copying the runs to an archive.
+struct Archived {
+    rig: Rig,
+    archive: Store,
+    filler: u64,
+}
+
+struct ArchiveSource(Store);
+
+impl BlockSource for ArchiveSource {
+    fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>> {
+        let read = |&name| self.0.read(name).map_err(|damage| damage.flaw);
+        names.iter().map(read).collect()
+    }
+}
+
+impl Archived {
+    fn new(geometry: Geometry) -> Self {
+        let rig = Rig::new(geometry);
+        let archive = Store::new(
+            Arc::new(MemoryDisk::default()),
+            rig.store.ledger(),
+            geometry,
+            0,
+        );
+        let mut archived = Self {
+            rig,
+            archive,
+            filler: 0,
+        };
+        archived.commit_control(Control::SetIdWindow(WINDOW));
+        archived
+            .rig
+            .commit(&[request(FILLER + 1, 1, (1..=12).map(account))]);
+        archived
+    }
+
+    fn seal_control(&mut self, control: Control) -> Batch {
+        let rig = &mut self.rig;
+        let batch = seal_control(
+            rig.store.ledger(),
+            rig.head(),
+            View(1),
+            rig.head().time,
+            control,
+        );
+        rig.model.apply_control(rig.head().time, control);
+        rig.append(batch.clone(), Vec::new());
+        batch
+    }
+
+    fn commit_control(&mut self, control: Control) {
+        let batch = self.seal_control(control);
+        self.rig.replay(&batch).unwrap();
+    }
+
+    /// Logs that every epoch that has ended is archived, whether or not its files have been
+    /// written.
+    fn log_archived(&mut self) {
+        let geometry = self.rig.store.geometry();
+        let epoch_blocks = u64::from(geometry.segment_blocks * geometry.epoch_segments());
+        let epochs = (self.rig.head().blocks / epoch_blocks) as u32;
+        self.commit_control(Control::Archived { epochs });
+    }
+
+    fn next_horizon(&self) -> Option<Horizon> {
+        let head = self.rig.head();
+        self.rig
+            .state_machine
+            .next_horizon(head.position + 1, head.time)
+    }
+
+    fn remove_unneeded_files(&self) {
+        for file in self.rig.disk.list().unwrap() {
+            let FileName::Table(name) = file else {
+                continue;
+            };
+            if name.kind == TableKind::Run && !self.rig.state_machine.needs(name) {
+                let address = |index| mendlog_store::Address::Table(name, index);
+                let read = |index| self.rig.store.survey(address(index), 1).remove(0).ok();
+                self.archive
+                    .write(&(0..).map_while(read).collect::<Vec<_>>())
+                    .unwrap();
+            }
+        }
+        self.rig.remove_unneeded_files();
+    }
+
+    fn fill(&mut self) {
+        self.filler += 1;
+        let filling = payment(u128::MAX - u128::from(self.filler), 11, 12);
+        self.rig.commit(&[request(FILLER, self.filler, [filling])]);
+    }
+
+    /// Goes on until the horizon could be moved past all that has been logged so far.
+    fn age(&mut self) -> Horizon {
+        let position = self.rig.head().position;
+        loop {
+            self.fill();
+            self.rig.finish_maintenance();
+            self.log_archived();
+            if let Some(horizon) = self.next_horizon().filter(|it| it.position >= position) {
+                return horizon;
+            }
+        }
+    }
+
+    /// Goes on until all that has been logged so far has left the window, and its runs the disk.
+    fn forget(&mut self) {
+        let horizon = self.age();
+        self.commit_control(Control::MoveHorizon(horizon));
+        (0..8).for_each(|_| self.fill());
+        self.rig.finish_maintenance();
+        self.remove_unneeded_files();
+    }
+
+    fn reading_archive(&self) -> StateMachine {
+        let source = Arc::new(ArchiveSource(self.archive.clone()));
+        self.rig
+            .state_machine
+            .reading_through(self.rig.store.read_through(source, 0))
+    }
+
+    /// Runs `check` with queries and retry look-ups that can reach the archive.
+    fn with_archive(&mut self, check: impl FnOnce(&Rig)) {
+        let reading = self.reading_archive();
+        let local = std::mem::replace(&mut self.rig.state_machine, reading);
+        check(&self.rig);
+        self.rig.state_machine = local;
+    }
+
+    /// Commits one request, and gives its outcomes if it ran.
+    fn send(&mut self, request: &Request) -> Option<Vec<Outcome>> {
+        self.rig.commit(std::slice::from_ref(request));
+        match &self.rig.log[self.rig.log.len() - 1].1[0] {
+            RequestResult::Ran(receipt) => Some(receipt.outcomes.to_vec()),
+            RequestResult::Repeated => None,
+        }
+    }
+
+    fn outcome(&mut self, client: u128, number: u64, transfer: Transfer) -> Outcome {
+        self.send(&request(client, number, [Operation::Transfer(transfer)]))
+            .unwrap()[0]
+    }
+
+    fn restart(&mut self) {
+        let newest = self.rig.checkpoints.values().last().copied();
+        for batch in self.rig.reopen(newest, 5).unwrap() {
+            self.rig.replay(&batch).unwrap();
+        }
+    }
+}
+
+fn hold(id: u128) -> Transfer {
+    Transfer {
+        kind: TransferKind::Hold {
+            timeout_seconds: 3600,
+        },
+        ..transfer(id, 1, 2)
+    }
+}
+
+#[test]
+fn a_request_that_was_kept_only_in_a_forgotten_run_never_runs_again() {
+    let mut archived = Archived::new(GEOMETRY);
+    // Memory has room for three clients, and for two ranges of each.
+    let visitors = (1..=6).map(|client| request(client, 1, [payment(client, 1, 2)]));
+    let gaps =
+        [3, 5, 7].map(|number| request(1, number, [payment(100 + u128::from(number), 1, 2)]));
+    let requests: Vec<Request> = visitors.chain(gaps).collect();
+    archived.rig.commit(&requests);
+    archived.forget();
+    archived.restart();
+
+    for request in &requests {
+        assert_eq!(archived.send(request), None, "{:?}", request.id());
+    }
+}
+
+#[test]
+fn a_retry_from_before_the_window_gets_its_first_answer_from_the_archive_or_none() {
+    let mut archived = Archived::new(GEOMETRY);
+    let first = request(1, 1, [payment(1, 1, 2), payment(2, 1, 99)]);
+    archived.send(&first).unwrap();
+    archived.forget();
+    // Its first ID now leads to another request.
+    assert_eq!(archived.outcome(2, 1, transfer(1, 3, 4)), Outcome::Accepted);
+
+    let found = archived.reading_archive().look_up_retry(&first).unwrap();
+    assert!(matches!(found, RetryLookup::Same(_)), "{found:?}");
+    archived.with_archive(|rig| rig.check_retry_lookup(&first).unwrap());
+    archived.with_archive(|rig| {
+        rig.check_retry_lookup(&request(1, 1, [payment(3, 1, 2)]))
+            .unwrap()
+    });
+    assert!(archived.rig.state_machine.look_up_retry(&first).is_err());
+}
+
+#[test]
+fn a_skipped_number_lapses_only_when_a_higher_one_has_left_the_window() {
+    let mut archived = Archived::new(GEOMETRY);
+    archived.outcome(1, 5, transfer(1, 1, 2));
+    let horizon = archived.age();
+    assert_eq!(archived.outcome(1, 2, transfer(2, 1, 2)), Outcome::Accepted);
+    archived.commit_control(Control::MoveHorizon(horizon));
+
+    let skipped = request(1, 3, [payment(3, 1, 2)]);
+    assert_eq!(archived.send(&skipped), None);
+    let found = archived.reading_archive().look_up_retry(&skipped);
+    assert_eq!(found.unwrap(), RetryLookup::OtherContents);
+    assert_eq!(archived.outcome(1, 6, transfer(3, 1, 2)), Outcome::Accepted);
+}
+
+#[test]
+fn a_batch_that_was_resolved_before_the_horizon_moved_is_judged_by_the_new_one() {
+    let mut archived = Archived::new(GEOMETRY);
+    archived.outcome(1, 5, transfer(1, 1, 2));
+    let mut horizon = archived.age();
+    // Keep the end of a segment from coming between resolving and applying.
+    if archived.rig.head().blocks % 2 == 1 {
+        archived.fill();
+        horizon = archived.next_horizon().unwrap();
+    }
+    let moving = archived.seal_control(Control::MoveHorizon(horizon));
+    let requests = [
+        request(1, 3, [payment(2, 1, 2)]),
+        request(1, 6, [payment(1, 1, 2)]),
+    ];
+    let batch = archived.rig.seal(&requests);
+    let early = archived.rig.state_machine.resolve(batch).unwrap();
+
+    archived.rig.replay(&moving).unwrap();
+    let results = archived.rig.state_machine.apply(&early).unwrap();
+    let [RequestResult::Repeated, RequestResult::Ran(reuse)] = &results[..] else {
+        panic!("{results:?}");
+    };
+    assert_eq!(reuse.outcomes[..], [Outcome::Accepted]);
+}
+
+#[test]
+fn an_owner_before_the_horizon_does_not_hide_the_one_after_it() {
+    let mut archived = Archived::new(GEOMETRY);
+    archived.outcome(1, 1, transfer(7, 1, 2));
+    let horizon = archived.age();
+    // No maintenance follows, so the old run is still loaded.
+    archived.commit_control(Control::MoveHorizon(horizon));
+
+    assert_eq!(archived.outcome(1, 2, transfer(7, 1, 2)), Outcome::Accepted);
+    let second = archived.rig.head().position;
+    assert_eq!(
+        archived.outcome(1, 3, transfer(7, 1, 2)),
+        Outcome::DuplicateId
+    );
+    let positions = |query| {
+        let answer = archived
+            .rig
+            .state_machine
+            .query(Caller::Operator, &query)
+            .unwrap();
+        let Found::Transfers(entries, _) = answer.found else {
+            panic!("{answer:?}")
+        };
+        entries
+            .iter()
+            .map(|entry| entry.position)
+            .collect::<Vec<_>>()
+    };
+    let ids = vec![TransferId(7)];
+    assert_eq!(positions(Query::Transfers(ids.clone())), [second]);
+    let times = Timestamp(0)..=Timestamp(u64::MAX);
+    let all = positions(Query::TransfersDuring {
+        sender: None,
+        ids,
+        times,
+    });
+    assert_eq!(all, [Position(14), second]);
+}
+
+#[test]
+fn a_hold_owns_its_id_for_as_long_as_it_is_open() {
+    let mut archived = Archived::new(GEOMETRY);
+    assert_eq!(archived.outcome(1, 1, hold(7)), Outcome::Accepted);
+    archived.forget();
+
+    let elsewhere = Transfer {
+        kind: hold(7).kind,
+        ..transfer(7, 3, 4)
+    };
+    assert_eq!(archived.outcome(1, 2, elsewhere), Outcome::DuplicateId);
+    assert_eq!(
+        archived.outcome(1, 3, transfer(7, 1, 2)),
+        Outcome::DuplicateId
+    );
+    archived.with_archive(|rig| {
+        let query = Query::Transfers(vec![TransferId(7)]);
+        rig.check_query(Caller::Operator, &query).unwrap();
+    });
+    archived.forget();
+    archived.restart();
+
+    // In one batch: the ID is free from the request after the one that closes the hold.
+    let void = Transfer {
+        kind: TransferKind::Void {
+            hold: TransferId(7),
+        },
+        ..transfer(8, 1, 2)
+    };
+    let again = || payment(7, 1, 2);
+    let requests = [
+        request(1, 4, [Operation::Transfer(void), again()]),
+        request(1, 5, [again(), again()]),
+    ];
+    archived.rig.commit(&requests);
+    let log = &archived.rig.model.log;
+    let outcomes: Vec<_> = log[log.len() - 4..]
+        .iter()
+        .map(|it| it.result.unwrap().1)
+        .collect();
+    use Outcome::{Accepted, DuplicateId};
+    assert_eq!(outcomes, [Accepted, DuplicateId, Accepted, DuplicateId]);
+}
+
+#[test]
+fn a_transfer_from_a_sender_whose_clock_is_fast_is_not_paid_twice() {
+    let mut archived = Archived::new(GEOMETRY);
+    let dated = Transfer {
+        created_at: Some(archived.rig.head().time + Duration::from_secs(20)),
+        ..transfer(7, 1, 2)
+    };
+    assert_eq!(archived.outcome(1, 1, dated), Outcome::Accepted);
+    archived.forget();
+    assert_eq!(archived.outcome(1, 2, dated), Outcome::TooOld);
+}
+
+#[test]
+fn the_horizon_moves_only_to_the_end_of_an_archived_epoch() {
+    let mut archived = Archived::new(GEOMETRY);
+    (0..60).for_each(|_| archived.fill());
+    archived.rig.finish_maintenance();
+    assert_eq!(archived.next_horizon(), None);
+
+    archived.commit_control(Control::Archived { epochs: 3 });
+    let sound = archived.next_horizon().unwrap();
+    assert_eq!(
+        sound.epochs, 2,
+        "the third epoch's run is in no archived checkpoint"
+    );
+    let third = archived.rig.log[11].0.head();
+    for unsound in [
+        Horizon {
+            epochs: 3,
+            position: third.position,
+            time: third.time,
+        },
+        Horizon {
+            position: sound.position + 1,
+            ..sound
+        },
+        Horizon {
+            time: Timestamp(1),
+            ..sound
+        },
+        Horizon {
+            epochs: u32::MAX,
+            ..sound
+        },
+    ] {
+        archived.commit_control(Control::MoveHorizon(unsound));
+        assert_eq!(
+            archived.rig.state_machine.stats().window.horizon,
+            Horizon::default()
+        );
+    }
+}
+
+/// The traffic's request under another name: mostly of a new client or with a rising number, since
+/// random numbers would nearly all have lapsed. Some get a date.
+fn draw_request(traffic: &mut Traffic, now: Timestamp) -> Request {
+    let drawn = traffic.request();
+    let rng = &mut traffic.rng;
+    let count = traffic.sent.len() as u64;
+    let id = match rng.u8(..8) {
+        0 => drawn.id(),
+        1 | 2 => RequestId {
+            client: ClientId(rng.u128(4..40)),
+            number: rng.u64(1..6),
+            ..drawn.id()
+        },
+        _ => RequestId {
+            number: (count + 9).saturating_sub(rng.u64(..9)),
+            ..drawn.id()
+        },
+    };
+    let with_date = |operation| match operation {
+        Operation::Transfer(transfer) if rng.u8(..4) == 0 => {
+            let created_at = Some(Timestamp(rng.u64(now.0 / 2 + 1..now.0 + 500_000_000)));
+            Operation::Transfer(Transfer {
+                created_at,
+                ..transfer
+            })
+        }
+        other => other,
+    };
+    Request::new(id, &drawn.operations().map(with_date).collect::<Vec<_>>()).unwrap()
+}
+
+/// Batches are resolved well ahead, maintenance lags at random, and the replica restarts. Applying
+/// never has the archive, and a second run at another pace must make the same checkpoints.
+#[test]
+fn outcomes_and_checkpoints_do_not_depend_on_timing_while_the_horizon_moves() {
+    for seed in 0..12 {
+        let geometry = Geometry {
+            clients: [3, 500][seed as usize % 2],
+            ..GEOMETRY
+        };
+        let mut archived = Archived::new(geometry);
+        let mut traffic = Traffic::new(seed);
+        let mut rng = Rng::with_seed(!seed);
+        for _ in 0..60 {
+            let mut batches = Vec::new();
+            if rng.u8(..3) == 0 {
+                archived.log_archived();
+                let control = archived.next_horizon().map(Control::MoveHorizon);
+                batches.extend(control.map(|control| archived.seal_control(control)));
+            }
+            for _ in 0..rng.usize(1..4) {
+                let mut requests = vec![draw_request(&mut traffic, archived.rig.head().time)];
+                traffic.sent.push(requests[0].clone());
+                requests.extend(rng.choice(&traffic.sent).cloned());
+                batches.push(archived.rig.seal(&requests));
+            }
+            let resolve = |batch| archived.rig.state_machine.resolve(batch).unwrap();
+            for resolved in batches.into_iter().map(resolve).collect::<Vec<_>>() {
+                archived.rig.apply(&resolved).unwrap();
+                for _ in 0..rng.usize(..[3, 30][seed as usize / 2 % 2]) {
+                    archived.rig.step_task(&mut rng).unwrap();
+                }
+            }
+            archived.remove_unneeded_files();
+            if rng.u8(..25) == 0 {
+                archived.restart();
+            }
+            archived.with_archive(|rig| {
+                rig.spot_check(&mut traffic);
+                let ids = (0..6).map(|_| TransferId(rng.u128(1..200))).collect();
+                let since = Timestamp(rng.u64(..=rig.head().time.0));
+                let times = since..=since + Duration::from_secs(rng.u64(..20));
+                let sender = rng.bool().then(|| traffic.caller());
+                let query = Query::TransfersDuring { sender, ids, times };
+                rig.check_query(traffic.caller(), &query).unwrap();
+            });
+        }
+        assert!(archived.rig.model.horizon().epochs > 10, "seed {seed}");
+
+        archived.rig.finish_maintenance();
+        let hash = archived.rig.state_hash();
+        for batch in archived.rig.reopen(None, seed + 1).unwrap() {
+            archived.rig.replay(&batch).unwrap();
+            archived.rig.finish_maintenance();
+        }
+        assert_eq!(archived.rig.state_hash(), hash, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_index_stops_growing_in_memory_and_on_disk_once_the_window_is_full() {
+    let mut archived = Archived::new(GEOMETRY);
+    let mut sizes = Vec::new();
+    for _ in 0..20 {
+        archived.forget();
+        let is_run =
+            |file: &FileName| matches!(file, FileName::Table(name) if name.kind == TableKind::Run);
+        let files = archived.rig.disk.list().unwrap();
+        let runs = files.into_iter().filter(is_run).count();
+        sizes.push((archived.rig.state_machine.index_bytes(), runs));
+    }
+    assert!(
+        sizes[15..].iter().max() <= sizes[5..10].iter().max(),
+        "{sizes:?}"
+    );
+}
