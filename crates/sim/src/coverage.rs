@@ -266,6 +266,20 @@ pub enum Mark {
     RecoveryLeftNoIntactCopy,
     /// A cluster was recovered for a second time.
     RecoveredAgain,
+    /// A cluster was restored with proof that nothing acknowledged was lost.
+    RestoreProven,
+    /// A cluster was restored to the end of what was left, without such proof.
+    RestoredToEnd,
+    /// A cluster was restored to a position or a time.
+    RestoredToPoint,
+    /// A restore began from a base checkpoint.
+    RestoredFromCheckpoint,
+    /// A restore took entries from old disks that the archive lacked.
+    RestoreSalvagedEntries,
+    /// A restore was cut short, and run again.
+    RestoreInterrupted,
+    /// A cluster that had been restored was restored again.
+    RestoredAgain,
     /// An entry was committed that declares some epochs archived.
     ArchivedLogged,
     /// A replica repaired an object in a bucket.

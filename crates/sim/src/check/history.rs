@@ -5,7 +5,7 @@
 //! began. At the end of a run, the whole log is read through the API and replayed through the
 //! model, and every answer must equal the model's at its position.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, Control, Operation, Outcome, Request, RequestId, TransferKind};
@@ -28,6 +28,8 @@ pub struct History {
     feeds: Vec<(Caller, Page)>,
     /// The highest position that any client has been told of.
     seen: Position,
+    /// The positions of the `Restored` entries, which no client sends.
+    restores: BTreeSet<Position>,
 }
 
 /// A call, with the highest position that any client had seen when it began.
@@ -94,6 +96,23 @@ impl History {
         self.seen = self.seen.max(page.through);
     }
 
+    /// Forgets what a follower has received after position `last`.
+    pub(crate) fn rewind_feed(&mut self, follower: usize, last: Position) {
+        let (_, received) = &mut self.feeds[follower];
+        received.entries.retain(|entry| entry.position <= last);
+        received.through = received.through.min(last);
+    }
+
+    /// Records a state hash, and returns whether it agrees with any other for that position.
+    pub(crate) fn agrees_on_hash(&mut self, position: Position, hash: Hash) -> bool {
+        *self.hashes.entry(position).or_insert(hash) == hash
+    }
+
+    /// Records where a restore has logged its `Restored` entry.
+    pub(crate) fn observe_restore(&mut self, position: Position) {
+        self.restores.insert(position);
+    }
+
     /// Records a call's response, and makes the checks that do not need the log.
     pub(crate) fn end(&mut self, token: CallToken, response: &Response, coverage: &mut Coverage) {
         let Begun {
@@ -133,9 +152,8 @@ impl History {
                 self.reads.push((token, answer.clone()));
             }
             (Call::StateHash, &Ok(Reply::StateHash(position, hash))) => {
-                let agreed = *self.hashes.entry(position).or_insert(hash) == hash;
                 ensure!(
-                    agreed,
+                    self.agrees_on_hash(position, hash),
                     Guarantee::Convergent,
                     "replica {replica} has its own state hash at {position}"
                 );
@@ -170,6 +188,7 @@ impl History {
         self.seen = self.seen.min(last);
         self.reads.retain(|(_, answer)| answer.position <= last);
         self.hashes.split_off(&lost);
+        self.restores.split_off(&lost);
         for write in self.writes.values_mut() {
             write
                 .acknowledged
@@ -317,6 +336,11 @@ impl Replay<'_> {
         while self.done < position.0 as usize {
             let entry = &self.log[self.done];
             let count = match (entry.request, entry.result) {
+                (_, Some((operation @ Operation::Control(Control::Restored(_)), _)))
+                    if self.history.restores.contains(&entry.position) =>
+                {
+                    self.run(Caller::Operator, &[operation], coverage).len()
+                }
                 (Some(id), Some(_)) => self.run_request(id, coverage),
                 (None, Some((Operation::Control(control), _))) if control.is_cluster_written() => {
                     if matches!(control, Control::MoveHorizon(_)) {

@@ -65,6 +65,7 @@ pub(crate) fn is_right(
             is_a_page && feed(model, &log[after.0 as usize..through.0 as usize], caller) == *entries
         }
         (&Query::Limits(bank), Found::Limits(found)) => model.limits(caller, bank) == *found,
+        (Query::Restores, Found::Restores(restores)) => restores.is_closed() == model.is_closed(),
         _ => false,
     }
 }

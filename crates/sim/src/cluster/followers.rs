@@ -96,6 +96,18 @@ impl Followers {
         times.min().unwrap_or(Duration::MAX)
     }
 
+    /// Moves back any follower that is beyond `last`, as a client does once its cursor has been
+    /// refused after a restore.
+    pub(crate) fn rewind(&mut self, world: &mut World, last: Position) {
+        self.tails.clear();
+        for follower in &mut self.followers {
+            follower.through = follower.through.min(last);
+            follower.next = Next::Time(world.now());
+            follower.reconnect(world, &mut self.rng);
+            world.history.rewind_feed(follower.number, last);
+        }
+    }
+
     /// Lets every tail and follower take its response, or make its next call if that is due.
     pub(crate) fn act(&mut self, world: &mut World) {
         self.tails.retain(|&replica, _| {

@@ -21,6 +21,7 @@ mod calls;
 mod faults;
 mod followers;
 mod recovery;
+mod restore;
 mod scenarios;
 
 use std::time::Duration;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use mendlog_archive::{Archive, Identity, Reader, incarnations};
 use mendlog_ledger::{Control, Operation};
@@ -55,6 +56,28 @@ impl World {
             }
             self.archive_checker.archived = epochs;
         }
+    }
+
+    /// Passes over the calls that an operator has just made to the buckets, which are not a
+    /// replica's and take none of its time.
+    pub(crate) fn ignore_operators_calls(&mut self) {
+        self.archive_checker.puts.clear();
+        for bucket in &self.buckets {
+            let mut service = bucket.service();
+            service.time_spent = Duration::ZERO;
+            self.archive_checker.puts.push(service.puts.len());
+        }
+    }
+
+    /// Forgets the `Archived` entries that a restore has given up.
+    pub(crate) fn restart_archive_checker(&mut self) {
+        let committed = self.truth.committed();
+        self.archive_checker.blocks = committed.len();
+        self.archive_checker.archived = committed
+            .iter()
+            .filter_map(archived_epochs)
+            .max()
+            .unwrap_or(0);
     }
 
     /// Only committed blocks may be uploaded, and only by a replica of this ledger.

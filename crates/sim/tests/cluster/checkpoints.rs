@@ -270,7 +270,7 @@ fn a_replica_whose_checkpoint_differs_from_the_rest_rebuilds() {
 
 /// Changes an account's currency in the checkpoint from GBP to USD, as a memory error might have,
 /// and recomputes every hash to match.
-fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
+pub fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
     let files =
         [TableKind::Snapshot, TableKind::Manifest].map(|kind| newest(cluster, replica, kind));
     let ledger = cluster.verify(replica).founding.unwrap().ledger;

@@ -29,6 +29,7 @@ mod recompute;
 mod recovery;
 mod relays;
 mod repair;
+mod restore;
 mod restored_files;
 mod retries;
 mod rules;

@@ -1,0 +1,260 @@
+//! Restores in the simulator: the steps of `mendlog restore`, and the checks of each plan against
+//! what was really committed.
+
+use std::sync::Arc;
+
+use mendlog_base::{Position, ReplicaId, ReplicaSet, Timestamp};
+use mendlog_ledger::{Control, Operation, Outcome};
+use mendlog_replica::restore::{
+    ArchiveCheck, Destination, History, Installed, MissingBlocks, Plan, Replay, RestoreError,
+    Sequential, Settings, Sources, Target,
+};
+use mendlog_store::{Disk, LogBlock, MemoryDisk};
+
+use super::Cluster;
+use crate::check::{Guarantee, ensure};
+use crate::{CrashKind, Image, Machine, Mark, Rng, SimulatedDisk, World, replicas};
+
+/// The operator reaches the buckets over this replica's links.
+const OPERATOR: ReplicaId = ReplicaId(0);
+
+impl Cluster {
+    /// Cuts every replica's power and leaves it a blank disk. Returns the old disks.
+    pub fn destroy_all_disks(&mut self) -> Vec<Image> {
+        self.crash(self.all());
+        let images = self.world.machines.iter().map(Machine::image).collect();
+        self.wipe(self.all());
+        images
+    }
+
+    /// The buckets, and copies of these old disks. Any write to one of those fails.
+    pub fn restore_sources<'a>(&self, salvaged: impl IntoIterator<Item = &'a Image>) -> Sources {
+        let read_only = |image: &Image| {
+            let disk = SimulatedDisk::new(image.medium.clone(), Rng::new(0));
+            disk.drive().crash_after_ops = Some(0);
+            Arc::new(disk) as Arc<dyn Disk>
+        };
+        Sources {
+            buckets: self
+                .world
+                .buckets
+                .iter()
+                .map(|bucket| bucket.link(OPERATOR))
+                .collect(),
+            disks: salvaged.into_iter().map(read_only).collect(),
+        }
+    }
+
+    /// Publishes a plan, and installs it on these stopped replicas' disks. Before any replica
+    /// starts, call [`accept_restore`](Self::accept_restore).
+    pub fn carry_out_restore(
+        &mut self,
+        plan: &Plan,
+        sources: &Sources,
+        whom: impl IntoIterator<Item = u8>,
+        history: History,
+    ) -> Result<Installed, RestoreError> {
+        let destination = |replica: ReplicaId| {
+            let machine = &self.world.machines[replica.index()];
+            assert!(!machine.is_up(), "replica {replica} is running");
+            let seed = plan.founding.incarnation ^ u64::from(replica.0);
+            Destination {
+                disk: machine.disk.clone(),
+                replica,
+                seed,
+            }
+        };
+        let destinations: Vec<_> = replicas(whom).iter().map(destination).collect();
+        self.world.check_archive();
+        let result = plan
+            .claim(sources, &destinations)
+            .and_then(|()| plan.publish(sources, &Sequential))
+            .and_then(|()| plan.install(sources, &destinations, history, &Sequential));
+        self.world.ignore_operators_calls();
+        self.world.trace(format_args!(
+            "the restore to {} gives {result:?}",
+            plan.founding
+        ));
+        result
+    }
+
+    /// Checks a plan's claims, and makes the checkers treat its log as the committed log from now
+    /// on. `members` have been given the plan, and `salvaged` are the old disks that it read.
+    #[track_caller]
+    pub fn accept_restore(&mut self, plan: &Plan, members: ReplicaSet, salvaged: &[Image]) {
+        self.world.trace(format_args!(
+            "== restored to {:?} as {}",
+            plan.kept, plan.founding
+        ));
+        // All that was written must have been flushed.
+        members
+            .iter()
+            .for_each(|member| self.world.end(member, CrashKind::PowerCut));
+        let unchanged = self.world.accept_restore(plan, members, salvaged);
+        self.followers.rewind(&mut self.world, unchanged);
+    }
+
+    /// Restores to every replica's blank disk, from the buckets and these old disks.
+    #[track_caller]
+    pub fn restore(&mut self, settings: &Settings, salvaged: &[Image]) -> Plan {
+        let sources = self.restore_sources(salvaged);
+        let plan = Plan::new(&sources, settings, &Sequential).expect("no plan could be made");
+        // The other machines have only the archive, if there is one.
+        let others = if sources.buckets.is_empty() {
+            sources.clone()
+        } else {
+            self.restore_sources([])
+        };
+        for replica in self.all() {
+            let sources = if replica == 0 { &sources } else { &others };
+            let installed = self.carry_out_restore(&plan, sources, [replica], History::Recent);
+            assert_eq!(
+                installed.expect("the plan could not be carried out"),
+                Installed::default()
+            );
+        }
+        self.accept_restore(&plan, self.world.setup.everyone(), salvaged);
+        plan
+    }
+
+    /// Opens the restored ledger, as `mendlog open` does.
+    #[track_caller]
+    pub fn open(&mut self, plan: &Plan) -> &mut Self {
+        let open = Control::Open {
+            incarnation: plan.founding.incarnation,
+        };
+        let receipt = self.commit_all([Operation::Control(open)]);
+        assert_eq!(receipt.outcomes[..], [Outcome::Accepted]);
+        self
+    }
+
+    /// What `mendlog archive verify` finds missing in one bucket's real contents.
+    #[track_caller]
+    pub fn verify_archive(&self, nth: usize) -> Vec<MissingBlocks> {
+        let check = ArchiveCheck::open(&[self.world.buckets[nth].objects.clone()], None)
+            .expect("it holds a ledger");
+        let epochs = check
+            .epochs()
+            .iter()
+            .map(|epoch| check.check_epoch(epoch, &Sequential));
+        let newest = check.check_newest(&Sequential).map(|(checked, _)| checked);
+        epochs
+            .chain([newest])
+            .flat_map(|checked| checked.expect("the objects are in memory").missing)
+            .collect()
+    }
+
+    /// Replays one bucket's real contents from an epoch on, as `mendlog archive verify --replay`
+    /// does, and holds the state hash to any that a replica has given for that position.
+    pub fn replay_archive(
+        &mut self,
+        nth: usize,
+        first_epoch: usize,
+    ) -> Result<Position, RestoreError> {
+        let check = ArchiveCheck::open(&[self.world.buckets[nth].objects.clone()], None)?;
+        let scratch = Arc::new(MemoryDisk::default());
+        let mut replay = Replay::start(
+            &check,
+            first_epoch,
+            scratch,
+            self.world.setup.seed,
+            &Sequential,
+        )?;
+        for epoch in &check.epochs()[first_epoch..] {
+            replay.replay_epoch(epoch, &Sequential)?;
+        }
+        let end = replay.finish(&Sequential)?;
+        let agrees = self
+            .world
+            .history
+            .agrees_on_hash(end.position, end.state_hash);
+        ensure!(
+            agrees,
+            Guarantee::Convergent,
+            "a replay has its own state hash at {}",
+            end.position
+        );
+        Ok(end.position)
+    }
+}
+
+impl World {
+    /// Returns the last position up to which the old log and the new one have the same entries.
+    fn accept_restore(&mut self, plan: &Plan, members: ReplicaSet, salvaged: &[Image]) -> Position {
+        assert!(
+            self.those(Machine::is_up).is_empty(),
+            "some replica is running"
+        );
+        let before = self.truth.committed().to_vec();
+        self.truth.observe_recovery(plan.head());
+        let pairs = entries(&before).zip(entries(self.truth.committed()));
+        let unchanged = Position(pairs.take_while(|(old, new)| old == new).count() as u64);
+        let old_end = before.last().map_or(Position(0), LogBlock::last);
+
+        // Salvage may keep entries that were never committed, and old disks may have such entries
+        // in place of committed ones.
+        let kept = plan.kept.position;
+        ensure!(
+            unchanged >= kept || plan.salvage.is_some(),
+            Guarantee::Durable,
+            "the restore keeps {kept} entries, of which only {unchanged} were committed"
+        );
+        let has_old_disk = salvaged.iter().any(|image| image.condition.old);
+        let is_proven = plan.salvage.is_some_and(|it| it.is_complete) && !has_old_disk;
+        let is_within_target = match plan.target {
+            Target::End => {
+                ensure!(
+                    unchanged >= old_end || !is_proven,
+                    Guarantee::Durable,
+                    "the restore loses the entries after {unchanged}, and claimed that it could not"
+                );
+                true
+            }
+            Target::Position(position) => kept <= position,
+            Target::Time(time) => plan.kept.time <= time,
+        };
+        ensure!(
+            is_within_target,
+            Guarantee::Durable,
+            "the restore to {:?} keeps {:?}",
+            plan.target,
+            plan.kept
+        );
+
+        self.recovered = Some(plan.founding);
+        self.history.forget_from(unchanged + 1);
+        self.real_time.forget_from(unchanged + 1);
+        self.history.observe_restore(plan.head().position);
+        self.restart_archive_checker();
+        for replica in self.setup.everyone().iter() {
+            let machine = self.machine(replica);
+            machine.condition.old = false;
+            machine.condition.empty = !members.contains(replica);
+        }
+        self.coverage.reach(match plan.target {
+            Target::End if is_proven => Mark::RestoreProven,
+            Target::End => Mark::RestoredToEnd,
+            Target::Position(_) | Target::Time(_) => Mark::RestoredToPoint,
+        });
+        for (mark, is_reached) in [
+            (Mark::RestoredFromCheckpoint, plan.base.is_some()),
+            (
+                Mark::RestoreSalvagedEntries,
+                plan.salvage.is_some() && kept > plan.fork.position,
+            ),
+            (Mark::RestoredAgain, plan.parent != 0),
+        ] {
+            self.coverage.reach_times(mark, is_reached.into());
+        }
+        unchanged
+    }
+}
+
+/// Each entry's time and payload, which are all that its outcome depends on.
+fn entries(log: &[LogBlock]) -> impl Iterator<Item = (Timestamp, &[u8])> {
+    log.iter().flat_map(|block| {
+        block
+            .entries()
+            .map(|entry| (block.stamp().time, entry.payload))
+    })
+}

@@ -1,0 +1,586 @@
+//! `mendlog restore` and `mendlog archive verify`. The checkers hold every plan to the log that was
+//! really committed.
+
+use mendlog_archive::OutageCause;
+use mendlog_base::ReplicaId;
+use mendlog_ledger::{Control, Operation, Outcome};
+use mendlog_replica::restore::{History, Plan, RestoreError, Sequential, Settings, Target};
+use mendlog_replica::{Call, Event, Lane, Rejection, StopReason, Unavailability};
+use mendlog_sim::{Cluster, CrashKind, Paid, Setup, hold, millis, replicas, seconds, transfer};
+use mendlog_state::{Found, Query};
+use mendlog_store::{Address, FileName};
+
+use crate::checkpoints::forge_checkpoint;
+use crate::fixtures::*;
+
+/// Six replicas with an epoch every few payments, which delete history as soon as they may.
+fn with_epochs(buckets: u8) -> Cluster {
+    Cluster::led_by(
+        A,
+        Setup {
+            buckets,
+            keep: seconds(0),
+            ..Setup::of(6).tiny()
+        },
+    )
+}
+
+/// Six replicas with the server's sizes, so that no epoch ends.
+fn with_bucket() -> Cluster {
+    Cluster::led_by(
+        A,
+        Setup {
+            buckets: 1,
+            ..Setup::of(6)
+        },
+    )
+}
+
+fn pay(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
+    (1..=count)
+        .map(|amount| cluster.commit(transfer(1, 2, amount)))
+        .collect()
+}
+
+/// Makes payments that the archive does not get.
+fn pay_unarchived(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
+    cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let paid = pay(cluster, count);
+    cluster.crash(ALL).bucket(0).heal();
+    paid
+}
+
+fn to(target: Target) -> Settings {
+    Settings {
+        target,
+        ..Settings::default()
+    }
+}
+
+fn plan(cluster: &Cluster, settings: &Settings) -> Result<Plan, RestoreError> {
+    Plan::new(&cluster.restore_sources([]), settings, &Sequential)
+}
+
+/// Starts and opens the restored cluster, which must then serve and archive as any other does.
+fn assert_goes_on(cluster: &mut Cluster, plan: &Plan) {
+    cluster.start(ALL).open(plan);
+    pay(cluster, 12);
+    cluster
+        .assert_archived()
+        .assert_repairs()
+        .assert_guarantees_hold();
+}
+
+#[test]
+fn all_disks_lost_under_load_cost_less_than_two_seconds_of_payments() {
+    for offset in 0..10 {
+        let mut cluster = with_bucket();
+        cluster.bucket(0).service().latency = millis(50);
+        let mut paid = Vec::new();
+        for _ in 0..150 + 7 * offset {
+            paid.push((
+                cluster.commit(transfer(1, 2, 1)),
+                cluster.run_for(millis(20)).world.now(),
+            ));
+        }
+        cluster.destroy_all_disks();
+
+        let plan = cluster.restore(&Settings::default(), &[]);
+        let first_lost = paid
+            .iter()
+            .find(|(paid, _)| paid.position > plan.kept.position);
+        assert!(first_lost.is_none_or(|&(_, at)| cluster.world.now() - at < seconds(2)));
+        assert_goes_on(&mut cluster, &plan);
+    }
+}
+
+#[test]
+fn a_restored_cluster_reads_its_ancestors_history_through_any_number_of_restores() {
+    let mut cluster = with_epochs(2);
+    let mut paid = Vec::new();
+    for _ in 0..3 {
+        paid.extend(pay(&mut cluster, 30));
+        cluster.assert_archived().destroy_all_disks();
+        let uploaded = cluster.bucket(0).keys("/log/").len();
+
+        let plan = cluster.restore(&Settings::default(), &[]);
+        assert!(plan.base.is_some() && !cluster.files(A).contains(&FileName::LogFile(0)));
+        cluster.start(ALL).open(&plan).assert_archived();
+        assert!(
+            cluster.bucket(0).keys("/log/").len() < uploaded + 10,
+            "history was uploaded again"
+        );
+        paid.iter().for_each(|&paid| _ = cluster.assert_holds(paid));
+    }
+    cluster.assert_converges().assert_guarantees_hold();
+    assert_eq!(cluster.verify_archive(1), []);
+    assert_eq!(
+        cluster.replay_archive(1, 0).unwrap(),
+        cluster.world.truth.commit_position()
+    );
+}
+
+#[test]
+fn any_three_sound_disks_supply_all_that_the_archive_lacks() {
+    for survivors in [[A, B, C], [D, E, F], [B, E, F]] {
+        let mut cluster = with_epochs(1);
+        pay(&mut cluster, 10);
+        // Only four replicas have the last payments.
+        cluster.stop([E, F]);
+        let paid = pay_unarchived(&mut cluster, 9);
+        let old = cluster.destroy_all_disks();
+
+        let plan = cluster.restore(
+            &Settings::default(),
+            &survivors.map(|it| old[usize::from(it)].clone()),
+        );
+        assert!(plan.salvage.unwrap().is_complete && plan.fork.position < paid[0].position);
+        assert_goes_on(&mut cluster, &plan);
+        cluster.assert_holds(paid[8]);
+    }
+}
+
+#[test]
+fn two_disks_do_not_prove_that_a_restore_loses_nothing() {
+    let mut cluster = with_bucket();
+    cluster.stop([E, F]);
+    let paid = pay_unarchived(&mut cluster, 3);
+    let old = cluster.destroy_all_disks();
+
+    let plan = cluster.restore(&Settings::default(), &old[4..]);
+    assert!(!plan.salvage.unwrap().is_complete && plan.kept.position < paid[0].position);
+}
+
+#[test]
+fn disks_that_are_behind_the_archive_prove_nothing() {
+    let mut cluster = with_bucket();
+    let old: Vec<_> = cluster
+        .assert_archived()
+        .world
+        .machines
+        .iter()
+        .map(|it| it.image())
+        .collect();
+    let archived = pay(&mut cluster, 3)[2];
+    pay_unarchived(&mut cluster, 3);
+    cluster.destroy_all_disks();
+
+    let plan = cluster.restore(&Settings::default(), &old);
+    assert!(!plan.salvage.unwrap().is_complete && plan.kept.position == archived.position);
+}
+
+#[test]
+fn salvage_splices_a_block_that_is_damaged_on_every_disk() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let first = cluster
+        .commit_all((1..=2).map(|it| Operation::Transfer(transfer(1, 2, it))))
+        .first;
+    cluster.assert_converges().crash(ALL).bucket(0).heal();
+    cluster
+        .damage([A, B, C], first)
+        .damage([D, E, F], first + 1);
+    let old = cluster.destroy_all_disks();
+
+    let plan = cluster.restore(&Settings::default(), &old);
+    assert_eq!(plan.kept.position, first + 1);
+    assert_goes_on(&mut cluster, &plan);
+}
+
+#[test]
+fn disks_alone_can_be_restored_from() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6).tiny());
+    let paid = pay(&mut cluster, 20);
+    let old = cluster.destroy_all_disks();
+
+    let plan = cluster.restore(&Settings::default(), &old[1..4]);
+    assert!(plan.base.is_some() && plan.salvage.unwrap().is_complete);
+    cluster
+        .start(ALL)
+        .open(&plan)
+        .assert_holds(paid[0])
+        .assert_holds(paid[19]);
+    cluster.assert_repairs().assert_guarantees_hold();
+}
+
+#[test]
+fn a_restore_to_a_position_keeps_whole_requests_even_inside_a_batch() {
+    let mut cluster = with_bucket();
+    let start = cluster.world.truth.commit_position();
+    // Six requests of 60 entries at one moment, so that some share a batch and span blocks.
+    for _ in 0..6 {
+        let request =
+            cluster.request_all((1..=60).map(|it| Operation::Transfer(transfer(1, 2, it))));
+        cluster.call(A, Call::Write(request));
+    }
+    cluster.settle().assert_archived().destroy_all_disks();
+    let batches = cluster
+        .world
+        .truth
+        .committed()
+        .iter()
+        .filter(|it| it.ends_batch() && it.last() > start);
+    assert!(batches.count() < 4);
+
+    for past in [0, 1, 59, 60, 61, 179, 180, 299, 359, 360] {
+        let plan = plan(&cluster, &to(Target::Position(start + past))).unwrap();
+        assert_eq!(plan.kept.position, start + past / 60 * 60);
+    }
+    let beyond = plan(&cluster, &to(Target::Position(start + 361)));
+    assert!(matches!(beyond, Err(RestoreError::BeyondEnd(end)) if end == start + 360));
+
+    let plan = cluster.restore(&to(Target::Position(start + 250)), &[]);
+    cluster.start(ALL);
+    assert_eq!(cluster.balance(2), 4 * (1..=60).sum::<i64>());
+    assert_goes_on(&mut cluster, &plan);
+}
+
+#[test]
+fn a_restore_to_an_earlier_epoch_takes_nothing_from_the_abandoned_history() {
+    let mut cluster = with_epochs(1);
+    let paid = pay(&mut cluster, 40);
+    let time = cluster.read_log()[paid[17].position.0 as usize - 1].time;
+    cluster.assert_archived().destroy_all_disks();
+
+    let first = cluster.restore(&to(Target::Time(time)), &[]);
+    assert!(first.kept.position >= paid[17].position && first.kept.position < paid[18].position);
+    assert_goes_on(&mut cluster, &first);
+
+    // The new incarnation now has other tables under names that its parent has used.
+    cluster.destroy_all_disks();
+    let second = cluster.restore(&Settings::default(), &[]);
+    assert_goes_on(&mut cluster, &second);
+    assert_eq!(cluster.verify_archive(0), []);
+    cluster.replay_archive(0, 1).unwrap();
+
+    // And the abandoned history is still there to go back to.
+    let back = plan(
+        &cluster,
+        &Settings {
+            from: Some(0),
+            ..Settings::default()
+        },
+    )
+    .unwrap();
+    assert!(back.kept.position >= paid[39].position && back.founding.generation() == 3);
+}
+
+#[test]
+fn a_restored_ledger_takes_no_write_and_expires_no_hold_until_it_is_opened() {
+    let mut cluster = with_bucket();
+    cluster.commit(hold(1, 2, 5, 20));
+    cluster.assert_archived().destroy_all_disks();
+    cluster.run_for(seconds(30));
+    let plan = cluster.restore(&Settings::default(), &[]);
+
+    // Not even from a primary that has yet to apply the `Restored` entry.
+    let request = Call::Write(cluster.request(transfer(1, 2, 1)));
+    cluster.start(ALL);
+    cluster.stall(ALL, Lane::Resolve);
+    cluster.assert_refused(replicas(ALL), &request);
+    cluster.unstall(ALL, Lane::Resolve);
+    let primary = cluster.run_for(seconds(3)).primary();
+    assert_eq!(
+        cluster.ask(primary, request),
+        Err(Rejection::Unavailable(Unavailability::Closed))
+    );
+    assert_eq!(cluster.read_log().len() as u64, plan.head().position.0);
+
+    // Nor after a late retry of an `Open` from before the restore.
+    let late = cluster.commit_all([Operation::Control(Control::Open { incarnation: 0 })]);
+    assert_eq!(late.outcomes[..], [Outcome::NotPermitted]);
+    cluster
+        .crash(ALL)
+        .start(ALL)
+        .run_for(seconds(3))
+        .assert_refuses_writes();
+
+    cluster.open(&plan).run_for(seconds(1));
+    assert_eq!(cluster.status(A).open_holds, 0);
+    cluster.assert_serves().assert_guarantees_hold();
+}
+
+#[test]
+fn a_cursor_from_beyond_the_fork_is_refused_even_after_a_checkpoint() {
+    let mut cluster = with_epochs(1);
+    let fork = pay(&mut cluster, 5)[2].position;
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&to(Target::Position(fork)), &[]);
+    assert_goes_on(&mut cluster, &plan);
+
+    cluster.crash(ALL).start(ALL);
+    assert!(cluster.status(A).checkpoint > plan.head().position);
+    let Found::Restores(restores) = cluster.read(Query::Restores) else {
+        panic!("it asked for restores")
+    };
+    assert!(restores.check_cursor(0, fork).is_ok());
+    assert!(restores.check_cursor(0, fork + 1).is_err());
+    assert!(
+        restores
+            .check_cursor(plan.founding.incarnation, fork + 1)
+            .is_ok()
+    );
+}
+
+#[test]
+fn a_restore_stops_the_old_cluster_and_a_rehearsal_does_not() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived();
+    let sources = cluster.restore_sources([]);
+    let rehearsal = plan(
+        &cluster,
+        &Settings {
+            is_rehearsal: true,
+            ..Settings::default()
+        },
+    )
+    .unwrap();
+    let keys = cluster.bucket(0).keys("");
+    cluster
+        .carry_out_restore(&rehearsal, &sources, [], History::All)
+        .unwrap();
+    assert_eq!(cluster.bucket(0).keys(""), keys);
+    cluster
+        .run_for(seconds(20))
+        .assert_serves()
+        .assert_archived();
+
+    let real = plan(&cluster, &Settings::default()).unwrap();
+    cluster
+        .carry_out_restore(&real, &sources, [], History::Recent)
+        .unwrap();
+    cluster.run_until("all have stopped", |cluster| {
+        ALL.into_iter().all(|it| {
+            matches!(
+                cluster.status(it).stopped,
+                Some(StopReason::Superseded { .. })
+            )
+        })
+    });
+    assert!(cluster.has_event(|event| matches!(event, Event::Stopped(_))));
+}
+
+#[test]
+fn a_rehearsal_that_wrote_to_the_archive_is_not_taken_for_the_ledger() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let rehearsal = cluster.restore(
+        &Settings {
+            is_rehearsal: true,
+            ..Settings::default()
+        },
+        &[],
+    );
+    assert_goes_on(&mut cluster, &rehearsal);
+
+    assert_eq!(plan(&cluster, &Settings::default()).unwrap().parent, 0);
+}
+
+#[test]
+fn of_two_restores_that_were_planned_together_only_one_is_carried_out() {
+    let mut cluster = with_bucket();
+    let paid = pay(&mut cluster, 2);
+    cluster.assert_archived().destroy_all_disks();
+    let [first, second] =
+        [0, 1].map(|nth| plan(&cluster, &to(Target::Position(paid[nth].position))).unwrap());
+
+    let sources = cluster.restore_sources([]);
+    cluster
+        .carry_out_restore(&first, &sources, [A], History::Recent)
+        .unwrap();
+    let result = cluster.carry_out_restore(&second, &sources, [B], History::Recent);
+    assert!(matches!(result, Err(RestoreError::Overtaken(by)) if by == first.founding.incarnation));
+    assert!(!cluster.files(B).contains(&FileName::Superblock));
+}
+
+#[test]
+fn a_restore_can_be_cut_short_at_any_write_and_run_again() {
+    for writes in 0.. {
+        let mut cluster = with_epochs(1);
+        pay(&mut cluster, 6);
+        cluster.assert_archived().destroy_all_disks();
+        let (plan, sources) = (
+            plan(&cluster, &Settings::default()).unwrap(),
+            cluster.restore_sources([]),
+        );
+        cluster
+            .carry_out_restore(&plan, &sources, [B, C, D], History::Recent)
+            .unwrap();
+
+        cluster.world.drive(ReplicaId(A)).crash_after_ops = Some(writes);
+        let has_finished = cluster
+            .carry_out_restore(&plan, &sources, [A], History::Recent)
+            .is_ok();
+        cluster.world.end(
+            ReplicaId(A),
+            [CrashKind::PowerCut, CrashKind::Kill][writes as usize % 2],
+        );
+        cluster
+            .carry_out_restore(&plan, &sources, [A], History::Recent)
+            .unwrap();
+
+        // With only four disks, the cluster needs this one to count.
+        cluster.accept_restore(&plan, replicas([A, B, C, D]), &[]);
+        cluster.assert_verifies(A).start([A, B, C, D]).open(&plan);
+        if has_finished {
+            return assert!(writes > 10);
+        }
+    }
+}
+
+#[test]
+fn a_restore_overwrites_no_disk_that_holds_anything_else() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().crash(ALL).wipe([A, B]);
+    let (plan, sources) = (
+        plan(&cluster, &Settings::default()).unwrap(),
+        cluster.restore_sources([]),
+    );
+    let keys = cluster.bucket(0).keys("");
+
+    // An old replica's disk, and one that has lost its superblock.
+    cluster.lose_superblocks([D]);
+    for other in [C, D] {
+        let result = cluster.carry_out_restore(&plan, &sources, [A, other], History::Recent);
+        assert!(matches!(result, Err(RestoreError::NotEmpty(it)) if it == ReplicaId(other)));
+        assert!(cluster.files(A).is_empty() && cluster.bucket(0).keys("") == keys);
+    }
+}
+
+#[test]
+fn running_a_restore_again_never_makes_an_old_disk() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    assert_goes_on(&mut cluster, &plan);
+    let sources = cluster.restore_sources([]);
+
+    cluster.stop([A]).lose_superblocks([B]).wipe([C]);
+    let mut again =
+        |replica| cluster.carry_out_restore(&plan, &sources, [replica], History::Recent);
+    assert_eq!(again(A).unwrap().already, [ReplicaId(A)]);
+    assert!(matches!(again(B), Err(RestoreError::NotEmpty(_))));
+    assert!(matches!(again(C), Err(RestoreError::HasRun)));
+    cluster
+        .start([A, B, C])
+        .assert_serves()
+        .assert_converges()
+        .assert_guarantees_hold();
+}
+
+#[test]
+fn disks_from_before_a_restore_are_not_salvaged_into_the_next() {
+    let mut cluster = with_bucket();
+    let old = cluster.assert_archived().destroy_all_disks();
+    let first = cluster.restore(&Settings::default(), &[]);
+    assert_goes_on(&mut cluster, &first);
+
+    let result = Plan::new(
+        &cluster.restore_sources(&old),
+        &Settings::default(),
+        &Sequential,
+    );
+    assert!(matches!(result, Err(RestoreError::StaleDisks(_))));
+}
+
+#[test]
+fn a_store_that_does_not_answer_is_not_taken_to_have_no_more_of_the_log() {
+    let mut cluster = with_epochs(2);
+    cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Full);
+    let last = pay(&mut cluster, 9)[8];
+    cluster.run_for(seconds(3)).destroy_all_disks();
+    cluster.bucket(0).heal();
+
+    cluster.bucket(1).service().outage = Some(OutageCause::Refused);
+    assert!(matches!(
+        plan(&cluster, &Settings::default()),
+        Err(RestoreError::Unavailable(_))
+    ));
+    cluster.bucket(1).heal();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    assert!(plan.kept.position >= last.position);
+    assert_goes_on(&mut cluster, &plan);
+}
+
+#[test]
+fn a_hole_in_the_archived_log_is_reported_and_not_jumped() {
+    let mut cluster = with_bucket();
+    let before = cluster.assert_archived().bucket(0).keys("/log/");
+    let lost = cluster.commit(transfer(1, 2, 1));
+    let keys = cluster.assert_archived().bucket(0).keys("/log/");
+    cluster.commit(transfer(1, 2, 2));
+    cluster.assert_archived().destroy_all_disks();
+    keys.iter()
+        .filter(|key| !before.contains(key))
+        .for_each(|key| _ = cluster.bucket(0).corrupt(key));
+
+    assert_eq!(cluster.verify_archive(0).len(), 1);
+    let plan = cluster.restore(&Settings::default(), &[]);
+    assert!(plan.kept.position + 1 == lost.position && plan.stranded_blocks == 2);
+    assert_goes_on(&mut cluster, &plan);
+}
+
+#[test]
+fn a_damaged_checkpoint_costs_a_restore_only_a_longer_replay() {
+    let mut cluster = with_epochs(1);
+    pay(&mut cluster, 30);
+    cluster.assert_archived().destroy_all_disks();
+    let whole = plan(&cluster, &Settings::default()).unwrap();
+    let segments = whole.base.unwrap().manifest.name.end;
+    assert!(
+        cluster
+            .bucket(0)
+            .corrupt(&format!("snapshot-00000000-{segments:08}"))
+            > 0
+    );
+
+    assert!(
+        matches!(cluster.verify_archive(0)[..], [it] if matches!(it.first, Address::Table(..)))
+    );
+    let plan = cluster.restore(&Settings::default(), &[]);
+    assert!(plan.kept == whole.kept && plan.base.unwrap().manifest.name.end < segments);
+    cluster
+        .start(ALL)
+        .open(&plan)
+        .assert_serves()
+        .assert_guarantees_hold();
+}
+
+#[test]
+fn verify_finds_a_flipped_bit_anywhere_in_history() {
+    let mut cluster = with_epochs(1);
+    pay(&mut cluster, 30);
+    cluster.assert_archived().stop(ALL);
+    let bucket = cluster.bucket(0);
+    for pattern in [
+        "/log/0000000000/000/",
+        "/log/0000000000/003/",
+        "/tables/epoch/",
+        "-00000002-00000003/",
+    ] {
+        let intact = bucket.objects.with_objects(|objects| objects.clone());
+        assert!(bucket.corrupt(pattern) > 0, "{pattern}");
+        assert_ne!(cluster.verify_archive(0), [], "{pattern}");
+        bucket.objects.with_objects(|objects| *objects = intact);
+    }
+    assert_eq!(cluster.verify_archive(0), []);
+}
+
+#[test]
+fn a_replay_finds_an_outcome_that_the_log_does_not_give() {
+    let mut cluster = Cluster::with(Setup {
+        buckets: 1,
+        ..Setup::of(1).tiny()
+    });
+    pay(&mut cluster, 6);
+    forge_checkpoint(cluster.run_for(millis(100)).crash([A]), A);
+    cluster.start([A]);
+    pay(&mut cluster, 20);
+    cluster.assert_archived();
+
+    assert_eq!(cluster.verify_archive(0), []);
+    assert!(matches!(
+        cluster.replay_archive(0, 0),
+        Err(RestoreError::Diverged(_))
+    ));
+}
