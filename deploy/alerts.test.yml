@@ -1,10 +1,10 @@
-# For `promtool test rules`. Each story lists all the alerts that fire, so any other fails it.
+# For `promtool test rules`. Each test lists all the alerts that must fire, and fails if any other does.
 
 rule_files: [alerts.yml]
 evaluation_interval: 20s
 
 tests:
-  - name: Good health, with one block mended and one replica restarted, is quiet
+  - name: Good health, with one block repaired and one replica restarted, is quiet
     interval: 1m
     input_series:
       - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
@@ -81,7 +81,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="MendlogWritesRefused"}', value: 1}
 
-  - name: Silence is not health
+  - name: No replica can be scraped
     interval: 1m
     input_series:
       - {series: 'up{job="other"}', values: 1x30}
@@ -123,7 +123,7 @@ tests:
           - {labels: '{alertname="MendlogDamageNotMended"}', value: 1}
           - {labels: '{alertname="MendlogEntryLost"}', value: 1}
 
-  - name: A disk that keeps going bad, though all is mended
+  - name: A disk that keeps going bad, although each block is repaired
     interval: 1m
     input_series:
       - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
@@ -161,7 +161,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="MendlogScrubStalled"}', value: 1}
 
-  - name: Two days of disk
+  - name: A disk that will be full in two days
     interval: 1m
     input_series:
       - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}

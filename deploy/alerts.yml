@@ -1,4 +1,4 @@
-# Alerts for a mendlog cluster. `page` cannot wait for the morning, and `ticket` can.
+# Alerts for a mendlog cluster. Severity `page` needs action at once, and `ticket` can wait for working hours.
 
 groups:
   - name: mendlog
@@ -71,7 +71,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Replica {{ $labels.replica }} has a gap, and is fetching nothing."
+          summary: "Replica {{ $labels.replica }} is missing part of its history, and is not fetching it."
           runbook: docs/operations.md#a-replaced-disk
 
       - alert: MendlogDamageNotMended
@@ -79,7 +79,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "Replica {{ $labels.replica }} has damage that it has not been able to mend."
+          summary: "Replica {{ $labels.replica }} has damage that it has not been able to repair."
           runbook: docs/operations.md#an-entry-with-no-intact-copy
 
       - alert: MendlogDiskGoingBad
@@ -94,7 +94,7 @@ groups:
         for: 1h
         labels: {severity: ticket}
         annotations:
-          summary: "Replica {{ $labels.replica }} is not reading back its disk, so damage would go unseen."
+          summary: "Replica {{ $labels.replica }} is not scrubbing its disk, so damage would go unnoticed."
           runbook: docs/operations.md#a-replaced-disk
 
       - alert: MendlogDiskFilling
@@ -184,7 +184,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.cluster }} is turning calls away for want of capacity."
+          summary: "{{ $labels.cluster }} is refusing calls because it is overloaded."
           runbook: docs/operations.md#slow-writes
 
       - alert: MendlogBankAtLimit
