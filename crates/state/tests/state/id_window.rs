@@ -511,3 +511,39 @@ fn the_index_stops_growing_in_memory_and_on_disk_once_the_window_is_full() {
         "{sizes:?}"
     );
 }
+
+#[test]
+fn a_statement_from_before_the_window_starts_near_its_page_and_not_at_the_window() {
+    let mut archived = Archived::new(GEOMETRY);
+    // Account 2 is paid steadily, account 3 only at first, and account 5 now and then.
+    for number in 1..=1200 {
+        let mut payees = vec![2];
+        payees.extend([3, 3, 3].into_iter().filter(|_| number < 20));
+        payees.extend([5].into_iter().filter(|_| number % 9 == 0));
+        let payments = payees
+            .into_iter()
+            .zip(0..)
+            .map(|(payee, nth)| payment(u128::from(number) * 100 + nth, 1, payee));
+        archived.rig.commit(&[request(1, number, payments)]);
+        archived.rig.finish_maintenance();
+    }
+    let end = archived.rig.head().position;
+    archived.forget();
+
+    archived.with_archive(|rig| {
+        let reads_for = |id, before| {
+            let account = mendlog_ledger::AccountId(id);
+            let query = Query::Statement {
+                account,
+                before: Some(Position(before)),
+                limit: 5,
+            };
+            rig.reads_during(|| rig.check_query(Caller::Operator, &query).unwrap())
+        };
+        for before in (0..end.0).step_by(37) {
+            let [_, steady, _, _] = [1, 2, 3, 5].map(|id| reads_for(id, before));
+            // A walk back from the window takes up to 3,000.
+            assert!(steady < 400, "{steady} reads for the page before {before}");
+        }
+    });
+}
