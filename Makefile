@@ -8,7 +8,7 @@ export CARGO_INCREMENTAL ?= 0
 export CARGO_PROFILE_DEV_DEBUG ?= false
 export CARGO_PROFILE_DEV_CODEGEN_UNITS ?= 1
 
-.PHONY: build test attacks evaluation flow-control planted-bugs patches docs fmt clippy proto rust python alerts console binary
+.PHONY: build test attacks soak evaluation flow-control planted-bugs patches docs fmt clippy proto rust python alerts console binary
 .NOTPARALLEL:
 
 build:
@@ -24,6 +24,11 @@ evaluation:
 # Attacks six replicas as hostile banks and as unauthenticated callers. See docs/security.md.
 attacks:
 	cargo test --release --locked --package mendlog --test cli attacks::benchmark -- --ignored --nocapture --test-threads 1
+
+# Runs six replicas through 25 ID windows under load and faults, and checks that they stop growing. It takes about ten
+# minutes and 8 GB of disk. See docs/sizing.md.
+soak:
+	cargo test --release --locked --package mendlog --test cli soak:: -- --ignored --nocapture
 
 # Checks rates, fairness and drain times in simulated time, for fifty random workloads and machines.
 flow-control:

@@ -26,6 +26,7 @@ mod readme;
 mod recover;
 mod s3;
 mod simulate;
+mod soak;
 mod tls;
 mod transfer_ids;
 mod volatile_storage;

@@ -1,0 +1,272 @@
+//! `make soak`: six replicas run through many ID windows under load and faults, and must not grow.
+//!
+//! Each window has the same load, one fault, a few timed restarts, and a retry of the very first
+//! request. Disk, memory and restart time in the last five windows are then compared with the
+//! second five. Replica 0 is never restarted, since a restart would hide a leak, and its memory is
+//! what is measured.
+//!
+//! `SOAK_WINDOWS` and `SOAK_WINDOW_SECONDS` make it longer. It writes `soak.csv` and `soak.svg` to
+//! `SOAK_OUTPUT`.
+
+mod payers;
+mod report;
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use mendlog_client::Uuid;
+use mendlog_client::api::Role;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use self::payers::Payers;
+use self::report::Window;
+use crate::cluster::{Cluster, NAME, PATIENCE, eventually};
+use crate::curl;
+use crate::operating::sample;
+
+const REPLICAS: usize = 6;
+/// The replica that runs from start to end.
+const STEADY: usize = 0;
+/// Each is timed, and the window's figure is their median.
+const RESTARTS_PER_WINDOW: usize = 5;
+/// How long a pause or an outage lasts.
+const FAULT_TIME: Duration = Duration::from_secs(2);
+/// The least number of windows in which the second five and the last five are well apart.
+const MIN_WINDOWS: u64 = 20;
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().expect(name))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "takes about ten minutes; run it with `make soak`"]
+async fn disk_memory_and_restart_time_stay_flat_through_many_id_windows() {
+    let count = setting("SOAK_WINDOWS", 25);
+    let span = Duration::from_secs(setting("SOAK_WINDOW_SECONDS", 20));
+    assert!(count >= MIN_WINDOWS);
+    let mut cluster = archived_cluster(span).await;
+    let first_answer = first_request(&cluster, STEADY).await;
+    let payers = Payers::start(&cluster).await;
+
+    let mut windows = Vec::new();
+    for number in 0..count as usize {
+        let window = pass_window(&mut cluster, number, span).await;
+        println!("{window}");
+        windows.push(window);
+        assert_eq!(
+            first_request(&cluster, number % REPLICAS).await,
+            first_answer
+        );
+    }
+
+    payers.assert_nothing_lost_or_repeated(&cluster).await;
+    cluster.assert_converges().await;
+    for replica in cluster.all() {
+        assert_eq!(first_request(&cluster, replica).await, first_answer);
+    }
+    let output = std::env::var_os("SOAK_OUTPUT").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
+    report::write(Path::new(&output), &windows);
+    report::assert_flat(&windows);
+}
+
+/// A cluster with two buckets and short epochs, which keeps nothing that it need not.
+async fn archived_cluster(window: Duration) -> Cluster {
+    let mut cluster = Cluster::unformatted(REPLICAS, &["--geometry=tiny"]);
+    for replica in cluster.all() {
+        let member =
+            format!("--data {replica} --cluster {NAME} --replica {replica} --replicas {REPLICAS}");
+        let sizes = format!("--geometry tiny --id-window {}s,1000", window.as_secs());
+        cluster.run(&format!("format {member} {sizes}")).assert_ok();
+    }
+    for bucket in [0, 1].map(|nth| bucket(&cluster, nth)) {
+        cluster.add_flags([format!("--archive=file://{}", bucket.display())]);
+        fs::create_dir(bucket).unwrap();
+    }
+    cluster.add_flags(["--keep=0s".into()]);
+    cluster.start(0..REPLICAS).settle().await;
+    cluster
+}
+
+fn bucket(cluster: &Cluster, nth: usize) -> PathBuf {
+    cluster.root().join(format!("bucket-{nth}"))
+}
+
+/// Sends the ledger's very first request to one replica, until that answers. It opens two accounts,
+/// so running it again would give other outcomes as well as another position.
+async fn first_request(cluster: &Cluster, replica: usize) -> Value {
+    let account = |id: u64| json!({"id": id, "bank": 1, "currency": "GBP"});
+    let accounts = [account(1 << 40), account(1 << 41)];
+    let request =
+        json!({"client_id": Uuid::from_u128(1), "request_number": 1, "accounts": accounts});
+    let url = format!(
+        "http://{}/mendlog.v1.LedgerService/CreateAccounts",
+        cluster.address(replica)
+    );
+    eventually(
+        async || match curl::call(Command::new("curl"), &url, &request) {
+            Err(code) if code != "unavailable" => panic!("the first request got {code}"),
+            answer => answer,
+        },
+    )
+    .await
+}
+
+async fn pass_window(cluster: &mut Cluster, number: usize, span: Duration) -> Window {
+    let (pid, disks) = (
+        cluster.pid(STEADY),
+        cluster.all().map(|it| cluster.data(it)).collect::<Vec<_>>(),
+    );
+    let measuring = tokio::task::spawn_blocking(move || measure(pid, &disks, span));
+    let fault = deal_fault(cluster, number).await;
+    cluster.settle().await;
+    let mut restarts = Vec::new();
+    for nth in 0..RESTARTS_PER_WINDOW {
+        // Restarts are spread over the window, so that they fall in different parts of an epoch.
+        sleep(span / (4 * RESTARTS_PER_WINDOW as u32)).await;
+        restarts.push(time_restart(cluster, 1 + nth % (REPLICAS - 1)).await);
+        cluster.settle().await;
+    }
+    let (disk_bytes, memory_bytes) = measuring.await.unwrap();
+    let metrics = curl::get(&format!("http://{}/metrics", cluster.http_address(STEADY)))
+        .unwrap()
+        .1;
+    Window {
+        number: number + 1,
+        fault,
+        entries: sample(&metrics, "commit_position", "") as u64,
+        pruned_epochs: sample(&metrics, "pruned_epochs", "") as u64,
+        horizon: sample(&metrics, "id_window_horizon_position", "") as u64,
+        disk_bytes,
+        memory_bytes,
+        restarts,
+    }
+}
+
+/// The mean size of a replica's directory, and the mean resident memory of one process, over some
+/// time.
+fn measure(pid: u32, disks: &[PathBuf], span: Duration) -> (f64, f64) {
+    let began = Instant::now();
+    let (mut disk, mut memory, mut samples) = (0, 0, 0);
+    while began.elapsed() < span {
+        disk += disks
+            .iter()
+            .flat_map(|it| files(it))
+            .map(|(_, file)| file.blocks() * 512)
+            .sum::<u64>();
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let resident = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmRSS:"))
+            .unwrap();
+        memory += resident
+            .trim()
+            .trim_end_matches(" kB")
+            .parse::<u64>()
+            .unwrap()
+            * 1024;
+        samples += 1;
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    (
+        disk as f64 / (samples * disks.len()) as f64,
+        memory as f64 / samples as f64,
+    )
+}
+
+/// The files of a directory, but for any that vanish meanwhile.
+fn files(directory: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?)))
+}
+
+/// Kills a replica, and times it from its new start until it has applied all that it had and takes
+/// part again.
+async fn time_restart(cluster: &mut Cluster, replica: usize) -> Duration {
+    let applied = cluster
+        .replica(replica)
+        .status()
+        .await
+        .unwrap()
+        .applied_position;
+    cluster.kill([replica]);
+    let began = Instant::now();
+    cluster.start([replica]);
+    loop {
+        let status = cluster.replica(replica).status().await.ok();
+        let serving =
+            status.filter(|it| it.role == Role::ROLE_BACKUP || it.role == Role::ROLE_PRIMARY);
+        if serving.is_some_and(|status| status.applied_position >= applied) {
+            return began.elapsed();
+        }
+        assert!(
+            began.elapsed() < PATIENCE,
+            "replica {replica} did not come back"
+        );
+        sleep(Duration::from_millis(2)).await;
+    }
+}
+
+/// Deals one of five faults, so that any five windows in a row have the same ones, and returns its
+/// name.
+async fn deal_fault(cluster: &mut Cluster, number: usize) -> &'static str {
+    let primary = cluster.settle().await;
+    let victim = 1 + number / 5 % (REPLICAS - 1);
+    match number % 5 {
+        0 => {
+            cluster.signal(primary, Signal::STOP);
+            sleep(FAULT_TIME).await;
+            cluster.signal(primary, Signal::CONT);
+            "primary paused"
+        }
+        1 => {
+            cluster.kill([victim]);
+            fs::remove_dir_all(cluster.data(victim)).unwrap();
+            cluster.start([victim]);
+            "disk wiped"
+        }
+        2 => {
+            let (here, away) = (
+                bucket(cluster, number % 2),
+                cluster.root().join("unmounted"),
+            );
+            fs::rename(&here, &away).unwrap();
+            sleep(FAULT_TIME).await;
+            fs::rename(&away, &here).unwrap();
+            "bucket away"
+        }
+        3 => {
+            flip_bits(&cluster.data(victim));
+            cluster.replica(victim).scrub().await.unwrap();
+            "bits flipped"
+        }
+        _ => {
+            let site = [victim, 1 + victim % (REPLICAS - 1)];
+            cluster.kill(site);
+            sleep(FAULT_TIME).await;
+            cluster.start(site);
+            "two killed"
+        }
+    }
+}
+
+/// Flips a bit in every seventh file of the log and its tables.
+fn flip_bits(directory: &Path) {
+    let is_superblock = |path: &Path| path.to_string_lossy().contains("superblock");
+    for (path, metadata) in files(directory)
+        .filter(|(path, _)| !is_superblock(path))
+        .step_by(7)
+    {
+        let Ok(file) = File::options().read(true).write(true).open(path) else {
+            continue;
+        };
+        let (offset, mut byte) = (metadata.len() / 3, [0]);
+        if file.read_exact_at(&mut byte, offset).is_ok() {
+            file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! The soak test's measurements: judging them, and writing them out as a table and a plot.
+
+use std::fmt::{self, Write};
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+const MIB: f64 = (1 << 20) as f64;
+/// How much more the last five windows may take than the second five.
+const TOLERANCE: f64 = 1.1;
+
+/// What was measured in one ID window.
+pub struct Window {
+    pub number: usize,
+    pub fault: &'static str,
+    /// These three are as of its end.
+    pub entries: u64,
+    pub pruned_epochs: u64,
+    pub horizon: u64,
+    /// These two are means.
+    pub disk_bytes: f64,
+    pub memory_bytes: f64,
+    pub restarts: Vec<Duration>,
+}
+
+/// Something that must stay flat: its title, and its value over some windows.
+type Figure = (&'static str, fn(&[Window]) -> f64);
+
+const FIGURES: [Figure; 3] = [
+    ("Disk of a replica, MiB", |all| {
+        mean(all, |it| it.disk_bytes) / MIB
+    }),
+    (
+        "Resident memory of the replica that never restarts, MiB",
+        |all| mean(all, |it| it.memory_bytes) / MIB,
+    ),
+    ("Median restart, ms", median_restart_ms),
+];
+
+fn mean(windows: &[Window], value: fn(&Window) -> f64) -> f64 {
+    windows.iter().map(value).sum::<f64>() / windows.len() as f64
+}
+
+fn median_restart_ms(windows: &[Window]) -> f64 {
+    let mut restarts: Vec<_> = windows.iter().flat_map(|window| &window.restarts).collect();
+    restarts.sort();
+    restarts[restarts.len() / 2].as_secs_f64() * 1000.0
+}
+
+const HEADER: &str = "window,fault,entries,pruned_epochs,horizon,disk_mib,memory_mib,restart_ms";
+
+/// A row under [`HEADER`].
+impl fmt::Display for Window {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self {
+            number,
+            fault,
+            entries,
+            pruned_epochs,
+            horizon,
+            ..
+        } = self;
+        write!(f, "{number},{fault},{entries},{pruned_epochs},{horizon}")?;
+        FIGURES
+            .iter()
+            .try_for_each(|(_, value)| write!(f, ",{:.1}", value(std::slice::from_ref(self))))
+    }
+}
+
+/// Requires that the last five windows cost no more than the second five, and that history was
+/// forgotten meanwhile.
+pub fn assert_flat(windows: &[Window]) {
+    let (early, late) = (&windows[5..10], &windows[windows.len() - 5..]);
+    for (title, value) in FIGURES {
+        println!(
+            "{title}: {:.1} in the second five windows, {:.1} in the last five",
+            value(early),
+            value(late)
+        );
+    }
+    for (title, value) in FIGURES {
+        assert!(
+            value(late) <= value(early) * TOLERANCE,
+            "{title} has grown by more than a tenth"
+        );
+    }
+    // The horizon trails by a window, and by the time that it takes to archive an epoch.
+    for [then, _, _, now] in windows.array_windows() {
+        assert!(
+            now.horizon >= then.entries,
+            "the horizon fell behind in window {}",
+            now.number
+        );
+        assert!(
+            now.pruned_epochs > then.pruned_epochs,
+            "nothing was pruned by window {}",
+            now.number
+        );
+    }
+}
+
+/// Writes `soak.csv` and `soak.svg`.
+pub fn write(directory: &Path, windows: &[Window]) {
+    fs::create_dir_all(directory).unwrap();
+    let rows: String = windows.iter().map(|window| format!("{window}\n")).collect();
+    fs::write(directory.join("soak.csv"), format!("{HEADER}\n{rows}")).unwrap();
+    fs::write(directory.join("soak.svg"), plot(windows).unwrap()).unwrap();
+    println!(
+        "The measurements and their plot are in {}",
+        directory.display()
+    );
+}
+
+const WIDTH: f64 = 720.0;
+const MARGIN: f64 = 50.0;
+const PANEL_HEIGHT: f64 = 140.0;
+const PLOT_HEIGHT: f64 = 90.0;
+
+/// One panel for the length of the log, and one for each figure. Every axis starts at zero.
+fn plot(windows: &[Window]) -> Result<String, fmt::Error> {
+    let growth: Figure = ("Entries in the log, millions", |all| {
+        mean(all, |it| it.entries as f64) / 1e6
+    });
+    let height = PANEL_HEIGHT * (FIGURES.len() + 1) as f64 + 20.0;
+    let x = |nth: usize| MARGIN + (WIDTH - MARGIN - 20.0) * nth as f64 / (windows.len() - 1) as f64;
+    let mut svg = format!(
+        "<svg xmlns='http://www.w3.org/2000/svg' viewBox='0 0 {WIDTH} {height}' font-family='sans-serif' \
+         font-size='12'>\n<rect width='100%' height='100%' fill='white'/>\n"
+    );
+    for (panel, (title, value)) in [growth].into_iter().chain(FIGURES).enumerate() {
+        let values: Vec<f64> = windows.chunks(1).map(value).collect();
+        let most = values.iter().copied().fold(1.0, f64::max);
+        let bottom = PANEL_HEIGHT * (panel + 1) as f64 - 15.0;
+        let top = bottom - PLOT_HEIGHT;
+        writeln!(
+            svg,
+            "<text x='{MARGIN}' y='{}' font-weight='bold'>{title}</text>",
+            top - 12.0
+        )?;
+        for (y, label) in [(bottom, 0.0), (top, most)] {
+            writeln!(
+                svg,
+                "<path d='M{MARGIN} {y}H{}' stroke='#ccc'/>",
+                x(values.len() - 1)
+            )?;
+            writeln!(
+                svg,
+                "<text x='{}' y='{}' text-anchor='end'>{label:.0}</text>",
+                MARGIN - 6.0,
+                y + 4.0
+            )?;
+        }
+        let point =
+            |(nth, value)| format!("{:.1},{:.1} ", x(nth), bottom - PLOT_HEIGHT * value / most);
+        let points: String = values.into_iter().enumerate().map(point).collect();
+        writeln!(
+            svg,
+            "<polyline points='{points}' fill='none' stroke='#1f6feb' stroke-width='2'/>"
+        )?;
+    }
+    for (nth, window) in windows
+        .iter()
+        .enumerate()
+        .filter(|(nth, _)| *nth == 0 || nth % 5 == 4)
+    {
+        writeln!(
+            svg,
+            "<text x='{:.1}' y='{}' text-anchor='middle'>{}</text>",
+            x(nth),
+            height - 20.0,
+            window.number
+        )?;
+    }
+    writeln!(
+        svg,
+        "<text x='{}' y='{}' text-anchor='middle'>ID window</text>\n</svg>",
+        WIDTH / 2.0,
+        height - 5.0
+    )?;
+    Ok(svg)
+}
