@@ -1,4 +1,5 @@
-//! Compiles the proto with `protox`, so that building mendlog needs no `protoc`.
+//! Generates the API's Rust code from the proto file. It uses `protox`, so building mendlog needs
+//! no `protoc`.
 
 use std::{env, error::Error, fs, path::PathBuf};
 
@@ -6,8 +7,8 @@ const ROOT: &str = "../../proto";
 const FILE: &str = "mendlog/v1/ledger.proto";
 const STANDARD: &str = "standard";
 const HEALTH: &str = "health.proto";
-/// In JSON, these may have no unknown field. Ignoring a misspelt `kind` or `linked` would move
-/// money wrongly.
+/// The messages that reject unknown fields in JSON. Silently ignoring a misspelled `kind` or
+/// `linked` would move money wrongly.
 const STRICT: [&str; 2] = [".mendlog.v1.Transfer", ".mendlog.v1.Account"];
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -15,7 +16,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed={STANDARD}");
 
     let mut compiler = protox::Compiler::new([ROOT, STANDARD])?;
-    // Source info carries the proto's comments into the Rust docs, and to those who use reflection.
+    // Include source info, which carries the proto's comments into the Rust docs and into server
+    // reflection.
     compiler
         .include_imports(true)
         .include_source_info(true)

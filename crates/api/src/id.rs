@@ -1,7 +1,7 @@
-//! UUIDs as the API spells them: 36 characters with hyphens, read in either case and written in
-//! lower case.
+//! Parses and formats UUIDs as the API writes them: 36 characters with hyphens, accepted in either
+//! case and written in lower case.
 //!
-//! The braced, URN and bare-hex spellings are refused, so that an ID has one length wherever it is
+//! The braced, URN and bare-hex forms are rejected, so an ID has the same length wherever it is
 //! shown.
 
 use uuid::Uuid;
@@ -10,8 +10,8 @@ use uuid::fmt::Hyphenated;
 /// How many characters an ID has.
 pub const LENGTH: usize = Hyphenated::LENGTH;
 
-/// The ID that `text` spells. The nil UUID is 0: it is well formed, and callers that forbid it say
-/// so.
+/// Parses an ID. The nil UUID is well formed and parses as 0, so callers that forbid it must check
+/// for it.
 #[inline]
 pub fn parse(text: &str) -> Option<u128> {
     if text.len() != LENGTH {
@@ -20,13 +20,13 @@ pub fn parse(text: &str) -> Option<u128> {
     Uuid::try_parse(text).ok().map(|id| id.as_u128())
 }
 
-/// Spells `id` into `buffer`, without allocating.
+/// Formats `id` into `buffer`, without allocating.
 #[inline]
 pub fn write(id: u128, buffer: &mut [u8; LENGTH]) -> &str {
     Uuid::from_u128(id).hyphenated().encode_lower(buffer)
 }
 
-/// Spells `id`.
+/// Formats `id` as a new string.
 #[inline]
 pub fn format(id: u128) -> String {
     write(id, &mut [0; LENGTH]).to_owned()

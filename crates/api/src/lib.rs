@@ -1,10 +1,9 @@
-//! The API of mendlog as Rust: every message, service trait and client of
-//! `proto/mendlog/v1/ledger.proto`.
+//! mendlog's gRPC API in Rust: every message, service trait and client of
+//! `proto/mendlog/v1/ledger.proto`. The server and the client both depend on this crate.
 //!
-//! All of it is generated while building. Each message `M` comes as an owned struct and as an
-//! `MView` that borrows from the bytes on the wire, and speaks proto3 JSON through `serde`. The one
-//! thing written by hand is [`id`], because the proto carries UUIDs as text and both ends must
-//! agree on what text is one.
+//! The code is generated at build time. Each message `M` has an owned struct and an `MView` that
+//! borrows from the encoded bytes, and supports proto3 JSON through `serde`. Only [`id`] is written
+//! by hand: the proto carries UUIDs as text, and both ends must agree on their syntax.
 
 pub mod id;
 

@@ -1,4 +1,4 @@
-//! Accounts, and how they cross the wire.
+//! The [`Account`] types, and their conversion to and from the API's messages.
 
 use std::fmt;
 use std::num::ParseIntError;
@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{Result, require};
 
-/// The number of an account. It is never 0.
+/// An account number. It is never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AccountId(pub u64);
 
@@ -27,14 +27,14 @@ impl FromStr for AccountId {
     }
 }
 
-/// What is fixed about an account when it is opened.
+/// An account's attributes, which are fixed when it is opened.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Account {
-    /// Chosen by whoever opens it.
+    /// The account number, chosen by whoever opens the account.
     pub id: AccountId,
-    /// The member bank that owns it. Not 0.
+    /// The number of the bank that owns the account. It is never 0.
     pub bank: u32,
-    /// Three capital letters, as in ISO 4217.
+    /// The currency code: three capital letters, as in ISO 4217.
     pub currency: String,
     /// How far below zero `balance - held` may go.
     pub overdraft_limit: u64,
@@ -51,7 +51,7 @@ impl Account {
         }
     }
 
-    /// Lets it be overdrawn. Money enters a ledger through such accounts.
+    /// Allows the account to be overdrawn. Money enters a ledger through such accounts.
     pub fn with_overdraft_limit(self, overdraft_limit: u64) -> Self {
         Self {
             overdraft_limit,
@@ -59,7 +59,7 @@ impl Account {
         }
     }
 
-    /// Checks the rules of form, as sending it would.
+    /// Validates the account's fields. Sending it does this too.
     pub fn check(&self) -> Result<()> {
         require(self.id.0 != 0, "an account's ID cannot be 0")?;
         require(self.bank != 0, "the bank cannot be 0")?;
@@ -91,15 +91,15 @@ impl Account {
     }
 }
 
-/// An account and its money, in minor units.
+/// An account with its balance. Amounts are in the currency's minor units.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AccountState {
-    /// As it was opened.
+    /// The account's fixed attributes.
     #[serde(flatten)]
     pub account: Account,
-    /// Credits less debits.
+    /// Total credits minus total debits.
     pub balance: i64,
-    /// The sum of the open holds that debit it.
+    /// The sum of the open holds that debit the account.
     pub held: u64,
 }
 

@@ -1,8 +1,8 @@
-//! Times a stream's answers, so that a payment is not sent when its deadline would pass before the
-//! answer came.
+//! Measures how long a stream's answers take, so that a payment is not sent if its deadline would
+//! pass before its answer arrived.
 //!
-//! Such a payment fails as not sent, which its caller can safely retry. Sent, its outcome would be
-//! unknown.
+//! Such a payment fails as not sent, which its caller can safely retry. Had it been sent, its
+//! outcome would be unknown.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,19 +12,20 @@ use tokio::time::Instant;
 use crate::batcher::Batcher;
 use crate::request::Request;
 
-/// A payment is worth sending if it has time for so many answers like the last, since the next may
-/// be slower.
+/// A payment is sent only if its remaining time is this many times the last measured latency, since
+/// the next answer may be slower.
 const MARGIN: u32 = 2;
 
+/// The latest measurement of a stream's latency.
 #[derive(Default)]
 pub(crate) struct AnswerTimer {
     answers_take: Duration,
-    /// One request at a time is timed: its number, and when it left.
+    /// The request that is being timed, one at a time: its number, and when it was sent.
     timed: Option<(u64, Instant)>,
 }
 
 impl AnswerTimer {
-    /// The next request of a write that is made `now`.
+    /// Fails the payments that are too late to send, and returns the next request to send, if any.
     pub fn take_off(&mut self, batcher: &mut Batcher, now: Instant) -> Option<Arc<Request>> {
         batcher.turn_back(self.answers_take * MARGIN, now);
         let request = batcher.take_off()?;
@@ -32,6 +33,7 @@ impl AnswerTimer {
         Some(request)
     }
 
+    /// Ends the measurement if `number` is the request that is being timed.
     pub fn on_answer(&mut self, number: u64, now: Instant) {
         if let Some((_, left_at)) = self.timed.take_if(|(timed, _)| *timed == number) {
             self.answers_take = now - left_at;
@@ -51,8 +53,8 @@ mod tests {
     use crate::request::Numbering;
     use crate::{AccountId, Error, Options, Transfer};
 
-    /// Twice as many payments fall due as a window of 10 can carry, when answers take 100 ms. Each
-    /// has a second.
+    /// Payments arrive twice as fast as a window of 10 can carry them with answers that take 100
+    /// ms. Each has a deadline of one second.
     #[tokio::test(start_paused = true)]
     async fn behind_a_backlog_that_is_a_deadline_long_whatever_is_sent_is_answered() {
         let options = Options {

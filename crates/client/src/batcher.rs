@@ -1,14 +1,15 @@
-//! Which payments go in which request, which requests are unanswered, and who waits for each.
+//! Merges payments into requests, and tracks the unanswered requests and the callers waiting for
+//! each. It does no I/O: the [`pipeline`](crate::pipeline) drives it.
 //!
-//! A payment may be sent at once if the window has room, so a quiet client adds no delay. Payments
-//! that find it full wait, and leave together: batches grow by themselves just when the load calls
-//! for it. A caller's transfers are never split, and never end in a link, so merging can neither
-//! cut a chain nor join two.
+//! A payment is sent at once if the window has room, so an idle client adds no delay. Payments that
+//! find the window full wait and are sent together, so batches grow with the load. One caller's
+//! transfers are never split and never end with a linked transfer, so merging can neither cut a
+//! chain nor join two.
 //!
-//! A payment is *waiting* until it is put in a request, and if it fails then, nothing ran. From
-//! that moment it is in a *flight*, and without an answer its outcome is unknown. So one that has
-//! too little time left is not sent. Otherwise, once a backlog was a deadline long, every payment
-//! would run, and none would be answered.
+//! A payment is *waiting* until it is put in a request, and if it fails before then, nothing ran.
+//! Afterwards it is *in flight*, and without an answer its outcome is unknown. So a payment with
+//! too little time left is not sent. Otherwise, with a backlog as long as the deadline, every
+//! payment would run and none would be answered in time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -23,16 +24,18 @@ use crate::link::Failure;
 use crate::request::{Answered, Items, Numbering, Request};
 use crate::{Error, Options, Receipts, Result, Transfer, Unresolved};
 
-/// Enough to keep a cluster busy. More would only lengthen its queues, and what must be sent again.
+/// The most transfers in flight, which is enough to keep a cluster busy. More would only lengthen
+/// its queues, and increase what must be resent after a failure.
 const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
-/// The window after a failure. A cluster that was too busy to answer is not helped by hearing it
-/// all again.
+/// The window, in requests, after a failure. Resending everything at once would not help a cluster
+/// that was too busy to answer.
 const WINDOW_AFTER_FAILURE: usize = 32;
-/// What each answer adds to the window, unless the last failure was overload. A busy bank has
-/// thousands of payments waiting after a fail-over, and doubling would take eight round trips to
-/// let them go.
+/// How much each answer grows the window, unless the last failure was overload. After a fail-over a
+/// busy bank has thousands of payments waiting, and merely doubling would take eight round trips to
+/// send them.
 const BRISK_GROWTH: usize = 7;
 
+/// A caller that is waiting for an answer, and its deadline.
 pub(crate) struct Caller {
     deadline: Instant,
     time_allowed: Duration,
@@ -40,6 +43,7 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
+    /// A caller whose deadline is `time_allowed` from now.
     pub fn new(time_allowed: Duration, reply: oneshot::Sender<Result<Answered>>) -> Self {
         Self {
             deadline: Instant::now() + time_allowed,
@@ -48,43 +52,48 @@ impl Caller {
         }
     }
 
-    /// It is told between its deadline and this, a hundredth later. So one pass over a long queue
-    /// serves many callers, and the passes cannot take up all of a thread.
+    /// The latest time at which the caller may be told of its timeout: 1% after its deadline. This
+    /// slack lets one pass over a long queue expire many callers, so that the passes cannot occupy
+    /// the thread.
     fn latest(&self) -> Instant {
         self.deadline + self.time_allowed / 100
     }
 
-    /// With half of its time left it gets its chance, however slow answers have been.
+    /// Whether an answer that takes `answer` would arrive before the deadline. A caller with half
+    /// its time left always passes, however slow answers have been.
     fn has_time_for(&self, answer: Duration, now: Instant) -> bool {
         now + answer.min(self.time_allowed / 2) < self.deadline
     }
 
     fn tell(self, answer: Result<Answered>) {
-        // A caller may stop listening.
+        // Ignore the error: the caller may have dropped its future.
         let _ = self.reply.send(answer);
     }
 }
 
-/// One call's transfers.
+/// The transfers of one call, and their caller.
 pub(crate) struct Payment {
     pub transfers: Vec<Transfer>,
     pub caller: Caller,
 }
 
-/// What a caller wants of the stream.
+/// A command from a [`Client`](crate::Client) to its pipeline.
 pub(crate) enum Order {
+    /// Send new transfers.
     Pay(Payment),
-    /// It must be one of this client's own requests, since the stream knows them by number.
+    /// Resend a write whose outcome is unknown. It must be one of this client's own requests,
+    /// because the stream identifies requests by number alone.
     Resolve(Box<Unresolved>, Caller),
 }
 
-/// An unanswered request, and each caller's share of it.
+/// An unanswered request, and the range of its items that belongs to each caller.
 pub(crate) struct InflightRequest {
     pub request: Arc<Request>,
     shares: Vec<(Range<usize>, Caller)>,
 }
 
 impl InflightRequest {
+    /// A request with one caller, who is resolving `write`.
     pub fn for_one(write: Unresolved, caller: Caller) -> Self {
         Self {
             request: write.request,
@@ -92,10 +101,13 @@ impl InflightRequest {
         }
     }
 
+    /// The earliest time by which one of the callers must be answered. `None` if no caller is left.
     pub fn deadline(&self) -> Option<Instant> {
         self.shares.iter().map(|(_, caller)| caller.latest()).min()
     }
 
+    /// Gives each caller its part of the answer. After an error the outcome is unknown to all of
+    /// them.
     pub fn complete(self, answer: Result<Receipts>) {
         for (items, caller) in self.shares {
             caller.tell(match &answer {
@@ -110,26 +122,29 @@ impl InflightRequest {
     }
 }
 
+/// The queues of one client's stream of transfers.
 pub(crate) struct Batcher {
     numbering: Arc<Numbering>,
     merge: bool,
     waiting: VecDeque<Payment>,
-    /// Flights that must be sent again, by request number.
+    /// Requests that must be sent again, by request number.
     grounded: BTreeMap<u64, InflightRequest>,
-    /// Flights on the present stream, likewise.
+    /// Requests that have been sent on the current stream, by request number.
     flying: BTreeMap<u64, InflightRequest>,
     items_flying: usize,
-    /// Whether the present stream has answered anything.
+    /// Whether the current stream has answered any request.
     proven: bool,
-    /// How many may fly: halved by overload, cut by any other failure, and grown by each answer.
+    /// The most requests that may be in flight. Overload halves it, any other failure cuts it to
+    /// [`WINDOW_AFTER_FAILURE`], and each answer grows it.
     window: usize,
     growth: usize,
     max_window: usize,
-    /// No caller has to be told of its deadline before this.
+    /// No caller needs to be timed out before this.
     next_deadline: Option<Instant>,
 }
 
 impl Batcher {
+    /// An empty batcher with a full window.
     pub fn new(numbering: Arc<Numbering>, options: &Options) -> Self {
         let window = options.max_in_flight.max(1);
         Self {
@@ -147,26 +162,30 @@ impl Batcher {
         }
     }
 
+    /// Whether nothing is waiting or unanswered.
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.grounded.is_empty() && self.flying.is_empty()
     }
 
-    /// The size of the request whose answer is due next, if any is.
+    /// The number of items in the oldest request in flight, if there is one.
     pub fn oldest_flying(&self) -> Option<usize> {
         self.flying
             .first_key_value()
             .map(|(_, flight)| flight.request.len())
     }
 
-    /// Whether `request` is on a stream that has yet to answer anything, and so may never.
+    /// Whether `request` is in flight on a stream that has not answered anything yet, and so may be
+    /// dead.
     pub fn is_stranded(&self, request: &Request) -> bool {
         !self.proven && self.flying.contains_key(&request.number)
     }
 
+    /// When [`Self::expire`] must next be called.
     pub fn next_deadline(&self) -> Option<Instant> {
         self.next_deadline
     }
 
+    /// Queues a command.
     pub fn push(&mut self, order: Order) {
         let (Order::Pay(Payment { caller, .. }) | Order::Resolve(_, caller)) = &order;
         let deadline = caller.latest();
@@ -183,8 +202,8 @@ impl Batcher {
         }
     }
 
-    /// A request is sent once more however many ask about it, and not at all while its answer is
-    /// still due.
+    /// The entry for `request`, which is queued for resending unless it is in flight or queued
+    /// already. So a request is resent once, however many callers resolve it.
     fn request_of(&mut self, request: Arc<Request>) -> &mut InflightRequest {
         match self.flying.get_mut(&request.number) {
             Some(flight) => flight,
@@ -198,7 +217,8 @@ impl Batcher {
         }
     }
 
-    /// Fails the payments at the front that could not be answered in time, if that takes so long.
+    /// Fails the payments at the front of the queue that would miss their deadlines if answers take
+    /// `answer`.
     pub fn turn_back(&mut self, answer: Duration, now: Instant) {
         while let Some(late) = self
             .waiting
@@ -216,7 +236,7 @@ impl Batcher {
         has_room && !(self.grounded.is_empty() && self.waiting.is_empty())
     }
 
-    /// The next request to put on the stream.
+    /// Takes the next request to send, and counts it as in flight. Resends go first.
     pub fn take_off(&mut self) -> Option<Arc<Request>> {
         if !self.can_take_off() {
             return None;
@@ -252,6 +272,7 @@ impl Batcher {
         })
     }
 
+    /// Completes the request that `wire` answers, and grows the window.
     pub fn answer(&mut self, wire: &WriteResponseView) -> Result<(), Failure> {
         let flight = self
             .flying
@@ -269,7 +290,8 @@ impl Batcher {
         Ok(())
     }
 
-    /// The stream has ended, so all that flew on it must be sent again.
+    /// Queues everything that was in flight for resending, because the stream has ended, and
+    /// shrinks the window.
     pub fn requeue(&mut self, overloaded: bool) {
         (self.window, self.growth) = match overloaded {
             true => ((self.flying.len() / 2).max(1), 1),
@@ -280,17 +302,19 @@ impl Batcher {
         self.proven = false;
     }
 
+    /// Removes the requests that are queued for resending.
     pub fn take_grounded(&mut self) -> Vec<InflightRequest> {
         std::mem::take(&mut self.grounded).into_values().collect()
     }
 
+    /// Fails every payment that has not been sent.
     pub fn fail_waiting(&mut self, error: &Error) {
         self.waiting
             .drain(..)
             .for_each(|payment| payment.caller.tell(Err(error.clone())));
     }
 
-    /// Gives `cause` to each caller whose deadline has come.
+    /// Fails each caller whose deadline has passed, with `cause`.
     pub fn expire(&mut self, now: Instant, cause: &Error) {
         let mut waiting = Vec::from(std::mem::take(&mut self.waiting));
         for payment in waiting.extract_if(.., |payment| payment.caller.deadline <= now) {
@@ -305,7 +329,8 @@ impl Batcher {
                 caller.tell(Err(request.in_doubt(items, cause.clone())));
             }
         }
-        // What nobody waits for is not sent again. If it is flying, its answer is still expected.
+        // Do not resend a request that nobody waits for. One that is in flight stays, because its
+        // answer may still arrive.
         self.grounded.retain(|_, flight| !flight.shares.is_empty());
 
         let in_flights = self
@@ -350,7 +375,8 @@ pub(crate) mod tests {
         batcher.answer(&wire).unwrap();
     }
 
-    /// How many of a backlog leave in each of four round trips, after a failure with 100 in flight.
+    /// How many requests of a backlog are sent in each of four round trips, after a failure with
+    /// 100 in flight.
     fn rounds_after(overloaded: bool) -> [usize; 4] {
         let mut batcher = unmerged();
         (0..20_000).for_each(|_| batcher.push(payment(1)));

@@ -1,4 +1,7 @@
-//! The calls that a user of the ledger makes.
+//! [`Client`], the public interface for writing to and reading from the ledger.
+//!
+//! Transfers go through the [`pipeline`](crate::pipeline). All other calls go directly through the
+//! [`route`](crate::route), which retries them.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -22,17 +25,17 @@ use crate::{
     Receipt, Receipts, Result, Stats, Transfer, Unresolved,
 };
 
-/// Keeps sums of times from overflowing for those who ask for `Duration::MAX`.
+/// The longest deadline. Longer ones, such as `Duration::MAX`, are clamped so that adding times
+/// cannot overflow.
 const MAX_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
 /// The ledger takes a transfer that is dated up to this far ahead of its own clock.
 const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
 
-/// A client of one cluster. Clones are cheap, and share a connection and its batches.
+/// A client of one cluster. Clones are cheap, and share one connection and its batches.
 ///
-/// Calls made at the same time have no order among themselves: to make one payment follow another,
-/// await the first, or pass both to one [`Client::submit`]. Dropping a write's future does not call
-/// it back.
+/// Concurrent calls are not ordered. To make one payment follow another, await the first, or pass
+/// both to one [`Client::submit`]. Dropping a write's future does not cancel the write.
 #[derive(Clone)]
 pub struct Client {
     route: Arc<Route>,
@@ -41,10 +44,11 @@ pub struct Client {
     deadline: Duration,
 }
 
-/// Whose transfer IDs a look-up is about. Each bank has its own, and so has the operator.
+/// The sender whose transfer IDs a look-up refers to. Each bank has its own namespace of IDs, and
+/// so does the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
-    /// Whoever makes the look-up.
+    /// The caller itself.
     Own,
     /// The operator.
     Operator,
@@ -80,20 +84,21 @@ pub struct Found {
 /// A page of an account's history.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Statement {
-    /// The position of the log that the answer reflects.
+    /// The log position as of which the statement was read.
     pub position: u64,
-    /// The account at `position`, whichever page this is.
+    /// The account as of `position`, whichever page this is.
     pub account: AccountState,
     /// Accepted transfers that name the account, newest first.
     pub entries: Vec<Entry>,
 }
 
 impl Client {
-    /// A client of the replicas at `addresses`, each a `host:port`. It dials on first use.
+    /// Creates a client of the replicas at `addresses`, each a `host:port`. It connects on first
+    /// use.
     ///
     /// # Panics
     ///
-    /// Outside a Tokio runtime.
+    /// If called outside a Tokio runtime.
     pub fn new(
         addresses: impl IntoIterator<Item = impl AsRef<str>>,
         options: Options,
@@ -112,7 +117,7 @@ impl Client {
         })
     }
 
-    /// A clone whose calls have another deadline.
+    /// A clone whose calls have a different deadline.
     pub fn with_deadline(&self, deadline: Duration) -> Self {
         Self {
             deadline: deadline.min(MAX_DEADLINE),
@@ -120,22 +125,23 @@ impl Client {
         }
     }
 
-    /// How often it has moved, and been slowed.
+    /// How often the client has switched replicas, and been told to slow down.
     pub fn stats(&self) -> Stats {
         self.route.stats()
     }
 
-    /// Makes one transfer, and returns its position. A refusal is [`Error::Refused`].
+    /// Makes one transfer, and returns its log position. A refusal is [`Error::Refused`].
     ///
-    /// If you have sent the same transfer before under its ID, even from another process, this
-    /// gives its first outcome. If you have sent a different one, it is [`Error::IdConflict`].
+    /// If you have sent the same transfer with this ID before, even from another process, this
+    /// returns its original outcome. If you have sent a different transfer with this ID, it is
+    /// [`Error::IdConflict`].
     pub async fn pay(&self, transfer: Transfer) -> Result<u64> {
         self.submit(vec![transfer]).await?.all_accepted()
     }
 
     /// Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or
-    /// refused by itself, unless [linked](Transfer::linked). One that you have sent before under
-    /// its ID gets its first receipt, marked [`earlier`](Receipt::earlier).
+    /// refused independently, unless [linked](Transfer::linked). A transfer that you have sent
+    /// before with the same ID gets its original receipt, marked [`earlier`](Receipt::earlier).
     pub async fn submit(&self, transfers: Vec<Transfer>) -> Result<Receipts> {
         check_transfers(&transfers)?;
         let due = self.due();
@@ -227,19 +233,20 @@ impl Client {
         }
     }
 
-    /// Opens from 1 to 10,000 accounts. Only the operator may.
+    /// Opens from 1 to 10,000 accounts. Only the operator may call this.
     pub async fn create_accounts(&self, accounts: Vec<Account>) -> Result<Receipts> {
         check_all(&accounts, Account::check)?;
         self.write(Items::Accounts(accounts)).await
     }
 
-    /// Applies from 1 to 10,000 controls, which take effect together. Only the operator may.
+    /// Applies from 1 to 10,000 controls, which take effect together. Only the operator may call
+    /// this.
     pub async fn apply_controls(&self, controls: Vec<Control>) -> Result<Receipts> {
         check_all(&controls, Control::check)?;
         self.write(Items::Controls(controls)).await
     }
 
-    /// Sends a write as a call of its own, outside the pipeline.
+    /// Sends a write as a unary call, bypassing the pipeline.
     async fn write(&self, items: Items) -> Result<Receipts> {
         let request = self.numbering.request(items);
         request
@@ -251,13 +258,13 @@ impl Client {
             })
     }
 
-    /// Finds out what became of a write by sending the very same request again. If it ran, this is
-    /// its original answer; if not, it runs now. It may be [`Error::Unknown`] again, and can be
-    /// asked again.
+    /// Finds out the outcome of a write by resending the identical request. If the write ran, this
+    /// returns its original answer. If not, it runs now. After another [`Error::Unknown`], call
+    /// this again.
     pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
         let due = self.due();
-        // After an outage there may be thousands, and only the stream can carry as many as it left
-        // in doubt.
+        // Prefer the stream. An outage can leave thousands of writes to resolve, and unary calls
+        // are limited to a few at a time.
         let answer = if self.numbering.streams(&write.request) {
             self.order(|caller| Order::Resolve(Box::new(write.clone()), caller))
                 .await
@@ -280,14 +287,14 @@ impl Client {
         self.with_first_outcomes(answered, due).await
     }
 
-    /// The account, if there is one. Like all reads, it reflects every write acknowledged before it
-    /// began.
+    /// Reads one account. `None` if it does not exist. Like all reads, this reflects every write
+    /// that was acknowledged before it began.
     pub async fn account(&self, id: AccountId) -> Result<Option<AccountState>> {
         Ok(self.accounts(&[id]).await?.pop())
     }
 
-    /// Those of 1 to 10,000 accounts that exist, in the order asked, all as they stood at one
-    /// moment.
+    /// Reads from 1 to 10,000 accounts at one log position. Returns those that exist, in the order
+    /// requested.
     pub async fn accounts(&self, ids: &[AccountId]) -> Result<Vec<AccountState>> {
         self.read(ids.len(), |services| async move {
             let ids = ids.iter().map(|id| id.0).collect();
@@ -306,8 +313,8 @@ impl Client {
         .await
     }
 
-    /// What [`transfers`](Self::transfers) gives for one ID. It is [`Error::Invalid`] if that is
-    /// several entries.
+    /// Looks up one ID as [`transfers`](Self::transfers) does. It is [`Error::Invalid`] if several
+    /// senders have used the ID.
     pub async fn transfer(&self, id: Uuid) -> Result<Option<Entry>> {
         let mut entries = self.transfers(&[id]).await?;
         require(
@@ -317,20 +324,19 @@ impl Client {
         Ok(entries.pop())
     }
 
-    /// The entries that own any of 1 to 10,000 transfer IDs, in the order asked.
+    /// Looks up from 1 to 10,000 transfer IDs, and returns the entries that first used them, in the
+    /// order requested.
     ///
-    /// An ID gives your own entry, accepted or refused, if you have one. Otherwise it gives every
-    /// other sender's, and to a bank only those that were accepted and name an account of its own.
-    /// Check [`Entry::sender_bank`].
-    ///
-    /// This searches only the ID window. [`search_transfers`](Self::search_transfers) can look
-    /// further back.
+    /// If you have used an ID, you get your own entry, whether accepted or refused. Otherwise you
+    /// get every other sender's entry with that ID. Of those, a bank sees only the ones that were
+    /// accepted and involve one of its accounts. Check [`Entry::sender_bank`].
     pub async fn transfers(&self, ids: &[Uuid]) -> Result<Vec<Entry>> {
         Ok(self.look_up(None, (None, None), ids).await?.entries)
     }
 
-    /// The entries, accepted or refused, that own any of 1 to 10,000 of one sender's IDs, in the
-    /// order asked. A bank is shown only those that it sent or that name an account of its own.
+    /// Looks up from 1 to 10,000 transfer IDs of one sender, and returns the entries that first
+    /// used them, accepted or refused, in the order requested. A bank sees only entries that it
+    /// sent or that involve one of its accounts.
     pub async fn transfers_from(&self, sender: Sender, ids: &[Uuid]) -> Result<Vec<Entry>> {
         Ok(self.look_up(Some(sender), (None, None), ids).await?.entries)
     }
@@ -345,8 +351,9 @@ impl Client {
         self.look_up(search.sender, times, ids).await
     }
 
-    /// Up to `limit` (at most 10,000) of an account's transfers, from the newest or from below a
-    /// position. For the next page, pass the position of this page's last entry.
+    /// Reads up to `limit` (at most 10,000) of an account's transfers, newest first, from below
+    /// position `before` if that is given. For the next page, pass the position of this page's last
+    /// entry.
     pub async fn statement(
         &self,
         account: AccountId,
@@ -356,7 +363,8 @@ impl Client {
         self.read(limit as usize, |services| async move {
             let request = api::GetStatementRequest {
                 account: account.0,
-                // On the wire 0 means the newest. Nothing is below 1 either.
+                // In the API, 0 means "from the newest". Send 1 for a caller's 0, since no entry is
+                // below either.
                 before_position: before.map_or(0, |position| position.max(1)),
                 limit,
                 ..Default::default()
@@ -373,9 +381,9 @@ impl Client {
         .await
     }
 
-    /// A bank's limits, and how many holds it has open. A bank may ask only about itself, which is
-    /// also what `None` gives it. For the operator, `None` gives the defaults, and then every bank
-    /// that has a limit of its own or an open hold.
+    /// Reads a bank's limits and its number of open holds. A bank may ask only about itself, which
+    /// is also what `None` means for it. For the operator, `None` returns the defaults, and then
+    /// every bank that has its own limit or an open hold.
     pub async fn limits(&self, bank: Option<u32>) -> Result<Vec<BankLimits>> {
         self.read(1, |services| async move {
             let answer = services
@@ -409,8 +417,8 @@ impl Client {
         Feed::new(self.route.clone(), self.deadline, after)
     }
 
-    /// Looks up the transfers that the ledger called duplicates, and gives them their first
-    /// outcomes.
+    /// Looks up each transfer that the ledger reported as a duplicate ID, and substitutes its
+    /// original outcome if it is the same transfer.
     async fn with_first_outcomes(&self, answered: Answered, due: Instant) -> Result<Receipts> {
         let Answered {
             request,
@@ -424,7 +432,7 @@ impl Client {
         let transfers = &transfers[items.clone()];
         let ids = duplicate_ids(transfers, &receipts);
         let hurried = self.with_deadline(due.saturating_duration_since(Instant::now()));
-        // Boxed, so that the usual payment's future stays small.
+        // Box the look-up, to keep the future of an ordinary payment small.
         let cause = match Box::pin(hurried.transfers_from(Sender::Own, &ids))
             .await
             .map(Owners::new)
@@ -438,7 +446,8 @@ impl Client {
                 format!("an ID is used, and its first transfer could not be looked up: {error}")
             }
         };
-        // Whatever went wrong with the look-up, the transfer that owns the ID may have moved money.
+        // The look-up failed, but the first transfer with this ID may have moved money, so the
+        // outcome is unknown.
         Err(Error::Unknown(Unresolved {
             request,
             items,
@@ -525,8 +534,8 @@ fn check_transfers(transfers: &[Transfer]) -> Result<()> {
     )
 }
 
-/// Form is checked before sending, so that one caller's mistake cannot spoil a request shared with
-/// others.
+/// Validates items before they are sent, so that one caller's mistake cannot fail a request that is
+/// shared with other callers.
 fn check_all<T>(items: &[T], check: impl Fn(&T) -> Result<()>) -> Result<()> {
     check_count(items.len())?;
     items

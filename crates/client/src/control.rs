@@ -1,4 +1,5 @@
-//! The operator's controls, and the limits that they set on banks.
+//! Controls, which are log entries that administer the ledger rather than move money, and the
+//! per-bank limits that they set.
 
 use std::fmt;
 
@@ -7,8 +8,8 @@ use serde::Serialize;
 
 use crate::error::{Result, require};
 
-/// An instruction from the operator, which is logged like any other write, or one that the cluster
-/// logs by itself.
+/// An administrative instruction, which is logged like any other write. Most are sent by the
+/// operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Control {
@@ -16,24 +17,26 @@ pub enum Control {
     SetLimit {
         /// `None` changes the default, which applies to every bank that has no value of its own.
         bank: Option<u32>,
-        /// Which limit.
+        /// The limit to change.
         limit: Limit,
-        /// `None` returns a bank to the default, or the default to its built-in value.
+        /// The new value. `None` resets a bank to the default, or the default to its built-in
+        /// value.
         value: Option<u64>,
     },
-    /// Says that history has been archived. It appears in the log, and cannot be sent.
+    /// Records that history has been archived. The cluster logs it, and it cannot be sent.
     Archived {
-        /// How many epochs, from the first.
+        /// How many epochs, counted from the start of the log, are archived.
         epochs: u32,
     },
-    /// Lets writes go on although some archived entries are lost.
+    /// Lets writes resume although some archived entries are lost.
     AcceptArchiveLoss {
-        /// How many epochs, from the first, the losses may be in.
+        /// How many epochs, counted from the start of the log, may contain the accepted losses.
         epochs: u32,
     },
-    /// The first entry after those that a restore kept. It appears in the log, and cannot be sent.
+    /// Marks a restore from the archive, and follows the last restored entry. `mendlog restore`
+    /// logs it, and it cannot be sent.
     Restored {
-        /// Names the log from here on.
+        /// The ID of the log's history from this entry on.
         incarnation: u64,
         /// The incarnation whose log was restored.
         parent_incarnation: u64,
@@ -43,7 +46,8 @@ pub enum Control {
     },
     /// Opens a restored ledger to writes and expiries.
     Open {
-        /// From a replica's status. With any other, the outcome is `NotPermitted`.
+        /// The restored ledger's incarnation, from a replica's status. With any other value the
+        /// outcome is `NotPermitted`.
         incarnation: u64,
     },
     /// The least that the ID window holds. Only the cluster logs this.
@@ -64,7 +68,7 @@ pub enum Control {
     },
 }
 
-/// A kind of limit on a bank. The operator has none. It is displayed as a few words for a person.
+/// A kind of limit on a bank. The operator has no limits. `Display` gives a short description.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Limit {
@@ -77,36 +81,36 @@ pub enum Limit {
     TotalOpenHolds,
     /// Transfers of every kind that a bank may send in a second.
     TransfersPerSecond,
-    /// Client IDs that a bank may use for the first time in an hour. Each
-    /// [`Client::new`](crate::Client::new) makes one.
+    /// How many new client IDs a bank may use in an hour. Each [`Client::new`](crate::Client::new)
+    /// creates one.
     NewClientsPerHour,
 }
 
 /// The limits of one bank, or the defaults.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct BankLimits {
-    /// `None` for the defaults.
+    /// The bank's number. `None` for the defaults.
     pub bank: Option<u32>,
-    /// One for each kind of limit.
+    /// The value of each kind of limit.
     pub limits: Vec<LimitValue>,
-    /// How many holds the bank has open. For the defaults, how many all banks have.
+    /// How many holds the bank has open. For the defaults, this is the total of all banks.
     pub open_holds: u64,
 }
 
 /// The value of a limit, and where it comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct LimitValue {
-    /// Which limit.
+    /// The kind of limit.
     pub limit: Limit,
     /// The value that is in force.
     pub value: u64,
-    /// Whether the operator set it. If not, a bank has the default, and the default its built-in
-    /// value.
+    /// Whether the operator set this value. If not, a bank's value is the default, and the default
+    /// is the built-in value.
     pub is_set: bool,
 }
 
 impl Control {
-    /// Checks the rules of form, as sending it would.
+    /// Validates the control's fields. Sending it does this too.
     pub fn check(&self) -> Result<()> {
         require(
             !matches!(self, Self::SetIdWindow { .. } | Self::MoveHorizon { .. }),
@@ -189,7 +193,7 @@ impl Control {
         }
     }
 
-    /// `None` if it is of a kind that this client does not know.
+    /// Decodes a control. `None` if this client does not know its kind.
     pub(crate) fn from_wire(wire: &api::ControlView) -> Option<Self> {
         Some(match wire.kind.as_ref()? {
             api::control::KindView::SetLimit(change) => {
@@ -228,7 +232,7 @@ impl Control {
 }
 
 impl Limit {
-    /// Every kind.
+    /// Every kind of limit.
     pub const ALL: [Self; 5] = [
         Self::OpenHolds,
         Self::ReservedHolds,
@@ -265,7 +269,8 @@ impl fmt::Display for Limit {
 }
 
 impl BankLimits {
-    /// The value that is in force, if the cluster has this kind of limit.
+    /// The value of `limit` that is in force. `None` if the cluster does not have this kind of
+    /// limit.
     pub fn get(&self, limit: Limit) -> Option<u64> {
         self.limits
             .iter()
@@ -273,7 +278,7 @@ impl BankLimits {
             .map(|it| it.value)
     }
 
-    /// Leaves out any kind of limit that this client does not know.
+    /// Decodes a bank's limits, skipping any kind that this client does not know.
     pub(crate) fn from_wire(wire: &api::BankLimitsView) -> Self {
         let limits = wire.limits.iter().filter_map(|it| {
             Some(LimitValue {

@@ -11,14 +11,14 @@ use uuid::Uuid;
 use crate::transfer::id_from_wire;
 use crate::{Account, Control, Error, Result, Transfer};
 
-/// The ledger's final word on one account or transfer. It is displayed as a sentence for a person.
+/// The ledger's final decision on one account or transfer. `Display` gives a short explanation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "`Display` below says what each means")]
 pub enum Outcome {
     Accepted,
-    /// In a [`Receipt`] for a transfer: you have sent a *different* transfer under this ID, which
-    /// may have moved money. In an [`Entry`], it may also be the same transfer, sent again.
+    /// In a transfer's [`Receipt`]: you have sent a *different* transfer with this ID, which may
+    /// have moved money. In an [`Entry`] it may also mean that the same transfer was sent again.
     DuplicateId,
     AccountNotFound,
     NotPermitted,
@@ -81,18 +81,18 @@ impl Outcome {
 /// The durable answer for one account or transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Receipt {
-    /// Its place in the log, for good. Refusals have one too.
+    /// The item's permanent position in the log. Refused items have one too.
     pub position: u64,
-    /// Accepted, or why not.
+    /// Whether the item was accepted, and if not, why.
     pub outcome: Outcome,
-    /// Whether the same transfer had been sent before under its ID. If so, the position and the
-    /// outcome are those of that first time, and this call did nothing more.
+    /// Whether the same transfer had been sent before with its ID. If so, the position and the
+    /// outcome are the original ones, and this call had no further effect.
     pub earlier: bool,
 }
 
 impl Receipt {
-    /// The position if it was accepted, and otherwise [`Error::Refused`], [`Error::IdConflict`] or
-    /// [`Error::TooOld`].
+    /// Returns the position if the item was accepted, and otherwise [`Error::Refused`] or
+    /// [`Error::IdConflict`].
     pub fn accepted(self) -> Result<u64> {
         match self.outcome {
             Outcome::Accepted => Ok(self.position),
@@ -107,18 +107,18 @@ impl Receipt {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "some of the items may have been refused"]
 pub struct Receipts {
-    /// Where this call's first item was logged. The others follow it without gaps. A transfer that
+    /// The position of this call's first item. The others follow it without gaps. A transfer that
     /// had been sent [earlier](Receipt::earlier) ran at another position, which
-    /// [`iter`](Self::iter) gives.
+    /// [`iter`](Self::iter) reports.
     pub first_position: u64,
-    /// One for each item.
+    /// The outcome of each item.
     pub outcomes: Vec<Outcome>,
-    /// By index, the first positions of the transfers that had been sent before.
+    /// The original positions of the transfers that had been sent before, by index.
     earlier: BTreeMap<usize, u64>,
 }
 
 impl Receipts {
-    /// Each item's receipt.
+    /// The receipt of each item, in order.
     pub fn iter(&self) -> impl Iterator<Item = Receipt> {
         self.outcomes
             .iter()
@@ -137,10 +137,11 @@ impl Receipts {
             })
     }
 
-    /// The first item's position if all were accepted. Otherwise it is [`Error::IdConflict`] or
-    /// [`Error::TooOld`] if any item has one, or else [`Error::Refused`] for the first that was
-    /// refused on its own account. Items outside its chain may well have been accepted, so do not
-    /// send them all again under new IDs.
+    /// Returns the first item's position if all items were accepted.
+    ///
+    /// Otherwise the error is [`Error::IdConflict`] if any item has a conflict, or else
+    /// [`Error::Refused`] for the first item that was refused for a reason other than its chain.
+    /// Items outside that chain may have been accepted, so do not resend them all with new IDs.
     pub fn all_accepted(&self) -> Result<u64> {
         let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
             Outcome::DuplicateId | Outcome::TooOld => 0,
@@ -151,12 +152,14 @@ impl Receipts {
         decisive.map_or(Ok(self.first_position), Receipt::accepted)
     }
 
+    /// Replaces the receipt of item `index` with the one from when it was first sent.
     pub(crate) fn set_earlier(&mut self, index: usize, first: Receipt) {
         self.outcomes[index] = first.outcome;
         self.earlier.insert(index, first.position);
     }
 
-    /// For an answer as it came from the ledger, before [`set_earlier`](Self::set_earlier).
+    /// The receipts of a range of items. Call this only before [`set_earlier`](Self::set_earlier),
+    /// whose effect it drops.
     pub(crate) fn slice(&self, items: Range<usize>) -> Self {
         let first_position = self.first_position + items.start as u64;
         Self {
@@ -166,7 +169,7 @@ impl Receipts {
         }
     }
 
-    /// `None` unless it is an answer for exactly `count` items.
+    /// Decodes a response. `None` unless it has exactly `count` known outcomes.
     pub(crate) fn from_wire(wire: &api::WriteResponseView, count: usize) -> Option<Self> {
         let outcomes = wire
             .outcomes
@@ -181,42 +184,43 @@ impl Receipts {
     }
 }
 
-/// What an entry asked of the ledger.
+/// The operation that a log entry requested.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Operation {
-    /// To open an account.
+    /// Opens an account.
     Account(Account),
-    /// To move or reserve money.
+    /// Moves or reserves money.
     Transfer(Transfer),
-    /// To change how the ledger treats banks. Only the operator is shown these.
+    /// Administers the ledger, for example by changing a bank's limit.
     Control(Control),
 }
 
-/// One position of the log.
+/// One entry of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct Entry {
-    /// From 1, without gaps.
+    /// The entry's position. Positions start at 1 and have no gaps.
     pub position: u64,
-    /// Nanoseconds since 1970, by the cluster's clock.
+    /// When the entry was logged, in nanoseconds since 1970 by the cluster's clock.
     pub time: u64,
-    /// The bank that sent it. `None` for the operator, and for the cluster itself.
+    /// The bank that sent the entry. `None` for the operator, and for the cluster itself.
     pub sender_bank: Option<u32>,
-    /// Nil if the cluster wrote the entry itself, or if a bank reads another sender's entry.
+    /// The ID of the client that sent the entry. It is nil if the cluster wrote the entry itself,
+    /// or if a bank is reading another sender's entry.
     pub client_id: Uuid,
-    /// 0 whenever `client_id` is nil.
+    /// The number of the client's request. It is 0 whenever `client_id` is nil.
     pub request_number: u64,
-    /// `None`, like `operation`, where an entry only holds a place: a retry that reached the log
-    /// again.
+    /// The entry's outcome. This and `operation` are `None` for a placeholder, which is a retry
+    /// that was logged a second time and had no effect.
     pub outcome: Option<Outcome>,
-    /// What was asked, whether or not it was accepted.
+    /// The requested operation, whether or not it was accepted.
     #[serde(flatten)]
     pub operation: Option<Operation>,
 }
 
 impl Entry {
-    /// The transfer at this position, accepted or not, if it is one.
+    /// The entry's transfer, accepted or not. `None` if the entry is not a transfer.
     pub fn transfer(&self) -> Option<&Transfer> {
         match &self.operation {
             Some(Operation::Transfer(transfer)) => Some(transfer),

@@ -1,4 +1,5 @@
-//! The ways a call can fail, sorted by the one question that matters with money: did it run?
+//! The client's errors. They are classified by whether the call may have run, since that decides
+//! what a caller can safely do next.
 
 use std::fmt;
 use std::ops::Range;
@@ -10,19 +11,19 @@ use crate::request::Request;
 /// What the client's calls return.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a call did not succeed. Only after [`Error::Unknown`] is there any doubt about what the call
-/// did.
+/// Why a call did not succeed. Only [`Error::Unknown`] leaves any doubt about what the call did.
 ///
-/// `Unavailable`, `Invalid` and `Denied` say nothing of an earlier call with the same transfer ID.
-/// Only after `Refused` is it safe to send a payment again under a new ID.
+/// `Unavailable`, `Invalid` and `Denied` say nothing about an earlier call with the same transfer
+/// ID. Only after `Refused` is it safe to send a payment again with a new ID.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
-    /// The ledger considered it and said no, now or when it was first sent. No money has moved
-    /// under its ID. This is final, and the ID is used up.
+    /// The ledger refused the item, now or when it was first sent. No money has moved under its ID.
+    /// This is final, and the ID cannot be used again.
     #[error("refused at position {}: {}", .0.position, .0.outcome)]
     Refused(Receipt),
-    /// You have sent a different transfer under this ID, or an account with this ID is open. This
-    /// one did not run, but that transfer may have moved money: look it up before you pay again.
+    /// You have sent a different transfer with this ID, or an account with this ID exists. This
+    /// item did not run, but the other transfer may have moved money, so look it up before you pay
+    /// again.
     #[error("the ID is already used by a different transfer or an open account (logged at position {})", .0.position)]
     IdConflict(Receipt),
     /// The transfer's date is outside the ID window. It did not run now, but may have when it was
@@ -30,12 +31,13 @@ pub enum Error {
     /// before you pay again.
     #[error("the transfer's date is outside the ID window, so it may have run before (logged at position {})", .0.position)]
     TooOld(Receipt),
-    /// The write may have run, and may yet: no answer came, or its ID was used and the look-up
-    /// failed. Do not send it afresh under new IDs. Pass this to
-    /// [`Client::resolve`](crate::Client::resolve) to find out.
+    /// The write may have run, or may still run: no answer came, or its ID was already used and the
+    /// look-up failed. Do not resend it with new IDs. Pass this to
+    /// [`Client::resolve`](crate::Client::resolve) to learn the outcome.
     #[error("the outcome is unknown: {}", .0.cause)]
     Unknown(Unresolved),
-    /// No answer came by the deadline. If it was a write, this call never sent it. Keep its ID.
+    /// No answer came by the deadline. If the call was a write, it was never sent, so retry it with
+    /// the same ID.
     #[error("no answer from the cluster: {0}")]
     Unavailable(String),
     /// The request or the options are malformed. Nothing ran.
@@ -44,7 +46,7 @@ pub enum Error {
     /// The caller may not do this, or one side did not accept the other's certificate. Nothing ran.
     #[error("access denied: {0}")]
     Denied(String),
-    /// A statement was asked for an account that does not exist.
+    /// A statement was requested for an account that does not exist.
     #[error("{0}")]
     NotFound(String),
     /// The ledger has been restored to a point before a feed's cursor, so some of the entries that
@@ -53,11 +55,12 @@ pub enum Error {
     StaleCursor(String),
 }
 
-/// A write whose outcome is not known, kept whole so that it can be sent again as the same request.
+/// A write whose outcome is unknown. It holds the whole request, so that exactly the same one can
+/// be resent.
 #[derive(Clone)]
 pub struct Unresolved {
     pub(crate) request: Arc<Request>,
-    /// This caller's share of the request, which may have been merged with others'.
+    /// This caller's items within the request, which may also hold those of other callers.
     pub(crate) items: Range<usize>,
     pub(crate) cause: String,
 }
@@ -77,6 +80,7 @@ impl fmt::Debug for Unresolved {
     }
 }
 
+/// Fails with [`Error::Invalid`] and the text `rule` unless `holds` is true.
 pub(crate) fn require(holds: bool, rule: &str) -> Result<()> {
     if holds {
         Ok(())

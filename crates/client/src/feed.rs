@@ -1,10 +1,9 @@
-//! The log as a stream that outlives any one replica.
+//! [`Feed`], a stream of log entries that survives the failure of any replica.
 //!
-//! A feed remembers how far it has read, and after a failure asks the next replica for what
-//! follows. Silence is harder to judge here than elsewhere, since a quiet log is silent too. So a
-//! silent replica is asked for a linearizable read: one that can answer it is in touch with a
-//! quorum and up to date, and one that is frozen or cut off cannot. A bank's feed is rarely silent,
-//! since a healthy replica keeps telling it how far the log has been read.
+//! A feed remembers its position, and after a failure continues from there at the next replica.
+//! Silence alone does not show a failure, because the log may just be idle. So a silent replica is
+//! sent a linearizable read, which it can answer only if it is up to date and can reach a quorum. A
+//! bank's feed is rarely silent, because a healthy replica keeps reporting its position.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,12 +17,13 @@ use crate::link::{Failure, Link};
 use crate::route::{AnswerLatency, Retries, Route};
 use crate::{Entry, Error, Result};
 
-/// How long a feed may be silent before its replica is asked to show that it is well.
+/// How long a feed may be silent before its replica is probed with a read.
 const QUIET: Duration = Duration::from_millis(500);
 
 type Stream = ServerStream<Incoming, api::ReadLogResponseView<'static>>;
 
-/// Committed entries in order, each once, from [`Client::read_log`](crate::Client::read_log).
+/// A stream of committed entries, in order and without repeats.
+/// [`Client::read_log`](crate::Client::read_log) creates one.
 pub struct Feed {
     route: Arc<Route>,
     deadline: Duration,
@@ -51,7 +51,7 @@ impl Feed {
         }
     }
 
-    /// Waits for new entries at the end of the log, instead of ending there.
+    /// Makes the feed wait for new entries at the end of the log, instead of ending there.
     pub fn follow(self) -> Self {
         Self {
             follow: true,
@@ -60,7 +60,7 @@ impl Feed {
         }
     }
 
-    /// Ends after this many more entries.
+    /// Makes the feed end after this many more entries.
     pub fn limit(self, entries: u64) -> Self {
         Self {
             remaining: Some(entries),
@@ -79,9 +79,9 @@ impl Feed {
         }
     }
 
-    /// Says which [`incarnation`](Self::incarnation) the starting position was read from. Without
-    /// this it is taken to be from before any restore. If a restore has given that position up,
-    /// reading fails with [`Error::StaleCursor`].
+    /// States the [`incarnation`](Self::incarnation) from which the starting position was read. The
+    /// default is the one before any restore. If a restore has discarded that position, reading
+    /// fails with [`Error::StaleCursor`].
     pub fn in_incarnation(self, incarnation: u64) -> Self {
         Self {
             incarnation,
@@ -96,24 +96,23 @@ impl Feed {
         self.incarnation
     }
 
-    /// How many times a stream that had been opened broke off or fell silent, so that another was
-    /// needed.
+    /// How many times an open stream broke or fell silent, and had to be replaced.
     pub fn interruptions(&self) -> u64 {
         self.interruptions
     }
 
-    /// How far the log has been read: every entry of this feed up to here has been handed out.
-    /// Store it once they are handled, and a later feed can start after it. For a bank it is
-    /// usually past its last entry.
+    /// The position up to which all of this feed's entries have been returned. Store it once they
+    /// are processed, and a later feed can resume after it. For a bank it is usually beyond the
+    /// bank's last entry.
     pub fn position(&self) -> u64 {
         self.after
     }
 
-    /// The next entries, at least one, or `None` at the end.
+    /// Returns the next entries, at least one, or `None` at the end.
     ///
-    /// It waits for as long as a healthy cluster has nothing new, and fails once no replica has
-    /// been healthy for the client's deadline. Nothing is lost by an error, or by dropping the
-    /// future: call again.
+    /// This waits for as long as a healthy cluster has nothing new, and fails once no replica has
+    /// been healthy for the client's deadline. After an error, or after dropping the future, call
+    /// it again: no entry is lost.
     pub async fn next(&mut self) -> Result<Option<Vec<Entry>>> {
         loop {
             match self.next_or_progress().await? {
@@ -123,10 +122,9 @@ impl Feed {
         }
     }
 
-    /// Like [`next`](Self::next), but it also returns, with no entries, when the replica only says
-    /// how far it has read. A bank that has few entries should use this and store
-    /// [`position`](Self::position) each time, so that after a restart the log is not searched
-    /// again from its last entry.
+    /// Like [`next`](Self::next), but also returns an empty list when the replica only reports its
+    /// position. A bank with few entries should use this and store [`position`](Self::position)
+    /// each time, so that a restart does not rescan the log from the bank's last entry.
     pub async fn next_or_progress(&mut self) -> Result<Option<Vec<Entry>>> {
         let mut watch = StallDetector {
             retries: Retries::default(),
@@ -200,7 +198,7 @@ impl Feed {
     }
 }
 
-/// Tells a quiet log from a replica that has stopped hearing of it.
+/// Distinguishes an idle log from a replica that is frozen or partitioned.
 struct StallDetector {
     retries: Retries,
     healthy_at: Instant,

@@ -1,9 +1,10 @@
-//! Gives a transfer that is sent again under its ID the outcome that it had the first time.
+//! Makes transfers idempotent across processes: a transfer that is resent with the same ID gets its
+//! original outcome.
 //!
 //! The client's own retries end with its process. After a crash a payment goes in a new request,
-//! and if it ran before, the ledger answers only that its ID is a duplicate. That is no refusal:
-//! the money may have moved. So the [`Client`](crate::Client) looks up the entry that owns the ID,
-//! and this module compares the two.
+//! and if it ran before, the ledger reports only a duplicate ID. That is not a refusal, because the
+//! money may have moved. So the [`Client`](crate::Client) looks up the ID's owner, which is the
+//! first transfer that used it, and this module compares the two.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -18,7 +19,7 @@ use crate::{Entry, Operation, Outcome, Receipt, Receipts, Transfer};
 pub(crate) struct Owners(HashMap<Uuid, Vec<(Transfer, Receipt)>>);
 
 impl Owners {
-    /// The entries must all be the caller's own.
+    /// Indexes `entries`, which must all have been sent by the caller.
     pub fn new(entries: Vec<Entry>) -> Self {
         let mut owners = Self::default();
         owners.extend(entries);
@@ -44,6 +45,7 @@ impl Owners {
         }
     }
 
+    /// Whether the first transfer with `id` was found.
     pub fn contains(&self, id: Uuid) -> bool {
         self.0.contains_key(&id)
     }
@@ -57,10 +59,11 @@ impl Owners {
             .map(|receipt| receipt.position)
     }
 
-    /// For each transfer of one chain, its first receipt if it is the same as the owner of its ID.
+    /// For each transfer of one chain, returns its original receipt if an identical transfer owns
+    /// its ID.
     ///
-    /// A chain is never reported as accepted in part. That would happen if it shared some transfers
-    /// with an earlier chain that was accepted, so those get `None`.
+    /// A chain must never appear partly accepted. That could happen if it shared some transfers
+    /// with an earlier accepted chain, so those transfers get `None`.
     pub fn first_receipts(&self, chain: &[Transfer]) -> Vec<Option<Receipt>> {
         let first_receipt = |transfer: &Transfer| {
             let same = self
@@ -107,12 +110,13 @@ impl Owners {
         Some(chain.iter().map(receipt).collect())
     }
 
-    /// Replaces the receipt of each duplicate that is the same as the owner of its ID.
+    /// Replaces the receipt of each duplicate with the original one, if the two transfers are
+    /// identical.
     pub fn restore_first_outcomes(&self, transfers: &[Transfer], receipts: &mut Receipts) {
         for chain in chains(transfers) {
             for (index, first) in chain.clone().zip(self.first_receipts(&transfers[chain])) {
-                // An ID can be in one request twice, and then its first use is not an earlier
-                // transfer.
+                // Replace only duplicates. An ID can occur twice in one request, and its first
+                // occurrence was not sent earlier.
                 if let Some(first) =
                     first.filter(|_| receipts.outcomes[index] == Outcome::DuplicateId)
                 {
@@ -123,7 +127,7 @@ impl Owners {
     }
 }
 
-/// The IDs whose owners must be looked up.
+/// The IDs that the ledger reported as duplicates.
 pub(crate) fn duplicate_ids(transfers: &[Transfer], receipts: &Receipts) -> Vec<Uuid> {
     let sent = transfers.iter().zip(&receipts.outcomes);
     sent.filter(|&(_, &outcome)| outcome == Outcome::DuplicateId)
@@ -131,7 +135,7 @@ pub(crate) fn duplicate_ids(transfers: &[Transfer], receipts: &Receipts) -> Vec<
         .collect()
 }
 
-/// The indexes of each chain. A transfer that is not linked to any other is a chain of one.
+/// The index range of each chain. A transfer that is not linked to any other is a chain of one.
 pub(crate) fn chains(transfers: &[Transfer]) -> impl Iterator<Item = Range<usize>> {
     transfers
         .split_inclusive(|transfer| !transfer.linked)

@@ -13,26 +13,26 @@
 //! match client.pay(hold.post(2_000)).await {
 //!     Ok(position) => println!("settled at {position}"),
 //!     Err(Error::Refused(receipt)) => println!("no money moved: {}", receipt.outcome),
-//!     // It may have run. Asking again is safe, however late, and gives the one true answer.
+//!     // The write may have run. Resolving it is always safe, and returns its one outcome.
 //!     Err(Error::Unknown(write)) => println!("{:?}", client.resolve(&write).await?),
 //!     Err(error) => println!("this call moved no money: {error}"),
 //! }
 //! # Ok(()) }
 //! ```
 //!
-//! Make one [`Client`] and clone it. It numbers requests, merges concurrent payments into batches,
-//! keeps several batches in flight, moves to another replica on an error or a silence, and sends
-//! again whatever was unanswered, under the same number, so that it runs once. Every call ends by
-//! its deadline.
+//! Create one [`Client`] and clone it. It numbers requests, merges concurrent payments into
+//! batches, and keeps several batches in flight. After an error or a timeout it switches to another
+//! replica, and resends each unanswered request with the same number, so that it runs only once.
+//! Every call ends by its deadline.
 //!
 //! To survive a crash of your own process, store each transfer's ID before you send it, and
 //! afterwards send the same transfer again [with that ID](Transfer::with_id). It runs once, and
-//! gets its first outcome.
+//! returns its original outcome.
 //!
-//! From the socket up: a `link` is one stay at one replica; the `route` is the link in use and the
-//! rules for leaving it; the `batcher` decides what goes in which request; the `pipeline` carries
-//! those requests over a stream, through its `outbox`; a [`Feed`] follows the log. [`Replica`]
-//! stands apart, and asks one replica about itself.
+//! The internal modules, from the socket up: `link` is a connection to one replica; `route` chooses
+//! the link and decides when to switch; `batcher` merges payments into requests; and `pipeline`
+//! sends those over a stream, through its `outbox`. A [`Feed`] follows the log. [`Replica`] is
+//! separate, and asks one replica about itself.
 
 #![warn(missing_docs)]
 

@@ -1,14 +1,15 @@
-//! One stay at one replica, and the ways that an attempt there can fail.
+//! A connection to one replica ([`Link`]), and the ways that an attempt on it can fail
+//! ([`Failure`]).
 //!
-//! A link opens with a greeting, because a frozen process still accepts TCP connections, and TLS
-//! 1.3 tells a client that its certificate was turned down only once it reads. Nothing is written
-//! to a replica that has not answered, so with a cluster down a caller learns "nothing ran" instead
-//! of "unknown".
+//! A link opens with a status call. A frozen process still accepts TCP connections, and with TLS
+//! 1.3 a client learns that its certificate was rejected only when it reads. No write is sent to a
+//! replica that has not answered that call, so when a cluster is down, callers learn that nothing
+//! ran instead of getting an unknown outcome.
 //!
-//! A connection outlasts a stay. Silence is usually the cluster's and not the connection's, and
-//! clients that dialled at each one would use up their ports and the replicas' time just when those
-//! are short. So a link greets over the connection of the one before, and however many callers wait
-//! or give up, a replica is dialled by one task at a time.
+//! Each time the client switches to a replica it makes a new link, which reuses the previous link's
+//! connection if that still works. Silence is usually the cluster's fault rather than the
+//! connection's, and redialing each time would use up ports and the replicas' time during an
+//! outage. Only one task dials a replica at a time, however many callers are waiting.
 
 use std::error::Error as StdError;
 use std::sync::{Arc, OnceLock};
@@ -34,20 +35,24 @@ use uuid::Uuid;
 use crate::transfer::id_to_wire;
 use crate::{Error, Result, Tls};
 
-/// Pings end a connection whose other side is gone, and with it any call that has no deadline.
+/// How often an idle connection is pinged. An unanswered ping closes the connection, which also
+/// ends any call that has no deadline.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection that cannot carry a greeting in this time may be lost in the network, and is
-/// replaced.
+/// How long a reused connection has to answer the opening status call. After that it is presumed
+/// lost, and is replaced.
 const GREETING_LIMIT: Duration = Duration::from_secs(3);
+/// How long connecting, the TLS handshake and the opening status call may take together.
 const DIAL_LIMIT: Duration = Duration::from_secs(6);
-/// For up to this long after a dial has failed, its failure stands for the next.
+/// After a failed dial, further attempts fail with the same error for up to this long instead of
+/// dialing again.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
-/// A feed that nobody reads fills its stream's window, and must leave room on the connection for
-/// payments.
+/// The HTTP/2 receive window of a stream. It is far below the connection's, so that an unread feed
+/// cannot block the answers to payments.
 const STREAM_WINDOW: u32 = 4 << 20;
 const CONNECTION_WINDOW: u32 = 1 << 30;
-/// Decoded, a full message of small entries is many times its size on the wire.
+/// The most memory for one decoded response. A full message of small entries is many times its
+/// encoded size.
 const DECODED_LIMIT: usize = 256 << 20;
 
 /// A replica's `host:port`.
@@ -71,22 +76,25 @@ impl Address {
     }
 }
 
-/// Why one attempt came to nothing.
+/// Why one attempt at one replica failed.
 #[derive(Clone, Debug)]
 pub(crate) enum Failure {
+    /// The replica did not answer within this time.
     Silent(Duration),
     /// The connection could not be made, or broke.
     Unreachable(String),
     /// The replica said that it cannot answer now.
     Unable(String),
+    /// The replica refused the call because of overload or a rate limit.
     Overloaded(String),
-    /// This replica and this client do not trust each other. Another replica might.
+    /// One side rejected the other's certificate. Another replica might accept it.
     Distrusted(String),
-    /// Every replica would say the same, and nothing ran.
+    /// Every replica would give this error, and nothing ran.
     Final(Error),
 }
 
 impl Failure {
+    /// The failure for a response that this client cannot decode.
     pub fn nonsense() -> Self {
         Self::Unable("its answer makes no sense to this version of the client".to_owned())
     }
@@ -96,7 +104,7 @@ impl Failure {
             .last()
             .unwrap_or(error);
         let text = root.to_string();
-        // HTTP/2 keeps only the text of an error from the socket beneath it.
+        // Match on the text, because the HTTP/2 library keeps only the text of a socket's error.
         if text.contains("received fatal alert") || text.contains("invalid peer certificate") {
             Self::Distrusted(text)
         } else {
@@ -104,7 +112,7 @@ impl Failure {
         }
     }
 
-    /// The error for a caller whose last hope this was.
+    /// The error to give a caller if this was the last attempt.
     pub fn into_error(self, address: &Address) -> Error {
         let address = address.as_str();
         match self {
@@ -143,18 +151,20 @@ impl From<ConnectError> for Failure {
     }
 }
 
-/// How a link's opening ended, and when.
+/// The result of opening a link, and when it was known.
 type Opened = (Result<Arc<Services>, Failure>, Instant);
 
+/// One period of using a replica. It opens on first use, and is replaced after a failure.
 pub(crate) struct Link {
     pub address: Address,
     tls: Option<Tls>,
-    /// The connection of an earlier stay.
+    /// The previous link's connection, which is tried before dialing.
     kept: Option<Arc<Services>>,
     opening: OnceLock<Shared<BoxFuture<'static, Opened>>>,
 }
 
 impl Link {
+    /// A link that has not been opened.
     pub fn new(address: Address, tls: Option<Tls>) -> Self {
         Self {
             address,
@@ -164,7 +174,8 @@ impl Link {
         }
     }
 
-    /// The link for the next stay at the same replica.
+    /// A new link to the same replica, which reuses this one's connection, or its attempt to open
+    /// one.
     pub fn again(&self) -> Self {
         let gap = REDIAL_GAP.mul_f32(0.5 + fastrand::f32() / 2.0);
         let (kept, opening) = match self.opened() {
@@ -180,7 +191,8 @@ impl Link {
         }
     }
 
-    /// Waits until the replica has answered a greeting. The attempt goes on if the caller does not.
+    /// Waits until the replica has answered the opening status call. The attempt continues even if
+    /// the caller stops waiting.
     pub async fn open(&self) -> Result<Arc<Services>, Failure> {
         let begin = || {
             let task = tokio::spawn(reach(
@@ -196,13 +208,12 @@ impl Link {
         self.opening.get_or_init(begin).clone().await.0
     }
 
-    /// Whether opening has succeeded. A link that failed to open is of no more use, whatever the
-    /// reason.
+    /// Whether the link has opened successfully. A link that failed to open is never retried.
     pub fn is_open(&self) -> bool {
         matches!(self.opened(), Some((Ok(_), _)))
     }
 
-    /// Has the replica show, by a linearizable read, that it is up to date and in touch with a
+    /// Makes a linearizable read, which shows that the replica is up to date and can reach a
     /// quorum.
     pub async fn probe(&self) -> Result<(), Failure> {
         let request = GetTransfersRequest {
@@ -213,7 +224,7 @@ impl Link {
         Ok(())
     }
 
-    /// Why the replica refuses writes, if its last status said that it does.
+    /// The problem that the replica reported in its last status, if any.
     pub fn trouble(&self) -> Option<String> {
         let trouble = self.opened()?.0.ok()?.trouble.lock().clone();
         (!trouble.is_empty()).then_some(trouble)
@@ -236,16 +247,17 @@ async fn reach(address: Address, tls: Option<Tls>, kept: Option<Arc<Services>>) 
     )
 }
 
-/// One connection, over which a replica has answered.
+/// The API's services on one connection, on which the replica has answered at least once.
 pub(crate) struct Services {
     pub ledger: LedgerServiceClient<Transport>,
     pub replica: ReplicaServiceClient<Transport>,
     pub transport: Transport,
-    /// From the replica's last status.
+    /// The `trouble` text of the replica's last status.
     trouble: Mutex<String>,
 }
 
 impl Services {
+    /// Connects to a replica and makes the opening status call, all within `limit`.
     pub async fn dial(
         address: &Address,
         tls: Option<&Tls>,
@@ -276,14 +288,14 @@ impl Services {
             .unwrap_or(Err(Failure::Silent(limit)))
     }
 
-    /// Whether the replica answers, and is not still finding its place after a start.
+    /// Whether the replica answers, and is not still recovering after a start.
     pub async fn is_up(&self) -> bool {
         self.role()
             .await
             .is_ok_and(|role| role != Some(Role::Recovering))
     }
 
-    /// Whether it leads or follows, and knows of no reason to refuse writes.
+    /// Whether the replica is a primary or a backup, and reports no problem.
     pub async fn is_serving(&self) -> bool {
         matches!(self.role().await, Ok(Some(Role::Primary | Role::Backup)))
             && self.trouble.lock().is_empty()
@@ -293,8 +305,8 @@ impl Services {
         self.role().await.map(drop)
     }
 
-    /// Asks for the replica's status, and keeps its trouble. A role that this version does not know
-    /// is `None`.
+    /// Fetches the replica's status, and stores its `trouble` text. Returns `None` for a role that
+    /// this version does not know.
     async fn role(&self) -> Result<Option<Role>, Failure> {
         let status = self.replica.get_status(GetStatusRequest::default()).await?;
         status.view().trouble.clone_into(&mut self.trouble.lock());
@@ -318,7 +330,7 @@ async fn connect(
     Ok(Transport::over(socket).await?)
 }
 
-/// An HTTP/2 connection. It closes once it and all its calls are dropped.
+/// An HTTP/2 connection. It closes once all its clones and calls have been dropped.
 #[derive(Clone)]
 pub(crate) struct Transport(http2::SendRequest<ClientBody>);
 

@@ -1,4 +1,4 @@
-//! What can be chosen about a client. The defaults suit a bank that sends payments as they come.
+//! A client's settings, including TLS. The defaults suit a bank that sends payments as they arrive.
 
 use std::fmt::Display;
 use std::path::Path;
@@ -10,27 +10,27 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use crate::{Error, Result};
 
-/// How a [`Client`](crate::Client) behaves.
+/// The settings of a [`Client`](crate::Client).
 #[derive(Clone, Debug)]
 pub struct Options {
     /// How long a call may take, with all its retries. The default is 10 s.
     pub deadline: Duration,
-    /// How long a silent replica is waited for before another is tried. The client waits longer by
-    /// itself for large requests, where answers are usually slow, and for payments at a replica
-    /// that shows that it is up. The default is 200 ms.
+    /// How long to wait for a silent replica before trying another. The client extends this for
+    /// large requests, when answers are usually slow, and for payments at a replica whose status
+    /// shows that it is up. The default is 200 ms.
     pub patience: Duration,
-    /// For about how long its first replica must be healthy before a client that has left goes
-    /// back, which evens the load out again after a fail-over. The default is 30 s.
+    /// Roughly how long the client's first replica must be healthy before the client returns to it.
+    /// Returning rebalances the load after a fail-over. The default is 30 s.
     pub return_after: Duration,
-    /// Whether concurrent payments may share a request. The default is that they may.
+    /// Whether concurrent payments may share a request. The default is true.
     pub merge: bool,
-    /// The most requests of transfers that are sent and unanswered; later payments wait, and merge
-    /// meanwhile. The default is 16. Raise it if `merge` is off.
+    /// The most requests of transfers that may be unanswered at once. Later payments wait, and are
+    /// merged meanwhile. The default is 16. Raise it if `merge` is off.
     pub max_in_flight: usize,
-    /// Whether to try replicas in the order given, say the nearest first. By default each client
-    /// draws its own order, which spreads clients over the cluster.
+    /// Whether to try replicas in the order given, for example the nearest first. By default each
+    /// client shuffles them, which spreads clients over the cluster.
     pub in_order: bool,
-    /// `None` speaks plain text, to replicas started with `--insecure`.
+    /// The TLS settings. `None` uses plain text, for replicas that were started with `--insecure`.
     pub tls: Option<Tls>,
 }
 
@@ -48,8 +48,8 @@ impl Default for Options {
     }
 }
 
-/// Who the client is, and whom it trusts. A replica's certificate must name the host that was
-/// dialled.
+/// The client's certificate and key, and the CAs that it trusts. A replica's certificate must name
+/// the host that was dialed.
 #[derive(Clone, Debug)]
 pub struct Tls(pub(crate) Arc<rustls::ClientConfig>);
 
@@ -72,8 +72,8 @@ impl Tls {
             reason = "ring has no post-quantum key exchange, but builds anywhere"
         )]
         let mut provider = rustls::crypto::ring::default_provider();
-        // A key is made for the first group alone, and offering one that replicas lack costs a
-        // round trip.
+        // Put X25519 first. The client sends a key share only for its first group, and one that the
+        // replicas lack would cost a round trip.
         provider
             .kx_groups
             .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);

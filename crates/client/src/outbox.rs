@@ -1,10 +1,8 @@
-//! The sending side of a stream of transfers, in which all requests that are ready leave as one
-//! piece.
+//! The sending half of the `StreamTransfers` call, which writes all ready requests as one chunk.
 //!
-//! The RPC library's own sender passes 32 messages each time that its task is run, each in an
-//! HTTP/2 frame of its own. On a busy runtime that caps a stream's rate well below what its
-//! connection can carry. So the library opens the call and reads its answers, and only the body of
-//! the request is ours.
+//! The RPC library's own sender passes 32 messages each time its task runs, each in its own HTTP/2
+//! frame. On a busy runtime that limits a stream to well below its connection's capacity. So the
+//! library opens the call and reads the responses, and this module supplies the request body.
 
 use std::sync::Arc;
 
@@ -21,11 +19,14 @@ use tokio::sync::mpsc;
 use crate::link::{Services, Transport};
 use crate::request::Request;
 
-/// Sending never blocks. What waits in it is bounded by the batcher's window.
+/// The request body of a stream. Sending never blocks, and the batcher's window bounds what is
+/// buffered.
 pub(crate) struct Outbox(mpsc::UnboundedSender<Bytes>);
 
+/// The receiving half of a stream.
 pub(crate) type Answers = BidiRecvHalf<Incoming, WriteResponseView<'static>>;
 
+/// Opens a `StreamTransfers` call.
 pub(crate) async fn open(services: &Services) -> Result<(Outbox, Answers), ConnectError> {
     let (sender, mut pieces) = mpsc::unbounded_channel();
     let frames = futures::stream::poll_fn(move |context| {
@@ -45,6 +46,7 @@ pub(crate) async fn open(services: &Services) -> Result<(Outbox, Answers), Conne
 }
 
 impl Outbox {
+    /// Encodes `requests`, and sends them as one chunk.
     pub fn send(&self, requests: impl Iterator<Item = Arc<Request>>) {
         let mut piece = Vec::new();
         for request in requests {
@@ -53,13 +55,13 @@ impl Outbox {
             );
         }
         if !piece.is_empty() {
-            // If the stream has ended, its answers will say why.
+            // Ignore the error: if the stream has ended, its receiving half reports why.
             let _ = self.0.send(piece.into());
         }
     }
 }
 
-/// Sends one call, with `body` in place of its own.
+/// A transport for one call, which substitutes `body` for the library's request body.
 #[derive(Clone)]
 struct WithBody {
     transport: Transport,

@@ -1,8 +1,9 @@
-//! The task that carries a client's transfers: one stream at a time, with many requests in flight
-//! on it.
+//! The background task that sends a client's transfers, over one stream at a time with many
+//! requests in flight.
 //!
-//! Whatever it is waiting for (a connection, an answer, the end of a pause) it also takes in new
-//! payments and keeps callers' deadlines. It ends when the last clone of its client is dropped.
+//! Whatever it is waiting for (a connection, an answer or the end of a back-off), it also accepts
+//! new payments and enforces callers' deadlines. It ends when the last clone of its client is
+//! dropped.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -19,12 +20,13 @@ use crate::outbox;
 use crate::request::Numbering;
 use crate::route::{AnswerLatency, Retries, Route};
 
-/// Looking for passed deadlines takes a pass over all that waits, so it is not done more often than
-/// this.
+/// The least time between two checks for expired deadlines, since each is a pass over all waiting
+/// payments.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(10);
+/// What the timer is set to when nothing is due.
 const IDLE_ALARM: Duration = Duration::from_secs(3600);
 
-/// Why the pipeline stopped what it was doing.
+/// Why the pipeline abandoned its current stream or wait.
 enum Stop {
     Failed(Failure),
     ClientDropped,
@@ -36,20 +38,24 @@ impl<F: Into<Failure>> From<F> for Stop {
     }
 }
 
+/// The state of the background task.
 pub(crate) struct Pipeline {
     route: Arc<Route>,
-    /// Bounded by the callers, each of whom waits for its answer, and by their deadlines.
+    /// Commands from the client. The queue is bounded by the number of callers, since each waits
+    /// for its answer or its deadline.
     orders: mpsc::UnboundedReceiver<Order>,
     batcher: Batcher,
     retries: Retries,
-    /// Of the silences on the stream while an answer is due.
+    /// The average gap between answers while requests are in flight.
     pace: AnswerLatency,
-    /// May ring early, but never late. That spares resetting a timer for each payment.
+    /// The timer for deadlines and silences. It may fire early but never late, which avoids
+    /// resetting it for each payment.
     alarm: Pin<Box<Sleep>>,
     expired_at: Instant,
 }
 
 impl Pipeline {
+    /// Starts the task, and returns the sender for its commands.
     pub fn spawn(route: Arc<Route>, numbering: Arc<Numbering>) -> mpsc::UnboundedSender<Order> {
         let (sender, orders) = mpsc::unbounded_channel();
         let pipeline = Self {
@@ -102,7 +108,8 @@ impl Pipeline {
         }
     }
 
-    /// Opens a stream over `link`, and serves it until it fails, or the client has gone home again.
+    /// Opens a stream over `link`, and serves it until it fails or the client has returned to its
+    /// home replica.
     async fn stream(&mut self, link: &Arc<Link>, returns: u64) -> Result<(), Stop> {
         let (patience, route) = (self.patience(0), self.route.clone());
         let opened = self.attend(timeout(patience, route.open(link))).await?;
@@ -121,7 +128,8 @@ impl Pipeline {
                     timer.take_off(&mut self.batcher, now)
                 }));
             } else if self.batcher.oldest_flying().is_none() {
-                // All that was sent here is answered, so nothing is sent twice.
+                // The client has returned home, and everything sent here is answered, so switching
+                // now resends nothing.
                 return Ok(());
             }
             let oldest = self
@@ -154,7 +162,7 @@ impl Pipeline {
         }
     }
 
-    /// Waits for `event`, and looks after callers meanwhile.
+    /// Waits for `event`, and meanwhile accepts commands and enforces deadlines.
     async fn attend<T>(&mut self, event: impl Future<Output = T>) -> Result<T, Stop> {
         let mut event = pin!(event);
         loop {
@@ -168,7 +176,7 @@ impl Pipeline {
         }
     }
 
-    /// Takes `first` and all that came with it, so that they can share a request.
+    /// Queues `first` and every other command that is ready, so that they can share a request.
     fn take_in(&mut self, first: Option<Order>) -> Result<(), Stop> {
         self.file(first.ok_or(Stop::ClientDropped)?);
         while let Ok(order) = self.orders.try_recv() {
@@ -179,8 +187,8 @@ impl Pipeline {
 
     fn file(&mut self, order: Order) {
         match order {
-            // Its caller has waited there in vain for a whole deadline. A call of its own can go
-            // elsewhere.
+            // The caller has already waited a whole deadline on this silent stream. A unary call
+            // can try other replicas.
             Order::Resolve(write, caller) if self.batcher.is_stranded(&write.request) => {
                 self.send_alone(InflightRequest::for_one(*write, caller));
             }
@@ -214,7 +222,8 @@ impl Pipeline {
         now
     }
 
-    /// An error that ends a stream does not say which request it is about. A call of its own will.
+    /// Resends a request as a unary call. An error that ends a stream does not say which request
+    /// caused it, but a unary call's error does.
     fn send_alone(&self, flight: InflightRequest) {
         let Some(deadline) = flight.deadline() else {
             return;

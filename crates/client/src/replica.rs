@@ -1,4 +1,5 @@
-//! Questions for one replica about itself. No other can answer them, so there is no fail-over here.
+//! [`Replica`], a client for the calls that concern one particular replica: status, state hash and
+//! scrub. No other replica can answer them, so there is no fail-over.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,18 +11,18 @@ use tokio::time::timeout;
 use crate::link::{Address, Failure, Services};
 use crate::{Options, Result, Tls};
 
-/// One replica. It is dialled on first use, and again after a failure.
+/// A client of one replica. It connects on first use, and again after a failure.
 pub struct Replica {
     address: Address,
     tls: Option<Tls>,
     deadline: Duration,
-    /// The connection that served the last call, if that went well.
+    /// The connection of the last call, if that succeeded.
     kept: Mutex<Option<Arc<Services>>>,
 }
 
 impl Replica {
-    /// The replica that listens for clients at `address`. Of `options`, it uses `deadline` and
-    /// `tls`.
+    /// A client of the replica whose client port is at `address`. It uses only `deadline` and `tls`
+    /// from `options`.
     pub fn new(address: &str, options: &Options) -> Result<Self> {
         let (tls, deadline) = (options.tls.clone(), options.deadline);
         Ok(Self {
@@ -32,12 +33,12 @@ impl Replica {
         })
     }
 
-    /// Where it is dialled.
+    /// The replica's address.
     pub fn address(&self) -> &str {
         self.address.as_str()
     }
 
-    /// Its role, progress and health. It answers even without a quorum.
+    /// The replica's role, progress and health. It answers even without a quorum.
     pub async fn status(&self) -> Result<GetStatusResponse> {
         let status = self.call(|services| async move {
             Ok(services
@@ -50,7 +51,8 @@ impl Replica {
         timeout(self.deadline, status).await.map_err(|_| silent())?
     }
 
-    /// The hash of its ledger. It takes as long as it needs, while the replica answers pings.
+    /// The hash of the replica's ledger state. This has no deadline, and waits for as long as the
+    /// replica answers pings.
     pub async fn state_hash(&self) -> Result<GetStateHashResponse> {
         self.call(|services| async move {
             Ok(services
@@ -62,8 +64,8 @@ impl Replica {
         .await
     }
 
-    /// Has it read back and mend all that it stores. It takes as long as it needs, like
-    /// `state_hash`.
+    /// Has the replica verify and repair everything that it stores. Like [`Self::state_hash`], this
+    /// has no deadline.
     pub async fn scrub(&self) -> Result<ScrubResponse> {
         self.call(|services| async move {
             Ok(services
@@ -87,7 +89,7 @@ impl Replica {
         let kept = self.kept.lock().take();
         if let Some(services) = kept {
             match keeping(services).await {
-                // The replica may only have restarted since the last call.
+                // The kept connection may be stale because the replica restarted, so dial again.
                 Err(Failure::Unreachable(_)) => {}
                 answer => return answer.map_err(|failure| failure.into_error(&self.address)),
             }

@@ -1,4 +1,5 @@
-//! A numbered write. Once made it never changes, which is what makes sending it again safe.
+//! A write request with its client ID and number. A request is immutable, which makes resending it
+//! safe: the cluster runs each one at most once.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,14 +14,15 @@ use crate::route::{CallKind, GaveUp, Route};
 use crate::transfer::id_to_wire;
 use crate::{Account, Control, Error, Receipts, Result, Transfer, Unresolved};
 
-/// Names a client's requests. The client ID is random, so no number is ever used twice, even after
-/// a crash.
+/// Assigns a client's request numbers. The client ID is random, so an ID and number are never
+/// reused, even after a crash.
 pub(crate) struct Numbering {
     client_id: Uuid,
     next: AtomicU64,
 }
 
 impl Numbering {
+    /// A new client ID, with numbers starting at 1.
     pub fn new() -> Self {
         Self {
             client_id: Uuid::new_v4(),
@@ -28,6 +30,7 @@ impl Numbering {
         }
     }
 
+    /// Makes the next request from `items`.
     pub fn request(&self, items: Items) -> Arc<Request> {
         Arc::new(Request {
             client_id: self.client_id,
@@ -36,25 +39,28 @@ impl Numbering {
         })
     }
 
-    /// Whether `request` can go on this client's stream: it is of transfers, and was numbered here.
+    /// Whether `request` can be sent on this client's stream, which needs it to hold transfers and
+    /// to have this client's ID.
     pub fn streams(&self, request: &Request) -> bool {
         request.client_id == self.client_id && matches!(request.items, Items::Transfers(_))
     }
 }
 
-/// One caller's share of a request, and the ledger's answer to it.
+/// One caller's items within a request, and the ledger's answer to them.
 pub(crate) struct Answered {
     pub request: Arc<Request>,
     pub items: Range<usize>,
     pub receipts: Receipts,
 }
 
+/// What a request writes.
 pub(crate) enum Items {
     Accounts(Vec<Account>),
     Transfers(Vec<Transfer>),
     Controls(Vec<Control>),
 }
 
+/// A numbered write request.
 pub(crate) struct Request {
     pub client_id: Uuid,
     pub number: u64,
@@ -62,6 +68,7 @@ pub(crate) struct Request {
 }
 
 impl Request {
+    /// The number of items.
     pub fn len(&self) -> usize {
         match &self.items {
             Items::Accounts(accounts) => accounts.len(),
@@ -70,7 +77,7 @@ impl Request {
         }
     }
 
-    /// Sends it as a call of its own, as often as it takes.
+    /// Sends the request as a unary call, and retries until it is answered or `deadline` passes.
     pub async fn call(&self, route: &Route, deadline: Instant) -> Result<Receipts, GaveUp> {
         let turn = timeout_at(deadline, route.turns.acquire()).await;
         if turn.is_err() || Instant::now() >= deadline {
@@ -105,18 +112,19 @@ impl Request {
             };
             Receipts::from_wire(answer.view(), self.len()).ok_or_else(Failure::nonsense)
         };
-        // Boxed, so that the many that may be waiting for a turn are small.
+        // Box the call, to keep small the many futures that may be waiting for a permit.
         Box::pin(route.call(CallKind::Write, self.len(), deadline, attempt)).await
     }
 
-    /// The error for the caller who owns `items`, when the request may have run and then met
-    /// `error`.
+    /// The error for the caller that owns `items`, when the request failed with `error` after an
+    /// attempt that may have run.
     pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
         let cause = match error {
-            // Form is judged alike every time, so no earlier attempt can have run either.
+            // Validation is deterministic, so no earlier attempt can have run either.
             Error::Invalid(_) => return error,
             Error::Unavailable(cause) => cause,
-            // Not so permission: it may have been withdrawn since.
+            // Any other error leaves the outcome unknown. Permission, for example, may have been
+            // withdrawn after an attempt that ran.
             other => other.to_string(),
         };
         Error::Unknown(Unresolved {
@@ -126,7 +134,7 @@ impl Request {
         })
     }
 
-    /// `None` for a request of another kind.
+    /// The request's transfers. `None` if it holds accounts or controls.
     pub fn transfers(&self) -> Option<&[Transfer]> {
         match &self.items {
             Items::Accounts(_) | Items::Controls(_) => None,
@@ -134,6 +142,7 @@ impl Request {
         }
     }
 
+    /// Encodes a request of transfers. Panics for any other kind.
     pub fn transfers_to_wire(&self) -> api::CreateTransfersRequest {
         let Items::Transfers(transfers) = &self.items else {
             unreachable!("only transfers are streamed");

@@ -1,14 +1,15 @@
-//! Which replica a client talks to, how long it waits there, and when it moves on.
+//! Replica selection and retries: which replica a client uses, how long it waits there, and when it
+//! switches.
 //!
-//! Any replica takes any call, so a client never looks for the primary. It stays where it is until
-//! an error or a silence, and then takes the next address. Moving needlessly is safe, since a write
-//! that is sent twice runs once; so patience starts short, and grows while moving does not help.
-//! But it is not free when every client does it at once, so a replica that shows that it is up is
-//! given longer.
+//! Any replica accepts any call, so a client never looks for the primary. It stays with one replica
+//! until an error or a timeout, and then tries the next address. A needless switch is safe, because
+//! a write that is sent twice runs once. So the timeout starts short, and grows while switching
+//! does not help. Switching is costly when every client does it at once, so a replica whose status
+//! shows that it is up gets more time.
 //!
-//! Its first replica is its *home*. While it is away it looks in there now and then, and goes back
-//! once all has been well for a while. Otherwise each restart would leave one replica idle, and the
-//! others busier.
+//! The first replica in a client's order is its *home*. While it uses another, it probes its home
+//! periodically, and returns once that has been healthy for a while. Otherwise each restart would
+//! leave one replica idle and the others busier.
 
 use std::future::pending;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -25,57 +26,63 @@ use crate::error::require;
 use crate::link::{Address, Failure, Link, Services};
 use crate::{Error, Options, Result};
 
-/// A replica promises an answer or an error within 5 s, so there is no use in waiting much longer.
+/// The longest timeout for one attempt. A replica promises an answer or an error within 5 s, so
+/// waiting much longer is useless.
 const MAX_PATIENCE: Duration = Duration::from_secs(6);
+/// How much each item of a request adds to the timeout of an attempt.
 const PATIENCE_PER_ITEM: Duration = Duration::from_micros(50);
+/// The first back-off delay. It doubles each time, up to `MAX_PAUSE`.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// A bank's share and its rate limits are the same at every replica, so moving would only add
-/// connections. But one replica may have a poor link or be short of memory, so it is left once it
-/// has done nothing but refuse for this long.
+/// How long a replica may do nothing but report overload before the client leaves it. A bank's
+/// share and rate limits are the same at every replica, so switching usually gains nothing. But one
+/// replica may have a poor link or be short of memory.
 const MAX_OVERLOADED: Duration = Duration::from_secs(3);
-/// A write may wait 750 ms at its replica and as long again at the primary, before it runs or is
-/// refused. A copy sent meanwhile would only join the same queues.
+/// The longest that a write can be queued: 750 ms at its replica and as long again at the primary,
+/// with a margin. Resending it sooner would only add a copy to the same queues.
 const MAX_QUEUED: Duration = Duration::from_millis(1750);
-/// After an outage every caller has a write to resolve. All at once, they would make another
-/// outage.
+/// The most unary writes in flight. After an outage every caller has a write to resolve, and
+/// sending all at once would cause another outage.
 const WRITES_AT_ONCE: usize = 32;
-/// A greeting needs no primary, so it is slow after this part of the patience that allows for a
-/// fail-over.
+/// A link's opening status call is slow after the attempt timeout divided by this. The call needs
+/// no primary, so it need not allow for a fail-over.
 const GREETING_PART: u32 = 4;
-/// How many times `Options::patience` a stream waits further at a replica that is up.
+/// The extra time that a write waits at a replica that is up, as a multiple of
+/// [`Options::attempt_timeout`].
 const REPRIEVE: u32 = 2;
+/// The index of the home replica in the client's order.
 const HOME: usize = 0;
-/// How many probes in a row its home must answer before a client goes back.
+/// How many consecutive probes the home replica must answer before the client returns to it.
 const PROBES: u32 = 3;
 
-/// What a client has had to do so far.
+/// Counters of a client's retries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// How often it left a replica.
+    /// How often the client switched to another replica.
     pub moves: u64,
-    /// How often the cluster told it to slow down.
+    /// How often the cluster told the client to slow down.
     pub overloads: u64,
 }
 
+/// The links to all replicas, and which one is in use. All of a client's calls share it.
 pub(crate) struct Route {
     pub options: Options,
-    /// Turns for writes that are calls of their own, and so outside the pipeline's window.
+    /// Limits the unary writes, which the pipeline's window does not cover.
     pub turns: Semaphore,
     addresses: Vec<Address>,
     place: Mutex<Place>,
-    /// How often the client has gone home.
+    /// How often the client has returned to its home replica.
     returns: AtomicU64,
-    /// Of calls with one request and one answer.
+    /// The average latency of unary calls.
     pace: AnswerLatency,
     itself: Weak<Self>,
 }
 
 struct Place {
-    /// For each replica, the present stay or the last.
+    /// The current or most recent link to each replica.
     links: Vec<Arc<Link>>,
     current: usize,
-    /// Whether a task is looking in at home.
+    /// Whether a task is probing the home replica.
     watching: bool,
     stats: Stats,
 }
@@ -91,8 +98,8 @@ impl Place {
     }
 }
 
-/// Decides how long a silent replica is waited for. Each replica has its own queues for reads, so
-/// another may be quicker.
+/// Whether a call reads or writes, which decides how long a silent replica is waited for. A read
+/// moves on sooner, because each replica has its own read queues and another may be faster.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CallKind {
     Read,
@@ -102,11 +109,13 @@ pub(crate) enum CallKind {
 /// A call that ended without an answer.
 pub(crate) struct GaveUp {
     pub error: Error,
-    /// Whether some attempt reached a replica that did not say that nothing ran.
+    /// Whether some attempt reached a replica, and was not answered with an error which rules out
+    /// that it ran.
     pub may_have_run: bool,
 }
 
 impl Route {
+    /// A route over `addresses`, which are shuffled unless the options say otherwise.
     pub fn new(mut addresses: Vec<Address>, options: Options) -> Result<Arc<Self>> {
         require(
             !addresses.is_empty(),
@@ -135,6 +144,7 @@ impl Route {
         }))
     }
 
+    /// The link to the replica that is in use.
     pub fn link(&self) -> Arc<Link> {
         let place = self.place.lock();
         place.links[place.current].clone()
@@ -144,13 +154,16 @@ impl Route {
         self.place.lock().stats
     }
 
+    /// How often the client has returned to its home replica. A stream ends when this changes.
     pub fn returns(&self) -> u64 {
         self.returns.load(Relaxed)
     }
 
-    /// Waits until `link` is open. Replicas are lost by the site, so if one that the client has
-    /// moved to is slow to greet it, the next is greeted too. Should that answer first, this one
-    /// counts as silent.
+    /// Waits until `link` is open.
+    ///
+    /// Replicas tend to fail a site at a time. So if the replica that the client has switched to is
+    /// slow to answer, the next one is tried in parallel. If that answers first, `link` counts as
+    /// silent.
     pub async fn open(&self, link: &Arc<Link>) -> Result<Arc<Services>, Failure> {
         let overtaken = async {
             let began = Instant::now();
@@ -167,27 +180,27 @@ impl Route {
         }
     }
 
-    /// Not from home: when many clients start together all greetings are slow, and more would not
-    /// help.
+    /// The link to try in parallel with `link`. There is none at home: when many clients start
+    /// together every replica is slow to answer, and more dials would not help.
     fn beyond(&self, link: &Arc<Link>) -> Option<Arc<Link>> {
         let place = self.place.lock();
         (place.current != HOME && Arc::ptr_eq(&place.links[place.current], link))
             .then(|| place.links[place.next()].clone())
     }
 
-    /// Ends when a write whose patience has so long `left` should give up, if it is still silent
-    /// then.
+    /// Completes when an unanswered write, whose timeout has `left` to run, should try another
+    /// replica.
     ///
-    /// If the replica is up, the silence is most likely a change of primary, and the same
-    /// everywhere. Its frontend will send everything again by itself, sooner than the client could
-    /// do so elsewhere. And while it says that it is serving, the write is most likely waiting for
-    /// its turn in a queue.
+    /// The wait is extended if the replica's status shows that it is up. The silence is then
+    /// probably a view change, which affects every replica, and this replica will resend the write
+    /// sooner than the client could elsewhere. It is extended further while the replica reports
+    /// that it is serving, since the write is then probably in a queue.
     pub async fn sit_out(&self, services: &Services, left: Duration) {
         let began = Instant::now();
         let mut end = began + left;
         if timeout_at(end, services.is_up()).await.unwrap_or(false) {
-            // Each answer buys only a little more time, so a replica that fails meanwhile is soon
-            // left.
+            // Each healthy status extends the wait only a little, so a replica that fails meanwhile
+            // is soon abandoned.
             end += self.options.patience * REPRIEVE;
             while end < began + MAX_QUEUED {
                 sleep_until(end - self.options.patience / 2).await;
@@ -203,19 +216,21 @@ impl Route {
         sleep_until(end).await;
     }
 
-    /// Ends when a call whose patience runs out at `limit` should try another replica.
+    /// Completes when an unanswered attempt, whose timeout is at `limit`, should try another
+    /// replica.
     async fn outlast(&self, kind: CallKind, services: &Services, limit: Instant) {
         if kind == CallKind::Write {
             let half = limit.saturating_duration_since(Instant::now()) / 2;
             sleep(half).await;
-            // Boxed, because few calls get this far.
+            // Box this rarely needed future, to keep the usual one small.
             Box::pin(self.sit_out(services, half)).await;
         } else {
             sleep_until(limit).await;
         }
     }
 
-    /// Many calls see one link fail, and only the first of them moves the client.
+    /// Switches to the next replica if `failed` is still the link in use. Many calls may see one
+    /// link fail, and only the first causes a switch.
     fn leave(&self, failed: &Arc<Link>) {
         let place = &mut *self.place.lock();
         if Arc::ptr_eq(&place.links[place.current], failed) {
@@ -223,7 +238,7 @@ impl Route {
             place.current = place.next();
             place.renew(place.next());
             place.renew(place.current);
-            if !std::mem::replace(&mut place.watching, true) {
+            if !place.watching { place.watching = true;
                 tokio::spawn(Self::watch_home(
                     self.itself.clone(),
                     self.options.return_after / PROBES,
@@ -232,17 +247,17 @@ impl Route {
         }
     }
 
-    /// Runs from when the client leaves home until it is back, or dropped.
+    /// Probes the home replica, and returns the client to it once it is healthy. Stops if the
+    /// client is dropped.
     async fn watch_home(route: Weak<Self>, gap: Duration) {
-        let (mut healthy, mut moves) = (0, None);
+        let mut healthy = 0; let mut moves_before = None;
         while healthy < PROBES {
-            // Partly random, so that clients that left together do not come back together.
+            // Add jitter, so that clients that left together do not return together.
             sleep(gap.mul_f32(0.5 + fastrand::f32())).await;
             let Some(route) = route.upgrade() else { return };
-            // In the midst of trouble, going home would only be one more move.
-            let settled = moves
-                .replace(route.stats().moves)
-                .is_none_or(|before| Some(before) == moves);
+            // Do not return while the client is still switching between replicas, since that would
+            // only add another switch.
+            let moves = route.stats().moves; let settled = moves_before.is_none_or(|before| before == moves); moves_before = Some(moves);
             healthy = if settled && route.is_well_at_home().await {
                 healthy + 1
             } else {
@@ -260,14 +275,15 @@ impl Route {
             place => place.renew(HOME),
         };
         let patience = Retries::default().patience(self, &self.pace, 0);
-        // A dial and a greeting may come before the read.
+        // Allow twice the timeout, because the read may need a dial and a status call first.
         matches!(
             timeout(patience.saturating_mul(2), home.probe()).await,
             Ok(Ok(()))
         )
     }
 
-    /// Connections to the other replicas close, once the calls that are on them end.
+    /// Switches back to the home replica. Connections to the others close once their calls have
+    /// ended.
     fn go_home(&self) {
         let place = &mut *self.place.lock();
         for (link, address) in place.links.iter_mut().zip(&self.addresses).skip(HOME + 1) {
@@ -278,12 +294,11 @@ impl Route {
         self.returns.fetch_add(1, Relaxed);
     }
 
-    /// Tries `attempt`, a call about so many `items`, on one replica after another until the
-    /// deadline.
+    /// Runs `attempt`, a call with `items` items, on one replica after another until it is answered
+    /// or `deadline` passes.
     ///
-    /// An attempt that outlasts its patience is left running beside the next, and the first answer
-    /// wins. Cancelling it would throw a slow read's work away each time, and the read might never
-    /// finish.
+    /// An attempt that times out keeps running alongside the next one, and the first answer wins.
+    /// Cancelling it would discard a slow read's work each time, and the read might never finish.
     pub async fn call<T, F>(
         &self,
         kind: CallKind,
@@ -331,8 +346,8 @@ impl Route {
             };
             let is_last_try = limit == deadline || Instant::now() >= deadline;
             if matches!(failure, Failure::Silent(_)) && is_last_try && retries.cause.is_some() {
-                // The last scrap of one call's time is no trial of a replica, and no reason for all
-                // to leave it.
+                // The deadline cut this attempt short, so its silence says nothing about the
+                // replica. Do not make all calls switch because of it.
                 return Err(GaveUp {
                     error: retries.cause(),
                     may_have_run,
@@ -362,10 +377,11 @@ impl Route {
 enum Waited<E, T> {
     Done(E),
     InVain,
-    /// An earlier attempt was answered after all.
+    /// An earlier attempt, which had timed out, was answered.
     Overtaken(T),
 }
 
+/// Waits for `event` until `limit`, unless one of the `overdue` attempts is answered first.
 async fn wait<E, T>(
     event: impl Future<Output = E>,
     limit: Instant,
@@ -375,7 +391,7 @@ async fn wait<E, T>(
         loop {
             match overdue.next().await {
                 Some(Ok(answer)) => return answer,
-                // Its silence was already counted as its failure.
+                // This attempt was already counted as failed when it timed out.
                 Some(Err(_)) => {}
                 None => pending().await,
             }
@@ -388,13 +404,14 @@ async fn wait<E, T>(
     }
 }
 
-/// A moving average of how long answers take, in microseconds.
+/// An exponential moving average of answer latency, in microseconds.
 #[derive(Default)]
 pub(crate) struct AnswerLatency(AtomicU64);
 
 impl AnswerLatency {
+    /// Adds one sample.
     pub fn record(&self, waited: Duration) {
-        // A sample lost to a race does no harm.
+        // The update is not atomic, but losing a sample to a race does no harm.
         self.0.store(
             (7 * self.0.load(Relaxed) + waited.as_micros() as u64) / 8,
             Relaxed,
@@ -402,21 +419,24 @@ impl AnswerLatency {
     }
 }
 
-/// The failures since the last answer.
+/// The retry state of a call or a stream: its failures since the last answer.
 #[derive(Default)]
 pub(crate) struct Retries {
     failures: u32,
     overloads: u32,
-    /// When the present replica first refused.
+    /// When the current replica first reported overload.
     overloaded_since: Option<Instant>,
     distrusts_in_a_row: usize,
     silences: u32,
     cause: Option<Error>,
-    /// Whether `cause` is a replica's own words, which say more than a refused connection does.
+    /// Whether `cause` came from a replica. Such an error is more informative than a refused
+    /// connection, and is not replaced by one.
     cause_was_told: bool,
 }
 
 impl Retries {
+    /// The timeout for the next attempt. It grows with the request's size, the usual latency, and
+    /// the number of timeouts so far.
     pub fn patience(&self, route: &Route, pace: &AnswerLatency, items: usize) -> Duration {
         let usual = Duration::from_micros(pace.0.load(Relaxed));
         let least = route.options.patience + PATIENCE_PER_ITEM * items as u32;
@@ -426,7 +446,8 @@ impl Retries {
         patience.min(MAX_PATIENCE).max(least)
     }
 
-    /// Acts on a failure. Says when to try again, or that there is no use in it.
+    /// Handles a failure, switching replicas if that may help. Returns when to retry, or the error
+    /// if retrying is useless.
     pub fn after(&mut self, failure: Failure, link: &Arc<Link>, route: &Route) -> Result<Instant> {
         let replicas = route.addresses.len();
         let distrusted = matches!(failure, Failure::Distrusted(_));
@@ -457,7 +478,7 @@ impl Retries {
                 self.overloaded_since = None;
                 self.failures += 1;
                 self.silences += u32::from(matches!(failure, Failure::Silent(_)));
-                // Each replica gets its turn at once, and each full round earns a longer pause.
+                // Try each replica without delay, and back off for longer after each full round.
                 let rounds = self.failures / replicas as u32;
                 if self.failures.is_multiple_of(replicas as u32) {
                     rounds
@@ -488,7 +509,7 @@ impl Retries {
         Ok(Instant::now() + pause(pauses))
     }
 
-    /// What to tell a caller whose deadline has come.
+    /// The error for a caller whose deadline has passed.
     pub fn cause(&self) -> Error {
         self.cause
             .clone()
@@ -496,7 +517,7 @@ impl Retries {
     }
 }
 
-/// The length of the `nth` pause: doubling, and partly random so that clients do not come back
+/// The `nth` back-off delay. It doubles each time, with jitter so that clients do not retry
 /// together.
 fn pause(nth: u32) -> Duration {
     let Some(doublings) = nth.checked_sub(1) else {

@@ -1,4 +1,4 @@
-//! Transfers, and how they cross the wire.
+//! The [`Transfer`] types, and their conversion to and from the API's messages.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -20,28 +20,28 @@ pub enum TransferKind {
     Immediate,
     /// Reserves the amount on the debit account until it is posted, voided or expires.
     Hold {
-        /// From one second to 30 days.
+        /// How long the hold stays open, from one second to 30 days.
         timeout_seconds: u32,
     },
     /// Moves the amount, which is at most the hold's, and releases the rest.
     Post {
-        /// The hold that it closes.
+        /// The ID of the hold to post.
         hold_id: Uuid,
     },
     /// Releases a hold and moves nothing.
     Void {
-        /// The hold that it closes.
+        /// The ID of the hold to void.
         hold_id: Uuid,
     },
-    /// A void that the cluster logs by itself when a hold times out. Its own ID is nil.
+    /// Releases a hold that has timed out. The cluster logs this itself, with a nil transfer ID.
     Expire {
-        /// The hold that it closes.
+        /// The ID of the hold that expired.
         hold_id: Uuid,
     },
 }
 
 impl TransferKind {
-    /// The hold that this closes, if it closes one.
+    /// The ID of the hold that a post, a void or an expiry closes.
     pub fn hold_id(self) -> Option<Uuid> {
         match self {
             Self::Immediate | Self::Hold { .. } => None,
@@ -52,28 +52,28 @@ impl TransferKind {
     }
 }
 
-/// A movement of money, or a step toward one.
+/// A payment, a hold, or the closing of a hold.
 ///
-/// Each is made with a random ID and today's date. If a payment must survive a crash of *your*
-/// process, give it an ID and a date that you have stored ([`Transfer::with_id_and_date`]): sent
-/// again with the same ID and contents, it runs once and gets its first outcome. That goes for a
-/// post or a void too, which has an ID of its own.
+/// Each transfer is created with a random ID. If a payment must survive a crash of *your* process,
+/// give it an ID that you have stored ([`Transfer::with_id`]). When it is resent with the same ID
+/// and contents, it runs once and returns its original outcome. The same applies to a post or a
+/// void, which has its own ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Transfer {
-    /// Each bank has its own IDs. Its first entry to use one owns it, even if it is refused, for as
-    /// long as that entry is in the ledger's ID window. That is for good if the ledger has no
-    /// archive.
+    /// The transfer's ID, in the sending bank's own namespace. The first entry to use an ID owns it
+    /// permanently, even if that entry is refused.
     pub id: Uuid,
-    /// What it does.
+    /// What the transfer does.
     #[serde(flatten)]
     pub kind: TransferKind,
-    /// Who pays.
+    /// The account that pays.
     pub debit: AccountId,
-    /// Who is paid.
+    /// The account that is paid.
     pub credit: AccountId,
-    /// In minor units, at least 1.
+    /// The amount in the currency's minor units, at least 1.
     pub amount: u64,
-    /// Whether it stands or falls with the next transfer of the same call.
+    /// Whether the transfer is chained to the next one in the same call, so that both are accepted
+    /// or neither is.
     pub linked: bool,
     /// The sender's own text, at most 35 bytes.
     pub reference: String,
@@ -84,7 +84,7 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// Moves `amount` at once.
+    /// A transfer that moves `amount` at once.
     pub fn new(debit: AccountId, credit: AccountId, amount: u64) -> Self {
         let (id, kind) = (Uuid::new_v4(), TransferKind::Immediate);
         Self {
@@ -99,7 +99,7 @@ impl Transfer {
         }
     }
 
-    /// Reserves `amount` for `timeout`, which is rounded up to whole seconds.
+    /// A hold that reserves `amount` for `timeout`, which is rounded up to whole seconds.
     pub fn hold(debit: AccountId, credit: AccountId, amount: u64, timeout: Duration) -> Self {
         let timeout_seconds = timeout
             .as_nanos()
@@ -128,9 +128,7 @@ impl Transfer {
         }
     }
 
-    /// Gives it an ID of your own, such as the payment's UETR, and no date. Sent again after that
-    /// ID has left the window, it is paid again, unless you use
-    /// [`Client::resubmit`](crate::Client::resubmit).
+    /// Sets an ID of your own, such as the payment's UETR.
     pub fn with_id(self, id: Uuid) -> Self {
         Self {
             id,
@@ -149,7 +147,7 @@ impl Transfer {
         }
     }
 
-    /// Gives it a text for statements.
+    /// Sets the text that appears in statements.
     pub fn with_reference(self, reference: impl Into<String>) -> Self {
         Self {
             reference: reference.into(),
@@ -157,7 +155,8 @@ impl Transfer {
         }
     }
 
-    /// Chains it to the next transfer of the same call: all of a chain are accepted, or none.
+    /// Chains this transfer to the next one in the same call. Either all transfers of a chain are
+    /// accepted, or none.
     pub fn linked(self) -> Self {
         Self {
             linked: true,
@@ -165,7 +164,7 @@ impl Transfer {
         }
     }
 
-    /// Checks the rules of form, as sending it would.
+    /// Validates the transfer's fields. Sending it does this too.
     pub fn check(&self) -> Result<()> {
         require(!self.id.is_nil(), "a transfer's ID cannot be nil")?;
         require(
@@ -276,7 +275,7 @@ pub(crate) fn id_to_wire(id: Uuid) -> String {
     api::id::format(id.as_u128())
 }
 
-/// An absent ID is nil.
+/// Parses an ID from a message. An empty string is the nil UUID.
 pub(crate) fn id_from_wire(text: &str) -> Option<Uuid> {
     if text.is_empty() {
         Some(Uuid::nil())

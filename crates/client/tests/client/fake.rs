@@ -1,7 +1,8 @@
-//! Replicas that misbehave on cue, which real ones cannot be made to do at a chosen instant.
+//! Fake replicas that fail according to a script, which real ones cannot be made to do at a chosen
+//! moment.
 //!
-//! They speak real gRPC on loopback and share one log. Each request runs once under its name, and a
-//! transfer of [`TOO_MUCH`] is refused; there are no other rules.
+//! They serve real gRPC on loopback, and share one log. Each request runs once per client ID and
+//! number, and a few special amounts produce errors. There are no other ledger rules.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -22,38 +23,42 @@ use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
+/// A transfer of this amount is refused for insufficient funds.
 pub const TOO_MUCH: u64 = 999;
-/// A transfer of this amount is malformed by a rule that the client does not know.
+/// A transfer of this amount is rejected as invalid, by a rule that the client does not check.
 pub const UNHEARD_OF: u64 = 666;
 
-/// A transfer of this amount has a duplicate ID, whose owner no look-up finds.
+/// A transfer of this amount is reported as a duplicate ID, and no look-up finds the original.
 pub const SENT_BEFORE: u64 = 555;
 
-/// What a replica does with a write, a look-up, a statement, or with the next message of a feed.
+/// One step of a replica's script: how it handles the next write, look-up, statement or feed
+/// message.
 #[derive(Clone, Copy)]
 pub enum Cue {
     Answer,
     AnswerAfter(Duration),
     Fail(ErrorCode),
     RunThenFail(ErrorCode),
-    /// Runs a write, and from then on answers nothing at all.
+    /// Runs a write, and then answers nothing at all, including that write.
     RunThenFreeze,
-    /// Runs a write, ends its call with an error, and from then on answers nothing at all.
+    /// Runs a write, fails its call, and then answers nothing at all.
     RunThenFailAndFreeze,
-    /// Takes in all the writes of a stream, and answers none.
+    /// Accepts all the writes of a stream, and neither runs nor answers them.
     Swallow,
 }
 
+/// The state that all the fake replicas share.
 #[derive(Default)]
 pub struct Shared {
     pub log: watch::Sender<Vec<Transfer>>,
     answers: Mutex<HashMap<(String, u64), WriteResponse>>,
-    /// Each write that arrived: at which replica, and what it was.
+    /// Every write that arrived, with the index of the replica that received it.
     pub heard: Mutex<Vec<(usize, CreateTransfersRequest)>>,
     /// How many connections have been made, to all replicas together.
     pub dials: AtomicUsize,
 }
 
+/// A cluster of fake replicas.
 pub struct Fake {
     pub shared: Arc<Shared>,
     addresses: Vec<String>,
@@ -61,7 +66,7 @@ pub struct Fake {
 }
 
 impl Fake {
-    /// One replica for each script. Once its script is over, a replica answers.
+    /// Starts one replica for each script. After its script has ended, a replica answers normally.
     pub async fn start(scripts: &[&[Cue]]) -> Self {
         let (shared, mut addresses, mut replicas) =
             (Arc::<Shared>::default(), Vec::new(), Vec::new());
@@ -89,12 +94,12 @@ impl Fake {
         }
     }
 
-    /// What it was asked while frozen stays unanswered.
+    /// Freezes or thaws a replica. Calls that arrive while it is frozen are never answered.
     pub fn set_frozen(&self, replica: usize, frozen: bool) {
         *self.replicas[replica].0.frozen.lock() = frozen;
     }
 
-    /// What its status says from now on.
+    /// Sets what a replica's status reports from now on.
     pub fn set_status(&self, replica: usize, role: Role, trouble: &str) {
         *self.replicas[replica].0.status.lock() = GetStatusResponse {
             role: role.into(),
@@ -115,7 +120,7 @@ impl Fake {
         .unwrap()
     }
 
-    /// Where each write arrived, and its request number.
+    /// The replica and the request number of each write that arrived.
     pub fn heard(&self) -> Vec<(usize, u64)> {
         self.shared
             .heard
@@ -125,6 +130,7 @@ impl Fake {
             .collect()
     }
 
+    /// The amounts of the transfers in the log.
     pub fn amounts(&self) -> Vec<u64> {
         self.shared
             .log
@@ -135,7 +141,7 @@ impl Fake {
     }
 }
 
-/// An address that leads to `server`.
+/// Starts a proxy to `server` that counts connections, and returns its address.
 async fn count_dials(server: SocketAddr, shared: Arc<Shared>) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -206,7 +212,7 @@ impl Replica {
         self.on_cue(|| self.0.shared.run(request)).await
     }
 
-    /// The entry after `position`, once there is one.
+    /// Waits for the entry after `position`, and returns it as the script directs.
     async fn entry_after(self, position: u64) -> Result<ReadLogResponse, ConnectError> {
         let mut log = self.0.shared.log.subscribe();
         let transfer = log
@@ -271,7 +277,7 @@ impl Shared {
     }
 }
 
-/// A call with one answer, which is empty.
+/// Implements unary calls that return an empty response.
 macro_rules! empty_answer {
     ($($call:ident($request:ty) -> $response:ty;)*) => {$(
         async fn $call<'a>(

@@ -1,4 +1,5 @@
-//! The client against replicas that fail on cue. The `mendlog` crate tests it against real ones.
+//! Tests of the client against [`fake`] replicas that fail on a script. The `mendlog` crate tests
+//! it against real ones.
 
 mod fake;
 mod outage;
@@ -20,7 +21,8 @@ fn of(amount: u64) -> Transfer {
     Transfer::new(AccountId(1), AccountId(2), amount)
 }
 
-/// For tests that count attempts, which a busy machine must not be able to add to.
+/// Options with a very long attempt timeout, so that a busy machine cannot add retries to a test
+/// that counts them.
 fn patient() -> Options {
     Options {
         patience: Duration::from_secs(60),
@@ -154,7 +156,7 @@ async fn a_write_without_an_answer_is_unknown_until_it_is_resolved() {
     let Err(Error::Unknown(write)) = second else {
         panic!("{second:?}")
     };
-    // Failing to find out does not make it any less likely to have run.
+    // A failed attempt to resolve the write must still report an unknown outcome.
     assert!(matches!(
         hasty.resolve(&write).await,
         Err(Error::Unknown(_))
@@ -170,7 +172,7 @@ async fn a_write_without_an_answer_is_unknown_until_it_is_resolved() {
 
 #[tokio::test]
 async fn a_write_whose_deadline_comes_between_two_streams_is_unknown() {
-    // The stream ends after the write has run. The replica is then silent, so no new stream can be
+    // The stream fails after the write has run. The replica then freezes, so no new stream can be
     // opened.
     let fake = Fake::start(&[&[Cue::RunThenFailAndFreeze]]).await;
     let client = fake.client(patient());
@@ -216,7 +218,7 @@ async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
 
 #[tokio::test]
 async fn a_write_that_no_replica_heard_is_known_not_to_have_run() {
-    // Like a frozen process, it takes connections and says nothing.
+    // Like a frozen process, this listener accepts connections and never answers.
     let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let addresses = [
         mute.local_addr().unwrap().to_string(),

@@ -1,4 +1,5 @@
-//! A client must not make an outage worse, and should leave no trace of one.
+//! Tests that a client does not make an outage worse with connections or resends, and that it
+//! returns to its home replica afterwards.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -135,7 +136,8 @@ async fn unknown_outcomes_share_the_stream_and_do_not_each_make_a_call() {
     let brief = client.with_deadline(SOON);
     let answers = join_all((0..100).map(|_| brief.pay(of(5)))).await;
 
-    // First while the answer is still due, and then when the request must be sent again.
+    // Resolve twice: first while the original request is still in flight, and then when it has to
+    // be resent.
     for _ in 0..2 {
         let resolved = join_all(answers.iter().map(async |answer| match answer {
             Err(Error::Unknown(write)) => client.resolve(write).await.unwrap().first_position,

@@ -1,5 +1,5 @@
-//! A bank that is over its share, or its rate, waits where it is. Only a replica that is in trouble
-//! is left.
+//! Tests that a client stays with a replica that is queuing or rate-limiting its writes, and leaves
+//! only one that is failing.
 
 use std::time::Duration;
 
@@ -10,10 +10,11 @@ use mendlog_client::api::Role;
 use crate::fake::{Cue, Fake};
 use crate::{of, patient};
 
-/// As long as a write can wait in a replica's queue and then in the primary's.
+/// The longest that a write can wait in a replica's queue and then in the primary's.
 const QUEUED: Duration = Duration::from_millis(1500);
 
-/// Without its status, a replica would be left after 1.2 s.
+/// With these options, a replica that did not report a healthy status would be abandoned after 1.2
+/// s.
 fn options() -> Options {
     Options {
         patience: Duration::from_millis(400),
