@@ -7,8 +7,6 @@ use std::str::FromStr;
 use mendlog_api as api;
 use serde::{Deserialize, Serialize};
 
-use crate::error::{Result, require};
-
 /// An account number. It is never 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AccountId(pub u64);
@@ -57,22 +55,6 @@ impl Account {
             overdraft_limit,
             ..self
         }
-    }
-
-    /// Validates the account's fields. Sending it does this too.
-    pub fn check(&self) -> Result<()> {
-        require(self.id.0 != 0, "an account's ID cannot be 0")?;
-        require(self.bank != 0, "the bank cannot be 0")?;
-        let capitals =
-            self.currency.len() == 3 && self.currency.bytes().all(|c| c.is_ascii_uppercase());
-        require(
-            capitals,
-            "the currency must be three capital letters, such as GBP",
-        )?;
-        require(
-            i64::try_from(self.overdraft_limit).is_ok(),
-            "the overdraft limit must be below 2^63",
-        )
     }
 
     pub(crate) fn to_wire(&self) -> api::Account {

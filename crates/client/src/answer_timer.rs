@@ -19,24 +19,24 @@ const MARGIN: u32 = 2;
 /// The latest measurement of a stream's latency.
 #[derive(Default)]
 pub(crate) struct AnswerTimer {
-    answers_take: Duration,
+    latency: Duration,
     /// The request that is being timed, one at a time: its number, and when it was sent.
     timed: Option<(u64, Instant)>,
 }
 
 impl AnswerTimer {
     /// Fails the payments that are too late to send, and returns the next request to send, if any.
-    pub fn take_off(&mut self, batcher: &mut Batcher, now: Instant) -> Option<Arc<Request>> {
-        batcher.turn_back(self.answers_take * MARGIN, now);
-        let request = batcher.take_off()?;
+    pub fn send_next(&mut self, batcher: &mut Batcher, now: Instant) -> Option<Arc<Request>> {
+        batcher.fail_too_late(self.latency * MARGIN, now);
+        let request = batcher.send_next()?;
         self.timed.get_or_insert((request.number, now));
         Some(request)
     }
 
     /// Ends the measurement if `number` is the request that is being timed.
     pub fn on_answer(&mut self, number: u64, now: Instant) {
-        if let Some((_, left_at)) = self.timed.take_if(|(timed, _)| *timed == number) {
-            self.answers_take = now - left_at;
+        if let Some((_, sent_at)) = self.timed.take_if(|(timed, _)| *timed == number) {
+            self.latency = now - sent_at;
         }
     }
 }
@@ -49,7 +49,7 @@ mod tests {
 
     use super::*;
     use crate::batcher::tests::answer;
-    use crate::batcher::{Caller, Order, Payment};
+    use crate::batcher::{Caller, Command, Payment};
     use crate::request::Numbering;
     use crate::{AccountId, Error, Options, Transfer};
 
@@ -63,39 +63,40 @@ mod tests {
             ..Options::default()
         };
         let mut batcher = Batcher::new(Arc::new(Numbering::new()), &options);
-        let (mut timer, mut flying, mut callers) =
+        let (mut timer, mut in_flight, mut callers) =
             (AnswerTimer::default(), VecDeque::new(), Vec::new());
         for tick in 0..1300 {
             let now = Instant::now();
             batcher.expire(now, &Error::Unavailable("too late".to_owned()));
-            while let Some((_, number)) = flying.pop_front_if(|(due, _)| *due <= tick) {
+            while let Some((_, number)) = in_flight.pop_front_if(|(due, _)| *due <= tick) {
                 answer(&mut batcher, number);
                 timer.on_answer(number, now);
             }
             if tick < 1000 {
-                let (reply, told) = oneshot::channel();
+                let (reply, answered) = oneshot::channel();
                 let transfers = vec![Transfer::new(AccountId(1), AccountId(2), 3)];
-                batcher.push(Order::Pay(Payment {
+                batcher.push(Command::Pay(Payment {
                     transfers,
                     caller: Caller::new(Duration::from_secs(1), reply),
                 }));
-                callers.push(told);
+                callers.push(answered);
             }
-            let sent = std::iter::from_fn(|| timer.take_off(&mut batcher, now));
-            flying.extend(sent.map(|request| (tick + 20, request.number)));
+            let sent = std::iter::from_fn(|| timer.send_next(&mut batcher, now));
+            in_flight.extend(sent.map(|request| (tick + 20, request.number)));
             tokio::time::advance(Duration::from_millis(5)).await;
         }
 
-        let told: Vec<_> = callers
+        let answered: Vec<_> = callers
             .iter_mut()
-            .map(|told| told.try_recv().unwrap())
+            .map(|answered| answered.try_recv().unwrap())
             .collect();
         assert_eq!(
-            told.iter()
-                .filter(|told| matches!(told, Err(Error::Unknown(_))))
+            answered
+                .iter()
+                .filter(|answered| matches!(answered, Err(Error::Unknown(_))))
                 .count(),
             0
         );
-        assert!(told.iter().filter(|told| told.is_ok()).count() >= 500);
+        assert!(answered.iter().filter(|answered| answered.is_ok()).count() >= 500);
     }
 }

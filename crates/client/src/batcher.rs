@@ -33,7 +33,7 @@ const WINDOW_AFTER_FAILURE: usize = 32;
 /// How much each answer grows the window, unless the last failure was overload. After a fail-over a
 /// busy bank has thousands of payments waiting, and merely doubling would take eight round trips to
 /// send them.
-const BRISK_GROWTH: usize = 7;
+const FAST_GROWTH: usize = 7;
 
 /// A caller that is waiting for an answer, and its deadline.
 pub(crate) struct Caller {
@@ -65,7 +65,7 @@ impl Caller {
         now + answer.min(self.time_allowed / 2) < self.deadline
     }
 
-    fn tell(self, answer: Result<Answered>) {
+    fn respond(self, answer: Result<Answered>) {
         // Ignore the error: the caller may have dropped its future.
         let _ = self.reply.send(answer);
     }
@@ -78,7 +78,7 @@ pub(crate) struct Payment {
 }
 
 /// A command from a [`Client`](crate::Client) to its pipeline.
-pub(crate) enum Order {
+pub(crate) enum Command {
     /// Send new transfers.
     Pay(Payment),
     /// Resend a write whose outcome is unknown. It must be one of this client's own requests,
@@ -110,7 +110,7 @@ impl InflightRequest {
     /// them.
     pub fn complete(self, answer: Result<Receipts>) {
         for (items, caller) in self.shares {
-            caller.tell(match &answer {
+            caller.respond(match &answer {
                 Ok(receipts) => Ok(Answered {
                     request: self.request.clone(),
                     receipts: receipts.slice(items.clone()),
@@ -128,12 +128,12 @@ pub(crate) struct Batcher {
     merge: bool,
     waiting: VecDeque<Payment>,
     /// Requests that must be sent again, by request number.
-    grounded: BTreeMap<u64, InflightRequest>,
+    to_resend: BTreeMap<u64, InflightRequest>,
     /// Requests that have been sent on the current stream, by request number.
-    flying: BTreeMap<u64, InflightRequest>,
-    items_flying: usize,
+    in_flight: BTreeMap<u64, InflightRequest>,
+    items_in_flight: usize,
     /// Whether the current stream has answered any request.
-    proven: bool,
+    stream_has_answered: bool,
     /// The most requests that may be in flight. Overload halves it, any other failure cuts it to
     /// [`WINDOW_AFTER_FAILURE`], and each answer grows it.
     window: usize,
@@ -151,12 +151,12 @@ impl Batcher {
             numbering,
             merge: options.merge,
             waiting: VecDeque::new(),
-            grounded: BTreeMap::new(),
-            flying: BTreeMap::new(),
-            items_flying: 0,
-            proven: false,
+            to_resend: BTreeMap::new(),
+            in_flight: BTreeMap::new(),
+            items_in_flight: 0,
+            stream_has_answered: false,
             window,
-            growth: BRISK_GROWTH,
+            growth: FAST_GROWTH,
             max_window: window,
             next_deadline: None,
         }
@@ -164,20 +164,20 @@ impl Batcher {
 
     /// Whether nothing is waiting or unanswered.
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.grounded.is_empty() && self.flying.is_empty()
+        self.waiting.is_empty() && self.to_resend.is_empty() && self.in_flight.is_empty()
     }
 
     /// The number of items in the oldest request in flight, if there is one.
-    pub fn oldest_flying(&self) -> Option<usize> {
-        self.flying
+    pub fn oldest_in_flight(&self) -> Option<usize> {
+        self.in_flight
             .first_key_value()
-            .map(|(_, flight)| flight.request.len())
+            .map(|(_, inflight)| inflight.request.len())
     }
 
     /// Whether `request` is in flight on a stream that has not answered anything yet, and so may be
     /// dead.
-    pub fn is_stranded(&self, request: &Request) -> bool {
-        !self.proven && self.flying.contains_key(&request.number)
+    pub fn is_on_silent_stream(&self, request: &Request) -> bool {
+        !self.stream_has_answered && self.in_flight.contains_key(&request.number)
     }
 
     /// When [`Self::expire`] must next be called.
@@ -186,16 +186,16 @@ impl Batcher {
     }
 
     /// Queues a command.
-    pub fn push(&mut self, order: Order) {
-        let (Order::Pay(Payment { caller, .. }) | Order::Resolve(_, caller)) = &order;
+    pub fn push(&mut self, command: Command) {
+        let (Command::Pay(Payment { caller, .. }) | Command::Resolve(_, caller)) = &command;
         let deadline = caller.latest();
         self.next_deadline = Some(
             self.next_deadline
                 .map_or(deadline, |next| next.min(deadline)),
         );
-        match order {
-            Order::Pay(payment) => self.waiting.push_back(payment),
-            Order::Resolve(write, caller) => self
+        match command {
+            Command::Pay(payment) => self.waiting.push_back(payment),
+            Command::Resolve(write, caller) => self
                 .request_of(write.request)
                 .shares
                 .push((write.items, caller)),
@@ -205,10 +205,10 @@ impl Batcher {
     /// The entry for `request`, which is queued for resending unless it is in flight or queued
     /// already. So a request is resent once, however many callers resolve it.
     fn request_of(&mut self, request: Arc<Request>) -> &mut InflightRequest {
-        match self.flying.get_mut(&request.number) {
-            Some(flight) => flight,
+        match self.in_flight.get_mut(&request.number) {
+            Some(inflight) => inflight,
             None => self
-                .grounded
+                .to_resend
                 .entry(request.number)
                 .or_insert(InflightRequest {
                     request,
@@ -219,36 +219,37 @@ impl Batcher {
 
     /// Fails the payments at the front of the queue that would miss their deadlines if answers take
     /// `answer`.
-    pub fn turn_back(&mut self, answer: Duration, now: Instant) {
+    pub fn fail_too_late(&mut self, answer: Duration, now: Instant) {
         while let Some(late) = self
             .waiting
             .pop_front_if(|next| !next.caller.has_time_for(answer, now))
         {
             let why =
                 "it waited so long that no answer could have come in time, so it was not sent";
-            late.caller.tell(Err(Error::Unavailable(why.to_owned())));
+            late.caller.respond(Err(Error::Unavailable(why.to_owned())));
         }
     }
 
     /// Whether there is something to send, and room for it in the window.
-    pub fn can_take_off(&self) -> bool {
-        let has_room = self.flying.len() < self.window && self.items_flying < MAX_ITEMS_IN_FLIGHT;
-        has_room && !(self.grounded.is_empty() && self.waiting.is_empty())
+    pub fn can_send(&self) -> bool {
+        let has_room =
+            self.in_flight.len() < self.window && self.items_in_flight < MAX_ITEMS_IN_FLIGHT;
+        has_room && !(self.to_resend.is_empty() && self.waiting.is_empty())
     }
 
     /// Takes the next request to send, and counts it as in flight. Resends go first.
-    pub fn take_off(&mut self) -> Option<Arc<Request>> {
-        if !self.can_take_off() {
+    pub fn send_next(&mut self) -> Option<Arc<Request>> {
+        if !self.can_send() {
             return None;
         }
-        let flight = self
-            .grounded
+        let inflight = self
+            .to_resend
             .pop_first()
-            .map(|(_, flight)| flight)
+            .map(|(_, inflight)| inflight)
             .or_else(|| self.build_request())?;
-        let request = flight.request.clone();
-        self.items_flying += request.len();
-        self.flying.insert(request.number, flight);
+        let request = inflight.request.clone();
+        self.items_in_flight += request.len();
+        self.in_flight.insert(request.number, inflight);
         Some(request)
     }
 
@@ -274,16 +275,16 @@ impl Batcher {
 
     /// Completes the request that `wire` answers, and grows the window.
     pub fn answer(&mut self, wire: &WriteResponseView) -> Result<(), Failure> {
-        let flight = self
-            .flying
+        let inflight = self
+            .in_flight
             .get(&wire.request_number)
-            .ok_or_else(Failure::nonsense)?;
+            .ok_or_else(Failure::bad_answer)?;
         let receipts =
-            Receipts::from_wire(wire, flight.request.len()).ok_or_else(Failure::nonsense)?;
-        self.items_flying -= receipts.outcomes.len();
-        self.proven = true;
+            Receipts::from_wire(wire, inflight.request.len()).ok_or_else(Failure::bad_answer)?;
+        self.items_in_flight -= receipts.outcomes.len();
+        self.stream_has_answered = true;
         self.window = self.max_window.min(self.window + self.growth);
-        self.flying
+        self.in_flight
             .remove(&wire.request_number)
             .expect("it was just seen")
             .complete(Ok(receipts));
@@ -294,51 +295,54 @@ impl Batcher {
     /// shrinks the window.
     pub fn requeue(&mut self, overloaded: bool) {
         (self.window, self.growth) = match overloaded {
-            true => ((self.flying.len() / 2).max(1), 1),
-            false => (self.window.min(WINDOW_AFTER_FAILURE), BRISK_GROWTH),
+            true => ((self.in_flight.len() / 2).max(1), 1),
+            false => (self.window.min(WINDOW_AFTER_FAILURE), FAST_GROWTH),
         };
-        self.grounded.extend(std::mem::take(&mut self.flying));
-        self.items_flying = 0;
-        self.proven = false;
+        self.to_resend.extend(std::mem::take(&mut self.in_flight));
+        self.items_in_flight = 0;
+        self.stream_has_answered = false;
     }
 
     /// Removes the requests that are queued for resending.
-    pub fn take_grounded(&mut self) -> Vec<InflightRequest> {
-        std::mem::take(&mut self.grounded).into_values().collect()
+    pub fn take_resends(&mut self) -> Vec<InflightRequest> {
+        std::mem::take(&mut self.to_resend).into_values().collect()
     }
 
     /// Fails every payment that has not been sent.
     pub fn fail_waiting(&mut self, error: &Error) {
         self.waiting
             .drain(..)
-            .for_each(|payment| payment.caller.tell(Err(error.clone())));
+            .for_each(|payment| payment.caller.respond(Err(error.clone())));
     }
 
     /// Fails each caller whose deadline has passed, with `cause`.
     pub fn expire(&mut self, now: Instant, cause: &Error) {
         let mut waiting = Vec::from(std::mem::take(&mut self.waiting));
         for payment in waiting.extract_if(.., |payment| payment.caller.deadline <= now) {
-            payment.caller.tell(Err(cause.clone()));
+            payment.caller.respond(Err(cause.clone()));
         }
         self.waiting = waiting.into();
 
-        for InflightRequest { request, shares } in
-            self.grounded.values_mut().chain(self.flying.values_mut())
+        for InflightRequest { request, shares } in self
+            .to_resend
+            .values_mut()
+            .chain(self.in_flight.values_mut())
         {
             for (items, caller) in shares.extract_if(.., |(_, caller)| caller.deadline <= now) {
-                caller.tell(Err(request.in_doubt(items, cause.clone())));
+                caller.respond(Err(request.in_doubt(items, cause.clone())));
             }
         }
         // Do not resend a request that nobody waits for. One that is in flight stays, because its
         // answer may still arrive.
-        self.grounded.retain(|_, flight| !flight.shares.is_empty());
+        self.to_resend
+            .retain(|_, inflight| !inflight.shares.is_empty());
 
-        let in_flights = self
-            .grounded
+        let request_deadlines = self
+            .to_resend
             .values()
-            .chain(self.flying.values())
+            .chain(self.in_flight.values())
             .filter_map(InflightRequest::deadline);
-        self.next_deadline = in_flights
+        self.next_deadline = request_deadlines
             .chain(self.waiting.iter().map(|one| one.caller.latest()))
             .min();
     }
@@ -358,10 +362,10 @@ pub(crate) mod tests {
         Batcher::new(Arc::new(Numbering::new()), &options)
     }
 
-    pub fn payment(transfers: usize) -> Order {
+    pub fn payment(transfers: usize) -> Command {
         let caller = Caller::new(Duration::from_secs(60), oneshot::channel().0);
         let transfers = vec![Transfer::new(AccountId(1), AccountId(2), 3); transfers];
-        Order::Pay(Payment { transfers, caller })
+        Command::Pay(Payment { transfers, caller })
     }
 
     pub fn answer(batcher: &mut Batcher, request_number: u64) {
@@ -380,10 +384,10 @@ pub(crate) mod tests {
     fn rounds_after(overloaded: bool) -> [usize; 4] {
         let mut batcher = unmerged();
         (0..20_000).for_each(|_| batcher.push(payment(1)));
-        (0..100).for_each(|_| drop(batcher.take_off()));
+        (0..100).for_each(|_| drop(batcher.send_next()));
         batcher.requeue(overloaded);
         [(); 4].map(|()| {
-            let sent: Vec<_> = std::iter::from_fn(|| batcher.take_off()).collect();
+            let sent: Vec<_> = std::iter::from_fn(|| batcher.send_next()).collect();
             sent.iter()
                 .for_each(|request| answer(&mut batcher, request.number));
             sent.len()
@@ -391,7 +395,7 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn a_backlog_leaves_briskly_after_a_fail_over_and_warily_after_overload() {
+    fn a_backlog_is_sent_quickly_after_a_fail_over_and_slowly_after_overload() {
         assert_eq!(rounds_after(false), [32, 256, 2048, 16_384]);
         assert_eq!(rounds_after(true), [50, 100, 200, 400]);
     }

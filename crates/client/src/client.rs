@@ -6,13 +6,13 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use mendlog_api::{self as api, MAX_ITEMS};
+use mendlog_api as api;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use uuid::Uuid;
 
-use crate::batcher::{Caller, Order, Payment};
+use crate::batcher::{Caller, Command, Payment};
 use crate::error::require;
 use crate::idempotency::{Owners, chains, duplicate_ids};
 use crate::link::{Address, Failure, Services};
@@ -20,6 +20,7 @@ use crate::pipeline::Pipeline;
 use crate::request::{Answered, Items, Numbering};
 use crate::route::{CallKind, Route};
 use crate::transfer::{date_now, id_from_wire, id_to_wire, nanos_since_1970};
+use crate::validation::{check_all, check_count, check_transfers};
 use crate::{
     Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome,
     Receipt, Receipts, Result, Stats, Transfer, Unresolved,
@@ -40,7 +41,7 @@ const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
 pub struct Client {
     route: Arc<Route>,
     numbering: Arc<Numbering>,
-    pipeline: mpsc::UnboundedSender<Order>,
+    pipeline: mpsc::UnboundedSender<Command>,
     deadline: Duration,
 }
 
@@ -146,7 +147,7 @@ impl Client {
         check_transfers(&transfers)?;
         let due = self.due();
         let answered = self
-            .order(|caller| Order::Pay(Payment { transfers, caller }))
+            .command(|caller| Command::Pay(Payment { transfers, caller }))
             .await?;
         self.with_first_outcomes(answered, due).await
     }
@@ -249,8 +250,8 @@ impl Client {
     /// Sends a write as a unary call, bypassing the pipeline.
     async fn write(&self, items: Items) -> Result<Receipts> {
         let request = self.numbering.request(items);
-        request
-            .call(&self.route, self.due())
+        self.route
+            .write(&request, self.due())
             .await
             .map_err(|gave_up| match gave_up.may_have_run {
                 true => request.in_doubt(0..request.len(), gave_up.error),
@@ -266,11 +267,11 @@ impl Client {
         // Prefer the stream. An outage can leave thousands of writes to resolve, and unary calls
         // are limited to a few at a time.
         let answer = if self.numbering.streams(&write.request) {
-            self.order(|caller| Order::Resolve(Box::new(write.clone()), caller))
+            self.command(|caller| Command::Resolve(Box::new(write.clone()), caller))
                 .await
                 .map(|answered| answered.receipts)
         } else {
-            let answer = write.request.call(&self.route, due).await;
+            let answer = self.route.write(&write.request, due).await;
             answer
                 .map(|receipts| receipts.slice(write.items.clone()))
                 .map_err(|gave_up| gave_up.error)
@@ -371,7 +372,7 @@ impl Client {
             };
             let answer = services.ledger.get_statement(request).await?;
             let page = answer.view();
-            let entries = Entry::all_from_wire(&page.entries).ok_or_else(Failure::nonsense)?;
+            let entries = Entry::all_from_wire(&page.entries).ok_or_else(Failure::bad_answer)?;
             Ok(Statement {
                 position: page.position,
                 account: AccountState::from_wire(&page.account),
@@ -431,9 +432,9 @@ impl Client {
         };
         let transfers = &transfers[items.clone()];
         let ids = duplicate_ids(transfers, &receipts);
-        let hurried = self.with_deadline(due.saturating_duration_since(Instant::now()));
+        let with_time_left = self.with_deadline(due.saturating_duration_since(Instant::now()));
         // Box the look-up, to keep the future of an ordinary payment small.
-        let cause = match Box::pin(hurried.transfers_from(Sender::Own, &ids))
+        let cause = match Box::pin(with_time_left.transfers_from(Sender::Own, &ids))
             .await
             .map(Owners::new)
         {
@@ -485,18 +486,18 @@ impl Client {
                 .map(|id| id_from_wire(id))
                 .collect();
             Ok(Found {
-                entries: Entry::all_from_wire(&found.entries).ok_or_else(Failure::nonsense)?,
-                not_in_window: not_in_window.ok_or_else(Failure::nonsense)?,
+                entries: Entry::all_from_wire(&found.entries).ok_or_else(Failure::bad_answer)?,
+                not_in_window: not_in_window.ok_or_else(Failure::bad_answer)?,
                 window_start: found.window_start,
             })
         })
         .await
     }
 
-    async fn order(&self, order: impl FnOnce(Caller) -> Order) -> Result<Answered> {
+    async fn command(&self, command: impl FnOnce(Caller) -> Command) -> Result<Answered> {
         let (reply, answer) = oneshot::channel();
         self.pipeline
-            .send(order(Caller::new(self.deadline, reply)))
+            .send(command(Caller::new(self.deadline, reply)))
             .map_err(|_| Error::Unavailable("the client's runtime has shut down".to_owned()))?;
         answer
             .await
@@ -517,32 +518,4 @@ impl Client {
     fn due(&self) -> Instant {
         Instant::now() + self.deadline
     }
-}
-
-fn check_count(items: usize) -> Result<()> {
-    require(
-        (1..=MAX_ITEMS).contains(&items),
-        "a call must be about 1 to 10,000 items",
-    )
-}
-
-fn check_transfers(transfers: &[Transfer]) -> Result<()> {
-    check_all(transfers, Transfer::check)?;
-    require(
-        transfers.last().is_some_and(|last| !last.linked),
-        "the last transfer cannot be linked",
-    )
-}
-
-/// Validates items before they are sent, so that one caller's mistake cannot fail a request that is
-/// shared with other callers.
-fn check_all<T>(items: &[T], check: impl Fn(&T) -> Result<()>) -> Result<()> {
-    check_count(items.len())?;
-    items
-        .iter()
-        .enumerate()
-        .try_for_each(|(index, item)| match check(item) {
-            Err(error) if items.len() > 1 => Err(Error::Invalid(format!("item {index}: {error}"))),
-            checked => checked,
-        })
 }

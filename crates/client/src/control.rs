@@ -6,8 +6,6 @@ use std::fmt;
 use mendlog_api as api;
 use serde::Serialize;
 
-use crate::error::{Result, require};
-
 /// An administrative instruction, which is logged like any other write. Most are sent by the
 /// operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -110,30 +108,6 @@ pub struct LimitValue {
 }
 
 impl Control {
-    /// Validates the control's fields. Sending it does this too.
-    pub fn check(&self) -> Result<()> {
-        require(
-            !matches!(self, Self::SetIdWindow { .. } | Self::MoveHorizon { .. }),
-            "only the cluster can change the ID window",
-        )?;
-        require(
-            !matches!(self, Self::Restored { .. }),
-            "only `mendlog restore` can log a restore",
-        )?;
-        require(
-            !matches!(self, Self::Archived { .. }),
-            "only the cluster can log that history is archived",
-        )?;
-        let Self::SetLimit { bank, limit, .. } = *self else {
-            return Ok(());
-        };
-        require(bank != Some(0), "a bank's number cannot be 0")?;
-        require(
-            bank.is_none() || limit != Limit::TotalOpenHolds,
-            "the limit on all banks' holds together cannot be set for one bank",
-        )
-    }
-
     pub(crate) fn to_wire(&self) -> api::Control {
         let kind = match self.clone() {
             Self::SetLimit { bank, limit, value } => api::SetLimit {

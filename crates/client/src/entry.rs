@@ -1,4 +1,4 @@
-//! What the ledger says back: outcomes, receipts, and the entries of its log.
+//! The ledger's answers: the outcome and receipt of each item of a write, and the entries of its log.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -9,7 +9,7 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use crate::transfer::id_from_wire;
-use crate::{Account, Control, Error, Result, Transfer};
+use crate::{Account, Control, Transfer};
 
 /// The ledger's final decision on one account or transfer. `Display` gives a short explanation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -90,19 +90,6 @@ pub struct Receipt {
     pub earlier: bool,
 }
 
-impl Receipt {
-    /// Returns the position if the item was accepted, and otherwise [`Error::Refused`] or
-    /// [`Error::IdConflict`].
-    pub fn accepted(self) -> Result<u64> {
-        match self.outcome {
-            Outcome::Accepted => Ok(self.position),
-            Outcome::DuplicateId => Err(Error::IdConflict(self)),
-            Outcome::TooOld => Err(Error::TooOld(self)),
-            _ => Err(Error::Refused(self)),
-        }
-    }
-}
-
 /// The durable answer for each item of a call, in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "some of the items may have been refused"]
@@ -135,21 +122,6 @@ impl Receipts {
                     earlier: false,
                 },
             })
-    }
-
-    /// Returns the first item's position if all items were accepted.
-    ///
-    /// Otherwise the error is [`Error::IdConflict`] if any item has a conflict, or else
-    /// [`Error::Refused`] for the first item that was refused for a reason other than its chain.
-    /// Items outside that chain may have been accepted, so do not resend them all with new IDs.
-    pub fn all_accepted(&self) -> Result<u64> {
-        let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
-            Outcome::DuplicateId | Outcome::TooOld => 0,
-            Outcome::ChainFailed => 2,
-            Outcome::Accepted => 3,
-            _ => 1,
-        });
-        decisive.map_or(Ok(self.first_position), Receipt::accepted)
     }
 
     /// Replaces the receipt of item `index` with the one from when it was first sent.

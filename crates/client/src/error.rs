@@ -5,8 +5,8 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::Receipt;
 use crate::request::Request;
+use crate::{Outcome, Receipt, Receipts};
 
 /// What the client's calls return.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -86,5 +86,55 @@ pub(crate) fn require(holds: bool, rule: &str) -> Result<()> {
         Ok(())
     } else {
         Err(Error::Invalid(rule.to_owned()))
+    }
+}
+
+impl Request {
+    /// The error for the caller that owns `items`, when the request failed with `error` after an
+    /// attempt that may have run.
+    pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
+        let cause = match error {
+            // Validation is deterministic, so no earlier attempt can have run either.
+            Error::Invalid(_) => return error,
+            Error::Unavailable(cause) => cause,
+            // Any other error leaves the outcome unknown. Permission, for example, may have been
+            // withdrawn after an attempt that ran.
+            other => other.to_string(),
+        };
+        Error::Unknown(Unresolved {
+            request: self.clone(),
+            items,
+            cause,
+        })
+    }
+}
+
+impl Receipt {
+    /// Returns the position if the item was accepted, and otherwise [`Error::Refused`] or
+    /// [`Error::IdConflict`].
+    pub fn accepted(self) -> Result<u64> {
+        match self.outcome {
+            Outcome::Accepted => Ok(self.position),
+            Outcome::DuplicateId => Err(Error::IdConflict(self)),
+            Outcome::TooOld => Err(Error::TooOld(self)),
+            _ => Err(Error::Refused(self)),
+        }
+    }
+}
+
+impl Receipts {
+    /// Returns the first item's position if all items were accepted.
+    ///
+    /// Otherwise the error is [`Error::IdConflict`] if any item has a conflict, or else
+    /// [`Error::Refused`] for the first item that was refused for a reason other than its chain.
+    /// Items outside that chain may have been accepted, so do not resend them all with new IDs.
+    pub fn all_accepted(&self) -> Result<u64> {
+        let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
+            Outcome::DuplicateId | Outcome::TooOld => 0,
+            Outcome::ChainFailed => 2,
+            Outcome::Accepted => 3,
+            _ => 1,
+        });
+        decisive.map_or(Ok(self.first_position), Receipt::accepted)
     }
 }

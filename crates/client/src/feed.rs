@@ -179,7 +179,7 @@ impl Feed {
         };
         if let Some(message) = stream.message().await? {
             let page = message.view();
-            let entries = Entry::all_from_wire(&page.entries).ok_or_else(Failure::nonsense)?;
+            let entries = Entry::all_from_wire(&page.entries).ok_or_else(Failure::bad_answer)?;
             self.after = entries
                 .last()
                 .map_or(self.after, |last| last.position)
@@ -209,7 +209,11 @@ impl StallDetector {
         loop {
             sleep(QUIET.min(deadline / 2)).await;
             let began = Instant::now();
-            let limit = began + QUIET + self.retries.patience(route, &AnswerLatency::default(), 0);
+            let limit = began
+                + QUIET
+                + self
+                    .retries
+                    .attempt_timeout(route, &AnswerLatency::default(), 0);
             match timeout_at(limit.min(self.healthy_at + deadline), link.probe()).await {
                 Ok(Ok(())) => {
                     *self = Self {

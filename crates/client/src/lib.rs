@@ -53,6 +53,7 @@ mod replica;
 mod request;
 mod route;
 mod transfer;
+mod validation;
 
 pub use account::{Account, AccountId, AccountState};
 pub use client::{Client, Found, Search, Sender, Statement};

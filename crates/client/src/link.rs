@@ -41,9 +41,9 @@ const PING_INTERVAL: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a reused connection has to answer the opening status call. After that it is presumed
 /// lost, and is replaced.
-const GREETING_LIMIT: Duration = Duration::from_secs(3);
+const REUSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long connecting, the TLS handshake and the opening status call may take together.
-const DIAL_LIMIT: Duration = Duration::from_secs(6);
+const DIAL_TIMEOUT: Duration = Duration::from_secs(6);
 /// After a failed dial, further attempts fail with the same error for up to this long instead of
 /// dialing again.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
@@ -84,19 +84,19 @@ pub(crate) enum Failure {
     /// The connection could not be made, or broke.
     Unreachable(String),
     /// The replica said that it cannot answer now.
-    Unable(String),
+    Unavailable(String),
     /// The replica refused the call because of overload or a rate limit.
     Overloaded(String),
     /// One side rejected the other's certificate. Another replica might accept it.
-    Distrusted(String),
+    Untrusted(String),
     /// Every replica would give this error, and nothing ran.
     Final(Error),
 }
 
 impl Failure {
     /// The failure for a response that this client cannot decode.
-    pub fn nonsense() -> Self {
-        Self::Unable("its answer makes no sense to this version of the client".to_owned())
+    pub fn bad_answer() -> Self {
+        Self::Unavailable("its answer makes no sense to this version of the client".to_owned())
     }
 
     fn transport(error: &dyn StdError) -> Self {
@@ -106,7 +106,7 @@ impl Failure {
         let text = root.to_string();
         // Match on the text, because the HTTP/2 library keeps only the text of a socket's error.
         if text.contains("received fatal alert") || text.contains("invalid peer certificate") {
-            Self::Distrusted(text)
+            Self::Untrusted(text)
         } else {
             Self::Unreachable(text)
         }
@@ -119,10 +119,10 @@ impl Failure {
             Self::Silent(waited) => {
                 Error::Unavailable(format!("{address}: silent for {waited:.0?}"))
             }
-            Self::Unreachable(text) | Self::Unable(text) | Self::Overloaded(text) => {
+            Self::Unreachable(text) | Self::Unavailable(text) | Self::Overloaded(text) => {
                 Error::Unavailable(format!("{address}: {text}"))
             }
-            Self::Distrusted(text) => Error::Denied(format!("{address}: {text}")),
+            Self::Untrusted(text) => Error::Denied(format!("{address}: {text}")),
             Self::Final(error) => error,
         }
     }
@@ -143,9 +143,9 @@ impl From<ConnectError> for Failure {
             ErrorCode::NotFound => Self::Final(Error::NotFound(text)),
             ErrorCode::FailedPrecondition => Self::Final(Error::StaleCursor(text)),
             ErrorCode::PermissionDenied => Self::Final(Error::Denied(text)),
-            ErrorCode::Unauthenticated => Self::Distrusted(text),
+            ErrorCode::Unauthenticated => Self::Untrusted(text),
             ErrorCode::ResourceExhausted => Self::Overloaded(text),
-            ErrorCode::Unavailable | ErrorCode::DataLoss => Self::Unable(text),
+            ErrorCode::Unavailable | ErrorCode::DataLoss => Self::Unavailable(text),
             _ => Self::Unreachable(text),
         }
     }
@@ -176,7 +176,7 @@ impl Link {
 
     /// A new link to the same replica, which reuses this one's connection, or its attempt to open
     /// one.
-    pub fn again(&self) -> Self {
+    pub fn renewed(&self) -> Self {
         let gap = REDIAL_GAP.mul_f32(0.5 + fastrand::f32() / 2.0);
         let (kept, opening) = match self.opened() {
             Some((Ok(services), _)) => (Some(services), OnceLock::new()),
@@ -195,7 +195,7 @@ impl Link {
     /// the caller stops waiting.
     pub async fn open(&self) -> Result<Arc<Services>, Failure> {
         let begin = || {
-            let task = tokio::spawn(reach(
+            let task = tokio::spawn(open_connection(
                 self.address.clone(),
                 self.tls.clone(),
                 self.kept.clone(),
@@ -235,14 +235,18 @@ impl Link {
     }
 }
 
-async fn reach(address: Address, tls: Option<Tls>, kept: Option<Arc<Services>>) -> Opened {
+async fn open_connection(
+    address: Address,
+    tls: Option<Tls>,
+    kept: Option<Arc<Services>>,
+) -> Opened {
     if let Some(services) = kept
-        && let Ok(Ok(())) = timeout(GREETING_LIMIT, services.greet()).await
+        && let Ok(Ok(())) = timeout(REUSE_TIMEOUT, services.check_status()).await
     {
         return (Ok(services), Instant::now());
     }
     (
-        Services::dial(&address, tls.as_ref(), DIAL_LIMIT).await,
+        Services::dial(&address, tls.as_ref(), DIAL_TIMEOUT).await,
         Instant::now(),
     )
 }
@@ -280,7 +284,7 @@ impl Services {
                 transport,
                 trouble: Mutex::default(),
             };
-            services.greet().await?;
+            services.check_status().await?;
             Ok(Arc::new(services))
         });
         timeout(limit, dial)
@@ -301,7 +305,7 @@ impl Services {
             && self.trouble.lock().is_empty()
     }
 
-    async fn greet(&self) -> Result<(), Failure> {
+    async fn check_status(&self) -> Result<(), Failure> {
         self.role().await.map(drop)
     }
 

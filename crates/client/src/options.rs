@@ -18,7 +18,7 @@ pub struct Options {
     /// How long to wait for a silent replica before trying another. The client extends this for
     /// large requests, when answers are usually slow, and for payments at a replica whose status
     /// shows that it is up. The default is 200 ms.
-    pub patience: Duration,
+    pub attempt_timeout: Duration,
     /// Roughly how long the client's first replica must be healthy before the client returns to it.
     /// Returning rebalances the load after a fail-over. The default is 30 s.
     pub return_after: Duration,
@@ -38,7 +38,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             deadline: Duration::from_secs(10),
-            patience: Duration::from_millis(200),
+            attempt_timeout: Duration::from_millis(200),
             return_after: Duration::from_secs(30),
             merge: true,
             max_in_flight: 16,

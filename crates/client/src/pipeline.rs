@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
 use crate::answer_timer::AnswerTimer;
-use crate::batcher::{Batcher, InflightRequest, Order};
+use crate::batcher::{Batcher, Command, InflightRequest};
 use crate::link::{Failure, Link};
 use crate::outbox;
 use crate::request::Numbering;
@@ -24,7 +24,7 @@ use crate::route::{AnswerLatency, Retries, Route};
 /// payments.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(10);
 /// What the timer is set to when nothing is due.
-const IDLE_ALARM: Duration = Duration::from_secs(3600);
+const IDLE_TIMER: Duration = Duration::from_secs(3600);
 
 /// Why the pipeline abandoned its current stream or wait.
 enum Stop {
@@ -43,28 +43,28 @@ pub(crate) struct Pipeline {
     route: Arc<Route>,
     /// Commands from the client. The queue is bounded by the number of callers, since each waits
     /// for its answer or its deadline.
-    orders: mpsc::UnboundedReceiver<Order>,
+    commands: mpsc::UnboundedReceiver<Command>,
     batcher: Batcher,
     retries: Retries,
     /// The average gap between answers while requests are in flight.
-    pace: AnswerLatency,
+    latency: AnswerLatency,
     /// The timer for deadlines and silences. It may fire early but never late, which avoids
     /// resetting it for each payment.
-    alarm: Pin<Box<Sleep>>,
+    timer: Pin<Box<Sleep>>,
     expired_at: Instant,
 }
 
 impl Pipeline {
     /// Starts the task, and returns the sender for its commands.
-    pub fn spawn(route: Arc<Route>, numbering: Arc<Numbering>) -> mpsc::UnboundedSender<Order> {
-        let (sender, orders) = mpsc::unbounded_channel();
+    pub fn spawn(route: Arc<Route>, numbering: Arc<Numbering>) -> mpsc::UnboundedSender<Command> {
+        let (sender, commands) = mpsc::unbounded_channel();
         let pipeline = Self {
             batcher: Batcher::new(numbering, &route.options),
             route,
-            orders,
+            commands,
             retries: Retries::default(),
-            pace: AnswerLatency::default(),
-            alarm: Box::pin(sleep(IDLE_ALARM)),
+            latency: AnswerLatency::default(),
+            timer: Box::pin(sleep(IDLE_TIMER)),
             expired_at: Instant::now(),
         };
         tokio::spawn(pipeline.run());
@@ -74,10 +74,10 @@ impl Pipeline {
     async fn run(mut self) {
         loop {
             if self.batcher.is_empty() {
-                let Some(order) = self.orders.recv().await else {
+                let Some(command) = self.commands.recv().await else {
                     return;
                 };
-                self.batcher.push(order);
+                self.batcher.push(command);
             }
             let (returns, link) = (self.route.returns(), self.route.link());
             let failure = match self.stream(&link, returns).await {
@@ -90,18 +90,18 @@ impl Pipeline {
                 .requeue(matches!(failure, Failure::Overloaded(_)));
             match self.retries.after(failure, &link, &self.route) {
                 Ok(resume) => {
-                    if self.attend(sleep_until(resume)).await.is_err() {
+                    if self.wait_for(sleep_until(resume)).await.is_err() {
                         return;
                     }
                 }
                 Err(error) => {
-                    let flights = self.batcher.take_grounded();
-                    if flights.is_empty() {
+                    let resends = self.batcher.take_resends();
+                    if resends.is_empty() {
                         self.batcher.fail_waiting(&error);
                     }
-                    flights
+                    resends
                         .into_iter()
-                        .for_each(|flight| self.send_alone(flight));
+                        .for_each(|inflight| self.send_unary(inflight));
                     self.retries = Retries::default();
                 }
             }
@@ -111,33 +111,35 @@ impl Pipeline {
     /// Opens a stream over `link`, and serves it until it fails or the client has returned to its
     /// home replica.
     async fn stream(&mut self, link: &Arc<Link>, returns: u64) -> Result<(), Stop> {
-        let (patience, route) = (self.patience(0), self.route.clone());
-        let opened = self.attend(timeout(patience, route.open(link))).await?;
-        let services = opened.map_err(|_| Failure::Silent(patience))??;
+        let (attempt_timeout, route) = (self.attempt_timeout(0), self.route.clone());
+        let opened = self
+            .wait_for(timeout(attempt_timeout, route.open(link)))
+            .await?;
+        let services = opened.map_err(|_| Failure::Silent(attempt_timeout))??;
         let (outbox, mut answers) = outbox::open(&services).await?;
 
         let (mut silent_since, mut timer) = (Instant::now(), AnswerTimer::default());
         let mut stall_timer = pin!(Fuse::terminated());
         loop {
             let now = Instant::now();
-            if self.batcher.oldest_flying().is_none() {
+            if self.batcher.oldest_in_flight().is_none() {
                 silent_since = now;
             }
             if self.route.returns() == returns {
                 outbox.send(std::iter::from_fn(|| {
-                    timer.take_off(&mut self.batcher, now)
+                    timer.send_next(&mut self.batcher, now)
                 }));
-            } else if self.batcher.oldest_flying().is_none() {
+            } else if self.batcher.oldest_in_flight().is_none() {
                 // The client has returned home, and everything sent here is answered, so switching
                 // now resends nothing.
                 return Ok(());
             }
             let oldest = self
                 .batcher
-                .oldest_flying()
+                .oldest_in_flight()
                 .filter(|_| stall_timer.is_terminated());
-            let half_patience = oldest.map(|items| self.patience(items) / 2);
-            self.set_alarm(half_patience.map(|half| silent_since + half));
+            let half_timeout = oldest.map(|items| self.attempt_timeout(items) / 2);
+            self.set_timer(half_timeout.map(|half| silent_since + half));
 
             tokio::select! {
                 biased;
@@ -146,75 +148,76 @@ impl Pipeline {
                     let (answer, now) = (answer?.ok_or_else(ended)?, Instant::now());
                     self.batcher.answer(answer.view())?;
                     timer.on_answer(answer.view().request_number, now);
-                    self.pace.record(now - std::mem::replace(&mut silent_since, now));
+                    self.latency.record(now - std::mem::replace(&mut silent_since, now));
                     self.retries = Retries::default();
                     stall_timer.set(Fuse::terminated());
                 }
                 () = &mut stall_timer => return Err(Failure::Silent(silent_since.elapsed()).into()),
-                () = &mut self.alarm => {
+                () = &mut self.timer => {
                     let now = self.expire();
-                    if let Some(half) = half_patience.filter(|&half| now >= silent_since + half) {
-                        stall_timer.set(Box::pin(route.sit_out(&services, half)).fuse());
+                    if let Some(half) = half_timeout.filter(|&half| now >= silent_since + half) {
+                        stall_timer.set(Box::pin(route.write_timeout(&services, half)).fuse());
                     }
                 }
-                order = self.orders.recv() => self.take_in(order)?,
+                command = self.commands.recv() => self.receive_commands(command)?,
             }
         }
     }
 
     /// Waits for `event`, and meanwhile accepts commands and enforces deadlines.
-    async fn attend<T>(&mut self, event: impl Future<Output = T>) -> Result<T, Stop> {
+    async fn wait_for<T>(&mut self, event: impl Future<Output = T>) -> Result<T, Stop> {
         let mut event = pin!(event);
         loop {
-            self.set_alarm(None);
+            self.set_timer(None);
             tokio::select! {
                 biased;
-                () = &mut self.alarm => { self.expire(); }
+                () = &mut self.timer => { self.expire(); }
                 happened = &mut event => return Ok(happened),
-                order = self.orders.recv() => self.take_in(order)?,
+                command = self.commands.recv() => self.receive_commands(command)?,
             }
         }
     }
 
     /// Queues `first` and every other command that is ready, so that they can share a request.
-    fn take_in(&mut self, first: Option<Order>) -> Result<(), Stop> {
-        self.file(first.ok_or(Stop::ClientDropped)?);
-        while let Ok(order) = self.orders.try_recv() {
-            self.file(order);
+    fn receive_commands(&mut self, first: Option<Command>) -> Result<(), Stop> {
+        self.enqueue(first.ok_or(Stop::ClientDropped)?);
+        while let Ok(command) = self.commands.try_recv() {
+            self.enqueue(command);
         }
         Ok(())
     }
 
-    fn file(&mut self, order: Order) {
-        match order {
+    fn enqueue(&mut self, command: Command) {
+        match command {
             // The caller has already waited a whole deadline on this silent stream. A unary call
             // can try other replicas.
-            Order::Resolve(write, caller) if self.batcher.is_stranded(&write.request) => {
-                self.send_alone(InflightRequest::for_one(*write, caller));
+            Command::Resolve(write, caller) if self.batcher.is_on_silent_stream(&write.request) => {
+                self.send_unary(InflightRequest::for_one(*write, caller));
             }
-            order => self.batcher.push(order),
+            command => self.batcher.push(command),
         }
     }
 
-    fn patience(&self, items: usize) -> Duration {
-        self.retries.patience(&self.route, &self.pace, items)
+    fn attempt_timeout(&self, items: usize) -> Duration {
+        self.retries
+            .attempt_timeout(&self.route, &self.latency, items)
     }
 
-    fn set_alarm(&mut self, event: Option<Instant>) {
+    fn set_timer(&mut self, event: Option<Instant>) {
         let deadline = self
             .batcher
             .next_deadline()
             .map(|next| next.max(self.expired_at + DEADLINE_GRAIN));
         if let Some(due) = deadline.into_iter().chain(event).min()
-            && due < self.alarm.deadline()
+            && due < self.timer.deadline()
         {
-            self.alarm.as_mut().reset(due);
+            self.timer.as_mut().reset(due);
         }
     }
 
     fn expire(&mut self) -> Instant {
         let now = Instant::now();
-        self.alarm.as_mut().reset(now + IDLE_ALARM);
+        self.timer.as_mut().reset(now + IDLE_TIMER);
         if self.batcher.next_deadline().is_some_and(|next| next <= now) {
             self.batcher.expire(now, &self.retries.cause());
             self.expired_at = now;
@@ -224,14 +227,14 @@ impl Pipeline {
 
     /// Resends a request as a unary call. An error that ends a stream does not say which request
     /// caused it, but a unary call's error does.
-    fn send_alone(&self, flight: InflightRequest) {
-        let Some(deadline) = flight.deadline() else {
+    fn send_unary(&self, inflight: InflightRequest) {
+        let Some(deadline) = inflight.deadline() else {
             return;
         };
         let route = self.route.clone();
         tokio::spawn(async move {
-            let answer = flight.request.call(&route, deadline).await;
-            flight.complete(answer.map_err(|gave_up| gave_up.error));
+            let answer = route.write(&inflight.request, deadline).await;
+            inflight.complete(answer.map_err(|gave_up| gave_up.error));
         });
     }
 }

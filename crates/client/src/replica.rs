@@ -94,10 +94,10 @@ impl Replica {
                 answer => return answer.map_err(|failure| failure.into_error(&self.address)),
             }
         }
-        let afresh = async {
+        let redial = async {
             keeping(Services::dial(&self.address, self.tls.as_ref(), self.deadline).await?).await
         };
-        afresh
+        redial
             .await
             .map_err(|failure| failure.into_error(&self.address))
     }

@@ -6,13 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use mendlog_api as api;
-use tokio::time::{Instant, timeout_at};
+
 use uuid::Uuid;
 
-use crate::link::Failure;
-use crate::route::{CallKind, GaveUp, Route};
 use crate::transfer::id_to_wire;
-use crate::{Account, Control, Error, Receipts, Result, Transfer, Unresolved};
+use crate::{Account, Control, Receipts, Transfer};
 
 /// Assigns a client's request numbers. The client ID is random, so an ID and number are never
 /// reused, even after a crash.
@@ -64,7 +62,7 @@ pub(crate) enum Items {
 pub(crate) struct Request {
     pub client_id: Uuid,
     pub number: u64,
-    items: Items,
+    pub items: Items,
 }
 
 impl Request {
@@ -75,63 +73,6 @@ impl Request {
             Items::Transfers(transfers) => transfers.len(),
             Items::Controls(controls) => controls.len(),
         }
-    }
-
-    /// Sends the request as a unary call, and retries until it is answered or `deadline` passes.
-    pub async fn call(&self, route: &Route, deadline: Instant) -> Result<Receipts, GaveUp> {
-        let turn = timeout_at(deadline, route.turns.acquire()).await;
-        if turn.is_err() || Instant::now() >= deadline {
-            let error = Error::Unavailable(
-                "the deadline passed while earlier writes were unanswered".to_owned(),
-            );
-            return Err(GaveUp {
-                error,
-                may_have_run: false,
-            });
-        }
-        let attempt = |services: Arc<crate::link::Services>| async move {
-            let answer = match &self.items {
-                Items::Accounts(all) => {
-                    services
-                        .ledger
-                        .create_accounts(self.accounts_to_wire(all))
-                        .await?
-                }
-                Items::Transfers(_) => {
-                    services
-                        .ledger
-                        .create_transfers(self.transfers_to_wire())
-                        .await?
-                }
-                Items::Controls(all) => {
-                    services
-                        .ledger
-                        .apply_controls(self.controls_to_wire(all))
-                        .await?
-                }
-            };
-            Receipts::from_wire(answer.view(), self.len()).ok_or_else(Failure::nonsense)
-        };
-        // Box the call, to keep small the many futures that may be waiting for a permit.
-        Box::pin(route.call(CallKind::Write, self.len(), deadline, attempt)).await
-    }
-
-    /// The error for the caller that owns `items`, when the request failed with `error` after an
-    /// attempt that may have run.
-    pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
-        let cause = match error {
-            // Validation is deterministic, so no earlier attempt can have run either.
-            Error::Invalid(_) => return error,
-            Error::Unavailable(cause) => cause,
-            // Any other error leaves the outcome unknown. Permission, for example, may have been
-            // withdrawn after an attempt that ran.
-            other => other.to_string(),
-        };
-        Error::Unknown(Unresolved {
-            request: self.clone(),
-            items,
-            cause,
-        })
     }
 
     /// The request's transfers. `None` if it holds accounts or controls.
@@ -155,7 +96,7 @@ impl Request {
         }
     }
 
-    fn controls_to_wire(&self, controls: &[Control]) -> api::ApplyControlsRequest {
+    pub fn controls_to_wire(&self, controls: &[Control]) -> api::ApplyControlsRequest {
         api::ApplyControlsRequest {
             client_id: id_to_wire(self.client_id),
             request_number: self.number,
@@ -164,7 +105,7 @@ impl Request {
         }
     }
 
-    fn accounts_to_wire(&self, accounts: &[Account]) -> api::CreateAccountsRequest {
+    pub fn accounts_to_wire(&self, accounts: &[Account]) -> api::CreateAccountsRequest {
         api::CreateAccountsRequest {
             client_id: id_to_wire(self.client_id),
             request_number: self.number,

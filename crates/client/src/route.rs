@@ -24,13 +24,14 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use crate::error::require;
 use crate::link::{Address, Failure, Link, Services};
-use crate::{Error, Options, Result};
+use crate::request::{Items, Request};
+use crate::{Error, Options, Receipts, Result};
 
 /// The longest timeout for one attempt. A replica promises an answer or an error within 5 s, so
 /// waiting much longer is useless.
-const MAX_PATIENCE: Duration = Duration::from_secs(6);
+const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 /// How much each item of a request adds to the timeout of an attempt.
-const PATIENCE_PER_ITEM: Duration = Duration::from_micros(50);
+const TIMEOUT_PER_ITEM: Duration = Duration::from_micros(50);
 /// The first back-off delay. It doubles each time, up to `MAX_PAUSE`.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
@@ -46,10 +47,10 @@ const MAX_QUEUED: Duration = Duration::from_millis(1750);
 const WRITES_AT_ONCE: usize = 32;
 /// A link's opening status call is slow after the attempt timeout divided by this. The call needs
 /// no primary, so it need not allow for a fail-over.
-const GREETING_PART: u32 = 4;
+const SLOW_OPEN_DIVISOR: u32 = 4;
 /// The extra time that a write waits at a replica that is up, as a multiple of
 /// [`Options::attempt_timeout`].
-const REPRIEVE: u32 = 2;
+const EXTRA_WAIT_FACTOR: u32 = 2;
 /// The index of the home replica in the client's order.
 const HOME: usize = 0;
 /// How many consecutive probes the home replica must answer before the client returns to it.
@@ -68,32 +69,32 @@ pub struct Stats {
 pub(crate) struct Route {
     pub options: Options,
     /// Limits the unary writes, which the pipeline's window does not cover.
-    pub turns: Semaphore,
+    write_permits: Semaphore,
     addresses: Vec<Address>,
-    place: Mutex<Place>,
+    state: Mutex<RouteState>,
     /// How often the client has returned to its home replica.
     returns: AtomicU64,
     /// The average latency of unary calls.
-    pace: AnswerLatency,
-    itself: Weak<Self>,
+    latency: AnswerLatency,
+    weak_self: Weak<Self>,
 }
 
-struct Place {
+struct RouteState {
     /// The current or most recent link to each replica.
     links: Vec<Arc<Link>>,
     current: usize,
     /// Whether a task is probing the home replica.
-    watching: bool,
+    is_probing_home: bool,
     stats: Stats,
 }
 
-impl Place {
+impl RouteState {
     fn next(&self) -> usize {
         (self.current + 1) % self.links.len()
     }
 
     fn renew(&mut self, replica: usize) -> Arc<Link> {
-        self.links[replica] = Arc::new(self.links[replica].again());
+        self.links[replica] = Arc::new(self.links[replica].renewed());
         self.links[replica].clone()
     }
 }
@@ -127,31 +128,31 @@ impl Route {
         let links = addresses
             .iter()
             .map(|address| Arc::new(Link::new(address.clone(), options.tls.clone())));
-        let place = Place {
+        let state = RouteState {
             links: links.collect(),
             current: HOME,
-            watching: false,
+            is_probing_home: false,
             stats: Stats::default(),
         };
-        Ok(Arc::new_cyclic(|itself| Self {
+        Ok(Arc::new_cyclic(|weak_self| Self {
             options,
-            turns: Semaphore::new(WRITES_AT_ONCE),
+            write_permits: Semaphore::new(WRITES_AT_ONCE),
             addresses,
-            place: Mutex::new(place),
+            state: Mutex::new(state),
             returns: AtomicU64::new(0),
-            pace: AnswerLatency::default(),
-            itself: itself.clone(),
+            latency: AnswerLatency::default(),
+            weak_self: weak_self.clone(),
         }))
     }
 
     /// The link to the replica that is in use.
     pub fn link(&self) -> Arc<Link> {
-        let place = self.place.lock();
-        place.links[place.current].clone()
+        let state = self.state.lock();
+        state.links[state.current].clone()
     }
 
     pub fn stats(&self) -> Stats {
-        self.place.lock().stats
+        self.state.lock().stats
     }
 
     /// How often the client has returned to its home replica. A stream ends when this changes.
@@ -167,8 +168,8 @@ impl Route {
     pub async fn open(&self, link: &Arc<Link>) -> Result<Arc<Services>, Failure> {
         let overtaken = async {
             let began = Instant::now();
-            sleep(self.options.patience / GREETING_PART).await;
-            match self.beyond(link) {
+            sleep(self.options.attempt_timeout / SLOW_OPEN_DIVISOR).await;
+            match self.parallel_link(link) {
                 Some(next) if next.open().await.is_ok() => Err(Failure::Silent(began.elapsed())),
                 _ => pending().await,
             }
@@ -182,10 +183,10 @@ impl Route {
 
     /// The link to try in parallel with `link`. There is none at home: when many clients start
     /// together every replica is slow to answer, and more dials would not help.
-    fn beyond(&self, link: &Arc<Link>) -> Option<Arc<Link>> {
-        let place = self.place.lock();
-        (place.current != HOME && Arc::ptr_eq(&place.links[place.current], link))
-            .then(|| place.links[place.next()].clone())
+    fn parallel_link(&self, link: &Arc<Link>) -> Option<Arc<Link>> {
+        let state = self.state.lock();
+        (state.current != HOME && Arc::ptr_eq(&state.links[state.current], link))
+            .then(|| state.links[state.next()].clone())
     }
 
     /// Completes when an unanswered write, whose timeout has `left` to run, should try another
@@ -195,22 +196,22 @@ impl Route {
     /// probably a view change, which affects every replica, and this replica will resend the write
     /// sooner than the client could elsewhere. It is extended further while the replica reports
     /// that it is serving, since the write is then probably in a queue.
-    pub async fn sit_out(&self, services: &Services, left: Duration) {
+    pub async fn write_timeout(&self, services: &Services, left: Duration) {
         let began = Instant::now();
         let mut end = began + left;
         if timeout_at(end, services.is_up()).await.unwrap_or(false) {
             // Each healthy status extends the wait only a little, so a replica that fails meanwhile
             // is soon abandoned.
-            end += self.options.patience * REPRIEVE;
+            end += self.options.attempt_timeout * EXTRA_WAIT_FACTOR;
             while end < began + MAX_QUEUED {
-                sleep_until(end - self.options.patience / 2).await;
+                sleep_until(end - self.options.attempt_timeout / 2).await;
                 if !timeout_at(end, services.is_serving())
                     .await
                     .unwrap_or(false)
                 {
                     break;
                 }
-                end = (end + self.options.patience).min(began + MAX_QUEUED);
+                end = (end + self.options.attempt_timeout).min(began + MAX_QUEUED);
             }
         }
         sleep_until(end).await;
@@ -218,12 +219,12 @@ impl Route {
 
     /// Completes when an unanswered attempt, whose timeout is at `limit`, should try another
     /// replica.
-    async fn outlast(&self, kind: CallKind, services: &Services, limit: Instant) {
+    async fn attempt_timer(&self, kind: CallKind, services: &Services, limit: Instant) {
         if kind == CallKind::Write {
             let half = limit.saturating_duration_since(Instant::now()) / 2;
             sleep(half).await;
             // Box this rarely needed future, to keep the usual one small.
-            Box::pin(self.sit_out(services, half)).await;
+            Box::pin(self.write_timeout(services, half)).await;
         } else {
             sleep_until(limit).await;
         }
@@ -232,15 +233,16 @@ impl Route {
     /// Switches to the next replica if `failed` is still the link in use. Many calls may see one
     /// link fail, and only the first causes a switch.
     fn leave(&self, failed: &Arc<Link>) {
-        let place = &mut *self.place.lock();
-        if Arc::ptr_eq(&place.links[place.current], failed) {
-            place.stats.moves += 1;
-            place.current = place.next();
-            place.renew(place.next());
-            place.renew(place.current);
-            if !place.watching { place.watching = true;
-                tokio::spawn(Self::watch_home(
-                    self.itself.clone(),
+        let state = &mut *self.state.lock();
+        if Arc::ptr_eq(&state.links[state.current], failed) {
+            state.stats.moves += 1;
+            state.current = state.next();
+            state.renew(state.next());
+            state.renew(state.current);
+            if !state.is_probing_home {
+                state.is_probing_home = true;
+                tokio::spawn(Self::probe_home(
+                    self.weak_self.clone(),
                     self.options.return_after / PROBES,
                 ));
             }
@@ -249,16 +251,19 @@ impl Route {
 
     /// Probes the home replica, and returns the client to it once it is healthy. Stops if the
     /// client is dropped.
-    async fn watch_home(route: Weak<Self>, gap: Duration) {
-        let mut healthy = 0; let mut moves_before = None;
+    async fn probe_home(route: Weak<Self>, gap: Duration) {
+        let mut healthy = 0;
+        let mut moves_before = None;
         while healthy < PROBES {
             // Add jitter, so that clients that left together do not return together.
             sleep(gap.mul_f32(0.5 + fastrand::f32())).await;
             let Some(route) = route.upgrade() else { return };
             // Do not return while the client is still switching between replicas, since that would
             // only add another switch.
-            let moves = route.stats().moves; let settled = moves_before.is_none_or(|before| before == moves); moves_before = Some(moves);
-            healthy = if settled && route.is_well_at_home().await {
+            let moves = route.stats().moves;
+            let settled = moves_before.is_none_or(|before| before == moves);
+            moves_before = Some(moves);
+            healthy = if settled && route.is_home_healthy().await {
                 healthy + 1
             } else {
                 0
@@ -269,15 +274,15 @@ impl Route {
         }
     }
 
-    async fn is_well_at_home(&self) -> bool {
-        let home = match &mut *self.place.lock() {
-            place if place.current == HOME => return true,
-            place => place.renew(HOME),
+    async fn is_home_healthy(&self) -> bool {
+        let home = match &mut *self.state.lock() {
+            state if state.current == HOME => return true,
+            state => state.renew(HOME),
         };
-        let patience = Retries::default().patience(self, &self.pace, 0);
+        let attempt_timeout = Retries::default().attempt_timeout(self, &self.latency, 0);
         // Allow twice the timeout, because the read may need a dial and a status call first.
         matches!(
-            timeout(patience.saturating_mul(2), home.probe()).await,
+            timeout(attempt_timeout.saturating_mul(2), home.probe()).await,
             Ok(Ok(()))
         )
     }
@@ -285,13 +290,52 @@ impl Route {
     /// Switches back to the home replica. Connections to the others close once their calls have
     /// ended.
     fn go_home(&self) {
-        let place = &mut *self.place.lock();
-        for (link, address) in place.links.iter_mut().zip(&self.addresses).skip(HOME + 1) {
+        let state = &mut *self.state.lock();
+        for (link, address) in state.links.iter_mut().zip(&self.addresses).skip(HOME + 1) {
             *link = Arc::new(Link::new(address.clone(), self.options.tls.clone()));
         }
-        place.current = HOME;
-        place.watching = false;
+        state.current = HOME;
+        state.is_probing_home = false;
         self.returns.fetch_add(1, Relaxed);
+    }
+
+    /// Sends `request` as a unary call, and retries until it is answered or `deadline` passes.
+    pub async fn write(&self, request: &Request, deadline: Instant) -> Result<Receipts, GaveUp> {
+        let permit = timeout_at(deadline, self.write_permits.acquire()).await;
+        if permit.is_err() || Instant::now() >= deadline {
+            let error = Error::Unavailable(
+                "the deadline passed while earlier writes were unanswered".to_owned(),
+            );
+            return Err(GaveUp {
+                error,
+                may_have_run: false,
+            });
+        }
+        let attempt = |services: Arc<Services>| async move {
+            let answer = match &request.items {
+                Items::Accounts(all) => {
+                    services
+                        .ledger
+                        .create_accounts(request.accounts_to_wire(all))
+                        .await?
+                }
+                Items::Transfers(_) => {
+                    services
+                        .ledger
+                        .create_transfers(request.transfers_to_wire())
+                        .await?
+                }
+                Items::Controls(all) => {
+                    services
+                        .ledger
+                        .apply_controls(request.controls_to_wire(all))
+                        .await?
+                }
+            };
+            Receipts::from_wire(answer.view(), request.len()).ok_or_else(Failure::bad_answer)
+        };
+        // Box the call, to keep small the many futures that may be waiting for a permit.
+        Box::pin(self.call(CallKind::Write, request.len(), deadline, attempt)).await
     }
 
     /// Runs `attempt`, a call with `items` items, on one replica after another until it is answered
@@ -313,11 +357,11 @@ impl Route {
         let mut overdue = FuturesUnordered::new();
         loop {
             let (link, began) = (self.link(), Instant::now());
-            let limit = deadline.min(began + retries.patience(self, &self.pace, items));
+            let limit = deadline.min(began + retries.attempt_timeout(self, &self.latency, items));
             let silence = Failure::Silent(limit.saturating_duration_since(began));
             let failure = match wait(self.open(&link), limit, &mut overdue).await {
-                Waited::Overtaken(answer) => return Ok(answer),
-                Waited::InVain => silence,
+                Waited::LateAnswer(answer) => return Ok(answer),
+                Waited::TimedOut => silence,
                 Waited::Done(Err(failure)) => failure,
                 Waited::Done(Ok(services)) => {
                     let mut sent = Box::pin(attempt(services.clone()));
@@ -325,22 +369,22 @@ impl Route {
                         tokio::select! {
                             biased;
                             answer = &mut sent => Some(answer),
-                            () = self.outlast(kind, &services, limit) => None,
+                            () = self.attempt_timer(kind, &services, limit) => None,
                         }
                     };
                     let failure = match wait(answer, deadline, &mut overdue).await {
-                        Waited::Overtaken(answer) => return Ok(answer),
+                        Waited::LateAnswer(answer) => return Ok(answer),
                         Waited::Done(Some(Ok(answer))) => {
-                            self.pace.record(began.elapsed());
+                            self.latency.record(began.elapsed());
                             return Ok(answer);
                         }
                         Waited::Done(Some(Err(failure))) => failure,
-                        Waited::Done(None) | Waited::InVain => {
+                        Waited::Done(None) | Waited::TimedOut => {
                             overdue.push(sent);
                             Failure::Silent(began.elapsed())
                         }
                     };
-                    may_have_run |= !matches!(failure, Failure::Final(_) | Failure::Distrusted(_));
+                    may_have_run |= !matches!(failure, Failure::Final(_) | Failure::Untrusted(_));
                     failure
                 }
             };
@@ -359,7 +403,7 @@ impl Route {
                     error,
                     may_have_run,
                 })?;
-            if let Waited::Overtaken(answer) =
+            if let Waited::LateAnswer(answer) =
                 wait(pending::<()>(), resume.min(deadline), &mut overdue).await
             {
                 return Ok(answer);
@@ -376,9 +420,9 @@ impl Route {
 
 enum Waited<E, T> {
     Done(E),
-    InVain,
+    TimedOut,
     /// An earlier attempt, which had timed out, was answered.
-    Overtaken(T),
+    LateAnswer(T),
 }
 
 /// Waits for `event` until `limit`, unless one of the `overdue` attempts is answered first.
@@ -399,8 +443,8 @@ async fn wait<E, T>(
     };
     tokio::select! {
         biased;
-        answer = late_answer => Waited::Overtaken(answer),
-        happened = timeout_at(limit, event) => happened.map_or(Waited::InVain, Waited::Done),
+        answer = late_answer => Waited::LateAnswer(answer),
+        happened = timeout_at(limit, event) => happened.map_or(Waited::TimedOut, Waited::Done),
     }
 }
 
@@ -426,33 +470,38 @@ pub(crate) struct Retries {
     overloads: u32,
     /// When the current replica first reported overload.
     overloaded_since: Option<Instant>,
-    distrusts_in_a_row: usize,
+    untrusted_in_a_row: usize,
     silences: u32,
     cause: Option<Error>,
     /// Whether `cause` came from a replica. Such an error is more informative than a refused
     /// connection, and is not replaced by one.
-    cause_was_told: bool,
+    cause_is_from_replica: bool,
 }
 
 impl Retries {
     /// The timeout for the next attempt. It grows with the request's size, the usual latency, and
     /// the number of timeouts so far.
-    pub fn patience(&self, route: &Route, pace: &AnswerLatency, items: usize) -> Duration {
-        let usual = Duration::from_micros(pace.0.load(Relaxed));
-        let least = route.options.patience + PATIENCE_PER_ITEM * items as u32;
-        let patience = least
+    pub fn attempt_timeout(
+        &self,
+        route: &Route,
+        latency: &AnswerLatency,
+        items: usize,
+    ) -> Duration {
+        let usual = Duration::from_micros(latency.0.load(Relaxed));
+        let least = route.options.attempt_timeout + TIMEOUT_PER_ITEM * items as u32;
+        let attempt_timeout = least
             .max(4 * usual)
             .mul_f32(1.5_f32.powi(self.silences.min(16) as i32));
-        patience.min(MAX_PATIENCE).max(least)
+        attempt_timeout.min(MAX_ATTEMPT_TIMEOUT).max(least)
     }
 
     /// Handles a failure, switching replicas if that may help. Returns when to retry, or the error
     /// if retrying is useless.
     pub fn after(&mut self, failure: Failure, link: &Arc<Link>, route: &Route) -> Result<Instant> {
         let replicas = route.addresses.len();
-        let distrusted = matches!(failure, Failure::Distrusted(_));
-        self.distrusts_in_a_row = if distrusted {
-            self.distrusts_in_a_row + 1
+        let is_untrusted = matches!(failure, Failure::Untrusted(_));
+        self.untrusted_in_a_row = if is_untrusted {
+            self.untrusted_in_a_row + 1
         } else {
             0
         };
@@ -464,7 +513,7 @@ impl Retries {
                 return Err(error);
             }
             Failure::Overloaded(_) => {
-                route.place.lock().stats.overloads += 1;
+                route.state.lock().stats.overloads += 1;
                 self.overloads += 1;
                 let since = self.overloaded_since.get_or_insert_with(Instant::now);
                 if since.elapsed() >= MAX_OVERLOADED || !link.is_open() {
@@ -490,8 +539,8 @@ impl Retries {
 
         let trouble = link
             .trouble()
-            .filter(|_| matches!(failure, Failure::Silent(_) | Failure::Unable(_)));
-        let told =
+            .filter(|_| matches!(failure, Failure::Silent(_) | Failure::Unavailable(_)));
+        let is_from_replica =
             trouble.is_some() || !matches!(failure, Failure::Silent(_) | Failure::Unreachable(_));
         let error = match (failure.into_error(&link.address), trouble) {
             (Error::Unavailable(what), Some(why)) => {
@@ -499,12 +548,12 @@ impl Retries {
             }
             (error, _) => error,
         };
-        if self.distrusts_in_a_row >= replicas {
+        if self.untrusted_in_a_row >= replicas {
             return Err(error);
         }
-        if told || !self.cause_was_told {
+        if is_from_replica || !self.cause_is_from_replica {
             self.cause = Some(error);
-            self.cause_was_told = told;
+            self.cause_is_from_replica = is_from_replica;
         }
         Ok(Instant::now() + pause(pauses))
     }

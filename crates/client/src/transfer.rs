@@ -7,10 +7,6 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use crate::AccountId;
-use crate::error::{Result, require};
-
-const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
-const MAX_REFERENCE_BYTES: usize = 35;
 
 /// What a transfer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -161,42 +157,6 @@ impl Transfer {
         Self {
             linked: true,
             ..self
-        }
-    }
-
-    /// Validates the transfer's fields. Sending it does this too.
-    pub fn check(&self) -> Result<()> {
-        require(!self.id.is_nil(), "a transfer's ID cannot be nil")?;
-        require(
-            self.debit.0 != 0 && self.credit.0 != 0,
-            "an account's ID cannot be 0",
-        )?;
-        require(
-            self.debit != self.credit,
-            "the debit and credit accounts must differ",
-        )?;
-        require(
-            (1..=i64::MAX as u64).contains(&self.amount),
-            "the amount must be from 1 to 2^63 - 1",
-        )?;
-        require(
-            self.reference.len() <= MAX_REFERENCE_BYTES,
-            "the reference must be at most 35 bytes",
-        )?;
-        require(
-            self.created_at != Some(0),
-            "a transfer's date must be after 1970",
-        )?;
-        match self.kind {
-            TransferKind::Immediate => Ok(()),
-            TransferKind::Hold { timeout_seconds } => require(
-                (1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds),
-                "a hold's timeout must be from one second to 30 days",
-            ),
-            TransferKind::Post { hold_id } | TransferKind::Void { hold_id } => {
-                require(!hold_id.is_nil(), "a hold's ID cannot be nil")
-            }
-            TransferKind::Expire { .. } => require(false, "only the cluster can expire a hold"),
         }
     }
 

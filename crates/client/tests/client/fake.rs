@@ -26,7 +26,7 @@ use tokio::sync::watch;
 /// A transfer of this amount is refused for insufficient funds.
 pub const TOO_MUCH: u64 = 999;
 /// A transfer of this amount is rejected as invalid, by a rule that the client does not check.
-pub const UNHEARD_OF: u64 = 666;
+pub const INVALID: u64 = 666;
 
 /// A transfer of this amount is reported as a duplicate ID, and no look-up finds the original.
 pub const SENT_BEFORE: u64 = 555;
@@ -34,7 +34,7 @@ pub const SENT_BEFORE: u64 = 555;
 /// One step of a replica's script: how it handles the next write, look-up, statement or feed
 /// message.
 #[derive(Clone, Copy)]
-pub enum Cue {
+pub enum Step {
     Answer,
     AnswerAfter(Duration),
     Fail(ErrorCode),
@@ -53,7 +53,7 @@ pub struct Shared {
     pub log: watch::Sender<Vec<Transfer>>,
     answers: Mutex<HashMap<(String, u64), WriteResponse>>,
     /// Every write that arrived, with the index of the replica that received it.
-    pub heard: Mutex<Vec<(usize, CreateTransfersRequest)>>,
+    pub received: Mutex<Vec<(usize, CreateTransfersRequest)>>,
     /// How many connections have been made, to all replicas together.
     pub dials: AtomicUsize,
 }
@@ -67,7 +67,7 @@ pub struct Fake {
 
 impl Fake {
     /// Starts one replica for each script. After its script has ended, a replica answers normally.
-    pub async fn start(scripts: &[&[Cue]]) -> Self {
+    pub async fn start(scripts: &[&[Step]]) -> Self {
         let (shared, mut addresses, mut replicas) =
             (Arc::<Shared>::default(), Vec::new(), Vec::new());
         for (index, script) in scripts.iter().enumerate() {
@@ -121,9 +121,9 @@ impl Fake {
     }
 
     /// The replica and the request number of each write that arrived.
-    pub fn heard(&self) -> Vec<(usize, u64)> {
+    pub fn received(&self) -> Vec<(usize, u64)> {
         self.shared
-            .heard
+            .received
             .lock()
             .iter()
             .map(|(replica, request)| (*replica, request.request_number))
@@ -164,7 +164,7 @@ struct Replica(Arc<State>);
 struct State {
     index: usize,
     shared: Arc<Shared>,
-    script: Mutex<VecDeque<Cue>>,
+    script: Mutex<VecDeque<Step>>,
     frozen: Mutex<bool>,
     status: Mutex<GetStatusResponse>,
 }
@@ -176,26 +176,26 @@ impl Replica {
         }
     }
 
-    async fn on_cue<T>(
+    async fn run_step<T>(
         &self,
         run: impl FnOnce() -> Result<T, ConnectError>,
     ) -> Result<T, ConnectError> {
         self.unless_frozen().await;
-        let cue = self.0.script.lock().pop_front().unwrap_or(Cue::Answer);
-        match cue {
-            Cue::Answer => run(),
-            Cue::AnswerAfter(delay) => {
+        let step = self.0.script.lock().pop_front().unwrap_or(Step::Answer);
+        match step {
+            Step::Answer => run(),
+            Step::AnswerAfter(delay) => {
                 tokio::time::sleep(delay).await;
                 run()
             }
-            Cue::Fail(code) => Err(ConnectError::new(code, "on cue")),
-            Cue::RunThenFail(code) => run().and(Err(ConnectError::new(code, "on cue"))),
-            Cue::RunThenFailAndFreeze => {
+            Step::Fail(code) => Err(ConnectError::new(code, "scripted")),
+            Step::RunThenFail(code) => run().and(Err(ConnectError::new(code, "scripted"))),
+            Step::RunThenFailAndFreeze => {
                 *self.0.frozen.lock() = true;
-                run().and(Err(ConnectError::unavailable("on cue")))
+                run().and(Err(ConnectError::unavailable("scripted")))
             }
-            Cue::Swallow => pending().await,
-            Cue::RunThenFreeze => {
+            Step::Swallow => pending().await,
+            Step::RunThenFreeze => {
                 run()?;
                 *self.0.frozen.lock() = true;
                 pending().await
@@ -206,10 +206,10 @@ impl Replica {
     async fn write(self, request: CreateTransfersRequest) -> Result<WriteResponse, ConnectError> {
         self.0
             .shared
-            .heard
+            .received
             .lock()
             .push((self.0.index, request.clone()));
-        self.on_cue(|| self.0.shared.run(request)).await
+        self.run_step(|| self.0.shared.run(request)).await
     }
 
     /// Waits for the entry after `position`, and returns it as the script directs.
@@ -226,7 +226,7 @@ impl Replica {
             operation: Some(transfer.into()),
             ..Default::default()
         };
-        self.on_cue(|| {
+        self.run_step(|| {
             Ok(ReadLogResponse {
                 entries: vec![entry],
                 ..Default::default()
@@ -244,11 +244,8 @@ impl Shared {
             transfers,
             ..
         } = request;
-        if transfers
-            .iter()
-            .any(|transfer| transfer.amount == UNHEARD_OF)
-        {
-            return Err(ConnectError::invalid_argument("that amount is unheard of"));
+        if transfers.iter().any(|transfer| transfer.amount == INVALID) {
+            return Err(ConnectError::invalid_argument("that amount is invalid"));
         }
         let mut answers = self.answers.lock();
         let answer = answers
@@ -303,7 +300,7 @@ impl LedgerService for Replica {
         _: RequestContext,
         _: ServiceRequest<'_, GetTransfersRequest>,
     ) -> ServiceResult<GetTransfersResponse> {
-        self.on_cue(|| Ok(GetTransfersResponse::default()))
+        self.run_step(|| Ok(GetTransfersResponse::default()))
             .await
             .map(Response::new)
     }
@@ -313,7 +310,7 @@ impl LedgerService for Replica {
         _: RequestContext,
         _: ServiceRequest<'_, GetStatementRequest>,
     ) -> ServiceResult<GetStatementResponse> {
-        self.on_cue(|| Ok(GetStatementResponse::default()))
+        self.run_step(|| Ok(GetStatementResponse::default()))
             .await
             .map(Response::new)
     }
@@ -356,12 +353,12 @@ impl LedgerService for Replica {
             .0
             .script
             .lock()
-            .pop_front_if(|cue| matches!(cue, Cue::Swallow))
+            .pop_front_if(|step| matches!(step, Step::Swallow))
             .is_some()
         {
             return Response::stream_ok(requests.filter_map(move |request| {
-                let heard = request.map(|request| (replica.0.index, request.to_owned_message()));
-                replica.0.shared.heard.lock().extend(heard);
+                let received = request.map(|request| (replica.0.index, request.to_owned_message()));
+                replica.0.shared.received.lock().extend(received);
                 async { None }
             }));
         }

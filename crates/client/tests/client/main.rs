@@ -13,7 +13,7 @@ use mendlog_client::{
     Account, AccountId, Client, Error, MAX_ITEMS, Options, Outcome, Receipt, Transfer,
 };
 
-use crate::fake::{Cue, Fake, SENT_BEFORE, TOO_MUCH, UNHEARD_OF};
+use crate::fake::{Fake, INVALID, SENT_BEFORE, Step, TOO_MUCH};
 
 const SOON: Duration = Duration::from_millis(600);
 
@@ -23,9 +23,9 @@ fn of(amount: u64) -> Transfer {
 
 /// Options with a very long attempt timeout, so that a busy machine cannot add retries to a test
 /// that counts them.
-fn patient() -> Options {
+fn long_timeouts() -> Options {
     Options {
-        patience: Duration::from_secs(60),
+        attempt_timeout: Duration::from_secs(60),
         ..Options::default()
     }
 }
@@ -33,13 +33,13 @@ fn patient() -> Options {
 #[tokio::test]
 async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
     let fake = Fake::start(&[&[]]).await;
-    let client = fake.client(patient());
+    let client = fake.client(long_timeouts());
 
     let chain = client.submit(vec![of(2).linked(), of(3)]);
     let (first, refused, chain) =
         tokio::join!(biased; client.pay(of(1)), client.pay(of(TOO_MUCH)), chain);
 
-    assert_eq!(fake.heard(), [(0, 1)]);
+    assert_eq!(fake.received(), [(0, 1)]);
     assert_eq!(first.unwrap(), 1);
     let refusal = Receipt {
         position: 2,
@@ -60,14 +60,14 @@ async fn concurrent_payments_share_a_request_and_each_gets_its_own_answer() {
 #[tokio::test]
 async fn a_duplicate_whose_owner_cannot_be_looked_up_is_unknown() {
     for look_up in [
-        Cue::Fail(PermissionDenied),
-        Cue::Fail(InvalidArgument),
-        Cue::Swallow,
-        Cue::Answer,
+        Step::Fail(PermissionDenied),
+        Step::Fail(InvalidArgument),
+        Step::Swallow,
+        Step::Answer,
     ] {
-        let fake = Fake::start(&[&[Cue::Answer, look_up]]).await;
+        let fake = Fake::start(&[&[Step::Answer, look_up]]).await;
         let paid = fake
-            .client(patient())
+            .client(long_timeouts())
             .with_deadline(SOON)
             .pay(of(SENT_BEFORE))
             .await;
@@ -78,7 +78,7 @@ async fn a_duplicate_whose_owner_cannot_be_looked_up_is_unknown() {
 #[tokio::test]
 async fn merging_never_cuts_a_chain_or_overfills_a_request() {
     let fake = Fake::start(&[&[]]).await;
-    let client = fake.client(patient());
+    let client = fake.client(long_timeouts());
     let chain = || vec![of(1).linked(), of(2).linked(), of(3)];
 
     let answers = join_all((0..4_000).map(|_| client.submit(chain()))).await;
@@ -90,23 +90,23 @@ async fn merging_never_cuts_a_chain_or_overfills_a_request() {
             [1, 2, 3]
         );
     }
-    for (_, request) in fake.shared.heard.lock().iter() {
+    for (_, request) in fake.shared.received.lock().iter() {
         assert!(request.transfers.len() <= MAX_ITEMS && !request.transfers.last().unwrap().linked);
     }
 }
 
 #[tokio::test]
 async fn an_answer_lost_to_an_error_is_fetched_from_the_next_replica_under_the_same_number() {
-    let fake = Fake::start(&[&[Cue::RunThenFail(Unavailable)], &[]]).await;
+    let fake = Fake::start(&[&[Step::RunThenFail(Unavailable)], &[]]).await;
 
-    assert_eq!(fake.client(patient()).pay(of(5)).await.unwrap(), 1);
-    assert_eq!(fake.heard(), [(0, 1), (1, 1)]);
+    assert_eq!(fake.client(long_timeouts()).pay(of(5)).await.unwrap(), 1);
+    assert_eq!(fake.received(), [(0, 1), (1, 1)]);
     assert_eq!(fake.amounts(), [5]);
 }
 
 #[tokio::test]
 async fn all_that_is_in_flight_to_a_silent_replica_goes_to_the_next_and_runs_once() {
-    let fake = Fake::start(&[&[Cue::Answer, Cue::RunThenFreeze], &[]]).await;
+    let fake = Fake::start(&[&[Step::Answer, Step::RunThenFreeze], &[]]).await;
     let client = fake.client(Options {
         merge: false,
         ..Options::default()
@@ -122,10 +122,10 @@ async fn all_that_is_in_flight_to_a_silent_replica_goes_to_the_next_and_runs_onc
 }
 
 #[tokio::test]
-async fn a_slow_read_is_still_heard_after_the_client_has_moved_on() {
-    let never = [Cue::AnswerAfter(Duration::MAX); 20];
+async fn a_slow_read_is_still_answered_after_the_client_has_moved_on() {
+    let never = [Step::AnswerAfter(Duration::MAX); 20];
     let fake = Fake::start(&[
-        &[&[Cue::AnswerAfter(3 * SOON)], &never[..]].concat(),
+        &[&[Step::AnswerAfter(3 * SOON)], &never[..]].concat(),
         &never,
     ])
     .await;
@@ -137,28 +137,28 @@ async fn a_slow_read_is_still_heard_after_the_client_has_moved_on() {
 
 #[tokio::test]
 async fn overload_is_waited_out_where_the_client_is() {
-    let fake = Fake::start(&[&[Cue::Fail(ResourceExhausted); 3], &[]]).await;
-    let client = fake.client(patient());
+    let fake = Fake::start(&[&[Step::Fail(ResourceExhausted); 3], &[]]).await;
+    let client = fake.client(long_timeouts());
 
     assert_eq!(client.pay(of(5)).await.unwrap(), 1);
-    assert_eq!(fake.heard(), [(0, 1); 4]);
+    assert_eq!(fake.received(), [(0, 1); 4]);
     assert_eq!((client.stats().overloads, client.stats().moves), (3, 0));
 }
 
 #[tokio::test]
 async fn a_write_without_an_answer_is_unknown_until_it_is_resolved() {
-    let fake = Fake::start(&[&[Cue::RunThenFreeze], &[]]).await;
-    let client = fake.client(patient());
+    let fake = Fake::start(&[&[Step::RunThenFreeze], &[]]).await;
+    let client = fake.client(long_timeouts());
     client.account(AccountId(1)).await.unwrap();
 
-    let hasty = client.with_deadline(SOON);
-    let (_, second) = tokio::join!(biased; hasty.pay(of(5)), hasty.pay(of(TOO_MUCH)));
+    let impatient = client.with_deadline(SOON);
+    let (_, second) = tokio::join!(biased; impatient.pay(of(5)), impatient.pay(of(TOO_MUCH)));
     let Err(Error::Unknown(write)) = second else {
         panic!("{second:?}")
     };
     // A failed attempt to resolve the write must still report an unknown outcome.
     assert!(matches!(
-        hasty.resolve(&write).await,
+        impatient.resolve(&write).await,
         Err(Error::Unknown(_))
     ));
 
@@ -174,24 +174,24 @@ async fn a_write_without_an_answer_is_unknown_until_it_is_resolved() {
 async fn a_write_whose_deadline_comes_between_two_streams_is_unknown() {
     // The stream fails after the write has run. The replica then freezes, so no new stream can be
     // opened.
-    let fake = Fake::start(&[&[Cue::RunThenFailAndFreeze]]).await;
-    let client = fake.client(patient());
+    let fake = Fake::start(&[&[Step::RunThenFailAndFreeze]]).await;
+    let client = fake.client(long_timeouts());
     client.account(AccountId(1)).await.unwrap();
 
     let answer = client.with_deadline(SOON).pay(of(5)).await;
 
-    assert_eq!(fake.heard(), [(0, 1)]);
+    assert_eq!(fake.received(), [(0, 1)]);
     assert_eq!(fake.amounts(), [5]);
     assert!(matches!(answer, Err(Error::Unknown(_))), "{answer:?}");
 }
 
 #[tokio::test]
 async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
-    let fake = Fake::start(&[&[Cue::Answer, Cue::RunThenFreeze]]).await;
-    let client = fake.client(patient());
+    let fake = Fake::start(&[&[Step::Answer, Step::RunThenFreeze]]).await;
+    let client = fake.client(long_timeouts());
     client.pay(of(1)).await.unwrap();
-    let hasty = client.with_deadline(SOON);
-    let (first, second) = tokio::join!(biased; hasty.pay(of(5)), hasty.pay(of(TOO_MUCH)));
+    let impatient = client.with_deadline(SOON);
+    let (first, second) = tokio::join!(biased; impatient.pay(of(5)), impatient.pay(of(TOO_MUCH)));
     assert_eq!(
         fake.amounts(),
         [1, 5, TOO_MUCH],
@@ -199,7 +199,7 @@ async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
     );
 
     fake.set_frozen(0, false);
-    let other = fake.client(patient());
+    let other = fake.client(long_timeouts());
     for (answer, position, outcome) in [
         (first, 2, Outcome::Accepted),
         (second, 3, Outcome::InsufficientFunds),
@@ -217,7 +217,7 @@ async fn another_client_resolves_each_callers_own_share_of_a_merged_request() {
 }
 
 #[tokio::test]
-async fn a_write_that_no_replica_heard_is_known_not_to_have_run() {
+async fn a_write_that_no_replica_received_is_known_not_to_have_run() {
     // Like a frozen process, this listener accepts connections and never answers.
     let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let addresses = [
@@ -249,12 +249,12 @@ async fn a_write_that_no_replica_heard_is_known_not_to_have_run() {
 #[tokio::test]
 async fn a_denial_after_a_lost_answer_does_not_claim_that_nothing_ran() {
     let fake = Fake::start(&[
-        &[Cue::RunThenFail(Unavailable)],
-        &[Cue::Fail(PermissionDenied); 2],
+        &[Step::RunThenFail(Unavailable)],
+        &[Step::Fail(PermissionDenied); 2],
     ])
     .await;
 
-    let answer = fake.client(patient()).pay(of(5)).await;
+    let answer = fake.client(long_timeouts()).pay(of(5)).await;
 
     assert!(matches!(answer, Err(Error::Unknown(_))), "{answer:?}");
     assert_eq!(fake.amounts(), [5]);
@@ -265,10 +265,10 @@ async fn a_request_that_ends_the_stream_fails_alone() {
     let fake = Fake::start(&[&[]]).await;
     let client = fake.client(Options {
         merge: false,
-        ..patient()
+        ..long_timeouts()
     });
 
-    let answers = join_all([1, UNHEARD_OF, 3].map(|amount| client.pay(of(amount)))).await;
+    let answers = join_all([1, INVALID, 3].map(|amount| client.pay(of(amount)))).await;
 
     assert!(
         matches!(answers[..], [Ok(1), Err(Error::Invalid(_)), Ok(2)]),
@@ -280,7 +280,7 @@ async fn a_request_that_ends_the_stream_fails_alone() {
 #[tokio::test]
 async fn a_malformed_payment_is_never_sent() {
     let fake = Fake::start(&[&[]]).await;
-    let client = fake.client(patient());
+    let client = fake.client(long_timeouts());
 
     let endless_hold = Transfer::hold(AccountId(1), AccountId(2), 5, Duration::MAX);
     let long_reference = of(5).with_reference("é".repeat(18));
@@ -296,13 +296,13 @@ async fn a_malformed_payment_is_never_sent() {
             Err(Error::Invalid(_))
         ));
     }
-    assert_eq!(fake.heard(), []);
+    assert_eq!(fake.received(), []);
 }
 
 #[tokio::test]
 async fn a_feed_goes_on_after_an_error_and_a_silence_without_a_gap_or_a_repeat() {
-    let fails = [Cue::Answer, Cue::Answer, Cue::Fail(Unavailable)];
-    let fake = Fake::start(&[&fails, &[Cue::Answer, Cue::RunThenFreeze], &[]]).await;
+    let fails = [Step::Answer, Step::Answer, Step::Fail(Unavailable)];
+    let fake = Fake::start(&[&fails, &[Step::Answer, Step::RunThenFreeze], &[]]).await;
     fake.shared.log.send_replace(vec![Default::default(); 9]);
 
     let mut feed = fake
@@ -320,7 +320,7 @@ async fn a_feed_goes_on_after_an_error_and_a_silence_without_a_gap_or_a_repeat()
 #[tokio::test]
 async fn a_quiet_log_is_followed_past_the_deadline() {
     let fake = Fake::start(&[&[]]).await;
-    let client = fake.client(patient());
+    let client = fake.client(long_timeouts());
     let mut feed = client.with_deadline(2 * SOON).read_log(0).follow();
 
     let pay_later = async {

@@ -9,21 +9,21 @@ use futures::future::join_all;
 use mendlog_client::{AccountId, Error, Options};
 use tokio::time::{sleep, timeout};
 
-use crate::fake::{Cue, Fake};
-use crate::{SOON, of, patient};
+use crate::fake::{Fake, Step};
+use crate::{SOON, long_timeouts, of};
 
-fn hasty() -> Options {
+fn impatient() -> Options {
     Options {
-        patience: Duration::from_millis(10),
+        attempt_timeout: Duration::from_millis(10),
         ..Options::default()
     }
 }
 
 #[tokio::test]
 async fn going_round_and_round_the_replicas_takes_one_connection_to_each() {
-    let script = [Cue::Swallow, Cue::Fail(Unavailable), Cue::Swallow];
+    let script = [Step::Swallow, Step::Fail(Unavailable), Step::Swallow];
     let fake = Fake::start(&[&script, &script]).await;
-    let client = fake.client(hasty());
+    let client = fake.client(impatient());
 
     client.pay(of(5)).await.unwrap();
 
@@ -33,32 +33,32 @@ async fn going_round_and_round_the_replicas_takes_one_connection_to_each() {
 
 #[tokio::test]
 async fn a_change_of_primary_is_waited_out_at_a_replica_that_is_up() {
-    let patience = 3 * SOON;
-    let fake = Fake::start(&[&[Cue::AnswerAfter(patience + SOON)], &[]]).await;
+    let attempt_timeout = 3 * SOON;
+    let fake = Fake::start(&[&[Step::AnswerAfter(attempt_timeout + SOON)], &[]]).await;
     let client = fake.client(Options {
-        patience,
+        attempt_timeout,
         ..Options::default()
     });
 
     client.pay(of(5)).await.unwrap();
 
-    assert_eq!(fake.heard(), [(0, 1)]);
+    assert_eq!(fake.received(), [(0, 1)]);
 }
 
 #[tokio::test]
-async fn a_second_dead_replica_does_not_take_a_second_patience() {
-    let fake = Fake::start(&[&[Cue::Fail(Unavailable)], &[], &[]]).await;
+async fn a_second_dead_replica_does_not_take_a_second_timeout() {
+    let fake = Fake::start(&[&[Step::Fail(Unavailable)], &[], &[]]).await;
     fake.set_frozen(1, true);
-    let patience = 12 * SOON;
+    let attempt_timeout = 12 * SOON;
     let client = fake.client(Options {
-        patience,
+        attempt_timeout,
         deadline: 9 * SOON,
         ..Options::default()
     });
 
     client.pay(of(5)).await.unwrap();
 
-    assert_eq!(fake.heard(), [(0, 1), (2, 1)]);
+    assert_eq!(fake.received(), [(0, 1), (2, 1)]);
 }
 
 #[tokio::test]
@@ -67,7 +67,7 @@ async fn callers_that_give_up_on_a_frozen_replica_do_not_each_dial_it() {
     fake.set_frozen(0, true);
     let client = fake.client(Options {
         deadline: SOON,
-        ..hasty()
+        ..impatient()
     });
 
     let answers = join_all((0..50).map(|_| client.account(AccountId(1)))).await;
@@ -78,7 +78,7 @@ async fn callers_that_give_up_on_a_frozen_replica_do_not_each_dial_it() {
 
 #[tokio::test]
 async fn only_a_few_requests_are_sent_again_until_some_are_answered() {
-    let fake = Fake::start(&[&[Cue::Swallow], &[Cue::Swallow], &[], &[], &[], &[]]).await;
+    let fake = Fake::start(&[&[Step::Swallow], &[Step::Swallow], &[], &[], &[], &[]]).await;
     let client = fake.client(Options {
         merge: false,
         max_in_flight: 1000,
@@ -90,7 +90,7 @@ async fn only_a_few_requests_are_sent_again_until_some_are_answered() {
     assert!(answers.iter().all(Result::is_ok));
     assert_eq!(fake.amounts().len(), 300);
     let sent_again = fake
-        .heard()
+        .received()
         .iter()
         .filter(|(replica, _)| *replica == 1)
         .count();
@@ -98,12 +98,12 @@ async fn only_a_few_requests_are_sent_again_until_some_are_answered() {
 }
 
 #[tokio::test]
-async fn a_crowd_of_unknown_outcomes_is_resolved_a_few_at_a_time() {
-    let fake = Fake::start(&[&[Cue::Swallow]]).await;
+async fn many_unknown_outcomes_are_resolved_a_few_at_a_time() {
+    let fake = Fake::start(&[&[Step::Swallow]]).await;
     let client = fake.client(Options {
         merge: false,
         max_in_flight: 1000,
-        ..patient()
+        ..long_timeouts()
     });
     client.account(AccountId(1)).await.unwrap();
     let brief = client.with_deadline(SOON);
@@ -119,9 +119,9 @@ async fn a_crowd_of_unknown_outcomes_is_resolved_a_few_at_a_time() {
     let resolve_all = || join_all(writes.iter().map(|write| client.resolve(write)));
 
     fake.set_frozen(0, true);
-    fake.shared.heard.lock().clear();
+    fake.shared.received.lock().clear();
     timeout(SOON, resolve_all()).await.unwrap_err();
-    assert!(fake.heard().len() <= 32, "{}", fake.heard().len());
+    assert!(fake.received().len() <= 32, "{}", fake.received().len());
 
     fake.set_frozen(0, false);
     assert!(resolve_all().await.iter().all(Result::is_ok));
@@ -130,8 +130,8 @@ async fn a_crowd_of_unknown_outcomes_is_resolved_a_few_at_a_time() {
 
 #[tokio::test]
 async fn unknown_outcomes_share_the_stream_and_do_not_each_make_a_call() {
-    let fake = Fake::start(&[&[Cue::Answer, Cue::AnswerAfter(3 * SOON)]]).await;
-    let client = fake.client(patient());
+    let fake = Fake::start(&[&[Step::Answer, Step::AnswerAfter(3 * SOON)]]).await;
+    let client = fake.client(long_timeouts());
     client.pay(of(1)).await.unwrap();
     let brief = client.with_deadline(SOON);
     let answers = join_all((0..100).map(|_| brief.pay(of(5)))).await;
@@ -145,12 +145,12 @@ async fn unknown_outcomes_share_the_stream_and_do_not_each_make_a_call() {
         }));
         assert_eq!(resolved.await, Vec::from_iter(2..102));
     }
-    assert!(fake.heard().len() <= 4, "{:?}", fake.heard());
+    assert!(fake.received().len() <= 4, "{:?}", fake.received());
 }
 
 #[tokio::test]
-async fn a_client_goes_back_to_its_first_replica_once_that_is_well_and_not_before() {
-    let fake = Fake::start(&[&[Cue::RunThenFreeze], &[]]).await;
+async fn a_client_goes_back_to_its_first_replica_once_that_is_healthy_and_not_before() {
+    let fake = Fake::start(&[&[Step::RunThenFreeze], &[]]).await;
     let client = fake.client(Options {
         return_after: Duration::from_millis(30),
         ..Options::default()
@@ -158,14 +158,14 @@ async fn a_client_goes_back_to_its_first_replica_once_that_is_well_and_not_befor
     client.account(AccountId(1)).await.unwrap();
     let pay_where = async || {
         client.pay(of(5)).await.unwrap();
-        fake.heard().last().unwrap().0
+        fake.received().last().unwrap().0
     };
 
     assert_eq!(pay_where().await, 1);
     sleep(3 * SOON).await;
     assert_eq!(pay_where().await, 1);
     assert_eq!(
-        fake.heard()
+        fake.received()
             .iter()
             .filter(|(replica, _)| *replica == 0)
             .count(),

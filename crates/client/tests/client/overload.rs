@@ -7,8 +7,8 @@ use connectrpc::ErrorCode::{InvalidArgument, ResourceExhausted};
 use mendlog_client::Options;
 use mendlog_client::api::Role;
 
-use crate::fake::{Cue, Fake};
-use crate::{of, patient};
+use crate::fake::{Fake, Step};
+use crate::{long_timeouts, of};
 
 /// The longest that a write can wait in a replica's queue and then in the primary's.
 const QUEUED: Duration = Duration::from_millis(1500);
@@ -17,65 +17,69 @@ const QUEUED: Duration = Duration::from_millis(1500);
 /// s.
 fn options() -> Options {
     Options {
-        patience: Duration::from_millis(400),
+        attempt_timeout: Duration::from_millis(400),
         ..Options::default()
     }
 }
 
 #[tokio::test]
 async fn a_payment_that_is_queued_at_a_healthy_replica_is_not_sent_again() {
-    let fake = Fake::start(&[&[Cue::AnswerAfter(QUEUED)], &[]]).await;
+    let fake = Fake::start(&[&[Step::AnswerAfter(QUEUED)], &[]]).await;
     fake.set_status(0, Role::Backup, "");
 
     fake.client(options()).pay(of(5)).await.unwrap();
 
-    assert_eq!(fake.heard(), [(0, 1)]);
+    assert_eq!(fake.received(), [(0, 1)]);
 }
 
 #[tokio::test]
-async fn nor_is_a_write_that_is_a_call_of_its_own() {
-    let fake = Fake::start(&[&[Cue::Fail(InvalidArgument), Cue::AnswerAfter(QUEUED)], &[]]).await;
+async fn a_queued_unary_write_is_not_sent_again() {
+    let fake = Fake::start(&[
+        &[Step::Fail(InvalidArgument), Step::AnswerAfter(QUEUED)],
+        &[],
+    ])
+    .await;
     fake.set_status(0, Role::Backup, "");
 
     fake.client(options()).pay(of(5)).await.unwrap();
 
-    assert_eq!(fake.heard(), [(0, 1), (0, 1)]);
+    assert_eq!(fake.received(), [(0, 1), (0, 1)]);
 }
 
 #[tokio::test]
 async fn a_replica_that_looks_healthy_but_never_answers_is_left_in_the_end() {
-    let fake = Fake::start(&[&[Cue::Swallow], &[]]).await;
+    let fake = Fake::start(&[&[Step::Swallow], &[]]).await;
     fake.set_status(0, Role::Backup, "");
 
     fake.client(options()).pay(of(5)).await.unwrap();
 
-    assert_eq!(fake.heard(), [(0, 1), (1, 1)]);
+    assert_eq!(fake.received(), [(0, 1), (1, 1)]);
 }
 
 #[tokio::test]
 async fn a_replica_that_has_no_primary_gets_no_time_for_queues() {
-    let fake = Fake::start(&[&[Cue::AnswerAfter(QUEUED)], &[]]).await;
+    let fake = Fake::start(&[&[Step::AnswerAfter(QUEUED)], &[]]).await;
     fake.set_status(0, Role::ChangingView, "");
 
     fake.client(Options::default()).pay(of(5)).await.unwrap();
 
-    assert!(fake.heard().contains(&(1, 1)));
+    assert!(fake.received().contains(&(1, 1)));
 }
 
 #[tokio::test]
 async fn quick_refusals_by_a_rate_limit_do_not_move_a_client() {
-    let fake = Fake::start(&[&[Cue::Fail(ResourceExhausted); 6], &[]]).await;
+    let fake = Fake::start(&[&[Step::Fail(ResourceExhausted); 6], &[]]).await;
 
-    fake.client(patient()).pay(of(5)).await.unwrap();
+    fake.client(long_timeouts()).pay(of(5)).await.unwrap();
 
-    assert_eq!(fake.heard(), [(0, 1); 7]);
+    assert_eq!(fake.received(), [(0, 1); 7]);
 }
 
 #[tokio::test]
 async fn a_replica_that_does_nothing_but_refuse_is_left_in_the_end() {
-    let fake = Fake::start(&[&[Cue::Fail(ResourceExhausted); 1000], &[]]).await;
+    let fake = Fake::start(&[&[Step::Fail(ResourceExhausted); 1000], &[]]).await;
 
-    fake.client(patient()).pay(of(5)).await.unwrap();
+    fake.client(long_timeouts()).pay(of(5)).await.unwrap();
 
-    assert_eq!(fake.heard().last(), Some(&(1, 1)));
+    assert_eq!(fake.received().last(), Some(&(1, 1)));
 }

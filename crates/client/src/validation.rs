@@ -1,0 +1,124 @@
+//! Checks requests against the API's rules before they are sent.
+//!
+//! The server checks the same rules. Checking here too gives an error without a round trip, and
+//! keeps an invalid payment out of a request that it would share with other callers.
+
+use mendlog_api::MAX_ITEMS;
+
+use crate::error::require;
+use crate::{Account, Control, Error, Limit, Result, Transfer, TransferKind};
+
+const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
+const MAX_REFERENCE_BYTES: usize = 35;
+
+impl Account {
+    /// Validates the account's fields. Sending it does this too.
+    pub fn check(&self) -> Result<()> {
+        require(self.id.0 != 0, "an account's ID cannot be 0")?;
+        require(self.bank != 0, "the bank cannot be 0")?;
+        let capitals =
+            self.currency.len() == 3 && self.currency.bytes().all(|c| c.is_ascii_uppercase());
+        require(
+            capitals,
+            "the currency must be three capital letters, such as GBP",
+        )?;
+        require(
+            i64::try_from(self.overdraft_limit).is_ok(),
+            "the overdraft limit must be below 2^63",
+        )
+    }
+}
+
+impl Control {
+    /// Validates the control's fields. Sending it does this too.
+    pub fn check(&self) -> Result<()> {
+        require(
+            !matches!(self, Self::SetIdWindow { .. } | Self::MoveHorizon { .. }),
+            "only the cluster can change the ID window",
+        )?;
+        require(
+            !matches!(self, Self::Restored { .. }),
+            "only `mendlog restore` can log a restore",
+        )?;
+        require(
+            !matches!(self, Self::Archived { .. }),
+            "only the cluster can log that history is archived",
+        )?;
+        let Self::SetLimit { bank, limit, .. } = *self else {
+            return Ok(());
+        };
+        require(bank != Some(0), "a bank's number cannot be 0")?;
+        require(
+            bank.is_none() || limit != Limit::TotalOpenHolds,
+            "the limit on all banks' holds together cannot be set for one bank",
+        )
+    }
+}
+
+impl Transfer {
+    /// Validates the transfer's fields. Sending it does this too.
+    pub fn check(&self) -> Result<()> {
+        require(!self.id.is_nil(), "a transfer's ID cannot be nil")?;
+        require(
+            self.debit.0 != 0 && self.credit.0 != 0,
+            "an account's ID cannot be 0",
+        )?;
+        require(
+            self.debit != self.credit,
+            "the debit and credit accounts must differ",
+        )?;
+        require(
+            (1..=i64::MAX as u64).contains(&self.amount),
+            "the amount must be from 1 to 2^63 - 1",
+        )?;
+        require(
+            self.reference.len() <= MAX_REFERENCE_BYTES,
+            "the reference must be at most 35 bytes",
+        )?;
+        require(
+            self.created_at != Some(0),
+            "a transfer's date must be after 1970",
+        )?;
+        match self.kind {
+            TransferKind::Immediate => Ok(()),
+            TransferKind::Hold { timeout_seconds } => require(
+                (1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds),
+                "a hold's timeout must be from one second to 30 days",
+            ),
+            TransferKind::Post { hold_id } | TransferKind::Void { hold_id } => {
+                require(!hold_id.is_nil(), "a hold's ID cannot be nil")
+            }
+            TransferKind::Expire { .. } => require(false, "only the cluster can expire a hold"),
+        }
+    }
+}
+
+/// Checks the number of items in a call.
+pub(crate) fn check_count(items: usize) -> Result<()> {
+    require(
+        (1..=MAX_ITEMS).contains(&items),
+        "a call must be about 1 to 10,000 items",
+    )
+}
+
+/// Validates the transfers of one call.
+pub(crate) fn check_transfers(transfers: &[Transfer]) -> Result<()> {
+    check_all(transfers, Transfer::check)?;
+    require(
+        transfers.last().is_some_and(|last| !last.linked),
+        "the last transfer cannot be linked",
+    )
+}
+
+/// Validates items before they are sent, so that one caller's mistake cannot fail a request that is
+/// shared with other callers.
+pub(crate) fn check_all<T>(items: &[T], check: impl Fn(&T) -> Result<()>) -> Result<()> {
+    check_count(items.len())?;
+    items
+        .iter()
+        .enumerate()
+        .try_for_each(|(index, item)| match check(item) {
+            Err(error) if items.len() > 1 => Err(Error::Invalid(format!("item {index}: {error}"))),
+            checked => checked,
+        })
+}
