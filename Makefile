@@ -8,14 +8,14 @@ export CARGO_INCREMENTAL ?= 0
 export CARGO_PROFILE_DEV_DEBUG ?= false
 export CARGO_PROFILE_DEV_CODEGEN_UNITS ?= 1
 
-.PHONY: build test attacks soak evaluation flow-control planted-bugs patches docs fmt clippy proto rust python alerts console binary
+.PHONY: build test attacks soak evaluation flow-control planted-bugs patches imports docs fmt clippy proto rust python alerts console binary
 .NOTPARALLEL:
 
 build:
 	cargo build --release --locked
 
 # The quickest checks come first.
-test: fmt patches proto alerts clippy rust python console
+test: fmt patches imports imports proto alerts clippy rust python console
 
 # Runs every case of the PAR paper's experiments. See docs/design/testing.md.
 evaluation:
@@ -41,6 +41,11 @@ planted-bugs:
 # Checks only that every planted bug still applies.
 patches:
 	scripts/planted-bugs.sh --check
+
+# Checks that no crate's modules import each other in a cycle.
+imports:
+	scripts/need.sh python3
+	scripts/check-imports.py
 
 # Checks that the documents' links, and the paths and tests that they cite, exist.
 docs:

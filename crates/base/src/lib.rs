@@ -8,9 +8,11 @@ mod head;
 pub mod memory;
 mod replicas;
 mod time;
+mod token_bucket;
 pub mod varint;
 
 pub use few::Few;
 pub use head::{Hash, Head, Position};
 pub use replicas::{ReplicaId, ReplicaSet, View};
 pub use time::{Instant, Timestamp};
+pub use token_bucket::{Rate, TokenBucket};

@@ -137,7 +137,7 @@ impl Member {
     /// Makes it a founding member.
     pub fn format(&self, cluster: &Cluster, id_window: Option<IdWindow>) -> Result {
         let disk = FileDisk::open(&self.data).map_err(|error| unusable(&self.data, error))?;
-        if disk.has_spent_files() {
+        if disk.has_recycled_files() {
             return Err(unreadable(&self.data, OpenError::NotEmpty));
         }
         mendlog_replica::format(&disk, cluster, self.id(), id_window, rand::random())

@@ -12,7 +12,7 @@ use std::{fs, io, thread};
 
 use futures::executor::block_on;
 
-use crate::Handle;
+use crate::inbox::Handle;
 use crate::rpc::Connections;
 use crate::threads::ThreadPriority;
 
@@ -41,7 +41,7 @@ pub fn spawn_trimmer(replica: Handle, connections: Arc<Connections>) -> io::Resu
     let watch = move || {
         // Run at a high priority, because threads on the commit path cannot allocate while this one
         // holds their arena's lock.
-        ThreadPriority::Live.declare();
+        ThreadPriority::Live.apply();
         let mut memory_limit = MemoryLimit::default();
         let mut trimmed_to = 0;
         while let Some(resident) = resident_bytes() {
@@ -106,7 +106,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_allowance_does_not_fall_when_holds_expire() {
+    fn the_budget_does_not_fall_when_holds_expire() {
         let mut memory_limit = MemoryLimit::default();
         let without_holds = memory_limit.update(10, 0, 100);
         let with_holds = memory_limit.update(10, 2_000_000, 100);

@@ -1,4 +1,4 @@
-//! The real world around a replica: files, threads, clocks and sockets.
+//! The server: runs the deterministic replica with real files, threads, clocks and sockets.
 //!
 //! ```text
 //!                                   the live thread
@@ -9,32 +9,41 @@
 //!                               a pool for each lane ──▶ FileDisk
 //! ```
 //!
-//! The log's appends and their superblocks are not jobs: `disk::writer` makes them from the live
-//! thread, on an io_uring.
+//! One task, the *driver* (`runtime`), owns the deterministic replica. Other threads reach it
+//! through its `inbox`. Waking a thread costs more than most of the work that it is woken for, so
+//! the driver shares its thread with the peer links on the commit path, and everything that crosses
+//! threads does so in batches. Log appends and superblock updates are not jobs: `disk::writer`
+//! submits them to an io_uring from the driver's thread. `journal/threads.md` has the measurements.
 //!
-//! One task, the driver, owns the replica. Waking a thread costs more than most of what it is woken
-//! for. So the driver shares its thread with the links that a commit waits for, and all that
-//! crosses between threads crosses in batches. `journal/threads.md` has the measurements.
+//! `net` accepts and authenticates connections, `rpc` serves the API, and `observe` serves metrics
+//! and the console. `config` names the timeouts and limits, and `server` wires everything together.
 //!
-//! Nothing here decides anything about the ledger. A bug in this crate can lose, delay or repeat a
-//! message, all of which the replica expects; only [`FileDisk`] is trusted, to flush when it says
-//! it has.
+//! Nothing in this crate decides anything about the ledger. A bug here can lose, delay or repeat a
+//! message, which the replica tolerates. Only [`FileDisk`] is trusted, to have flushed when it says
+//! so.
+
+#![warn(missing_docs)]
 
 mod archive;
+mod config;
 mod disk;
 pub mod event_names;
 mod heap;
+mod inbox;
 mod log_rate_limiter;
+mod metrics;
 mod net;
 mod observe;
+mod quota;
 mod rpc;
 mod runtime;
 mod server;
+mod status;
 mod status_cache;
 mod threads;
 
 pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent};
 pub use disk::{DirectoryError, FileDisk, IoInUse, IoMode};
+pub use inbox::Handle;
 pub use net::security::{Claim, Identity, Security, TlsError, TlsFiles};
-pub use runtime::Handle;
 pub use server::{Options, Server, StartError};

@@ -4,49 +4,64 @@ use std::collections::HashMap;
 use std::hash::Hash;
 use std::time::{Duration, Instant};
 
+use mendlog_base::{Rate, TokenBucket};
+
 /// The most kinds of line that are tracked separately. Further kinds share one limit.
 const MOST_KINDS: usize = 256;
 
 /// Allows a burst of lines of each kind, and then one line per interval.
 pub struct LogRateLimiter<Kind> {
-    burst: u32,
-    interval: Duration,
-    kinds: HashMap<Option<Kind>, Bucket>,
+    rate: Rate,
+    /// `None` stands for all the kinds beyond [`MOST_KINDS`].
+    kinds: HashMap<Option<Kind>, KindState>,
 }
 
-struct Bucket {
-    /// When the lines so far will have been paid for, at one to an interval.
-    paid_at: Instant,
+#[derive(Default)]
+struct KindState {
+    bucket: TokenBucket<Instant>,
     skipped: u64,
 }
 
+/// Permission to log one line.
+#[derive(Debug, PartialEq)]
+pub struct LogPermit {
+    /// How many lines of this kind were skipped since the last one. `None` if there were none, which leaves the field out of the line.
+    pub skipped: Option<u64>,
+}
+
 impl<Kind: Hash + Eq> LogRateLimiter<Kind> {
-    pub fn new(burst: u32, interval: Duration) -> Self {
+    /// A limiter that allows `burst` lines of a kind at once, and then one per `interval`.
+    pub fn new(burst: u64, interval: Duration) -> Self {
         Self {
-            burst,
-            interval,
+            rate: Rate {
+                tokens: 1,
+                period: interval,
+                burst,
+            },
             kinds: HashMap::new(),
         }
     }
 
-    /// `None` if this line should be skipped. Otherwise, how many were since the last one, if any.
-    pub fn admit(&mut self, kind: Kind, now: Instant) -> Option<Option<u64>> {
+    /// Counts a line of `kind`. Returns `None` if it should be skipped.
+    pub fn admit(&mut self, kind: Kind, now: Instant) -> Option<LogPermit> {
         let mut kind = Some(kind);
         if self.kinds.len() >= MOST_KINDS && !self.kinds.contains_key(&kind) {
-            self.kinds.retain(|_, bucket| bucket.paid_at > now);
+            self.kinds.retain(|_, state| {
+                state.bucket.refill(now, self.rate);
+                !state.bucket.is_full()
+            });
             kind = kind.filter(|_| self.kinds.len() < MOST_KINDS);
         }
-        let bucket = self.kinds.entry(kind).or_insert(Bucket {
-            paid_at: now,
-            skipped: 0,
-        });
-        let paid_at = bucket.paid_at.max(now) + self.interval;
-        if paid_at > now + self.interval * self.burst {
-            bucket.skipped += 1;
+        let state = self.kinds.entry(kind).or_default();
+        let is_allowed = state.bucket.try_take(now, self.rate);
+        if !is_allowed {
+            state.skipped += 1;
             return None;
         }
-        bucket.paid_at = paid_at;
-        Some(Some(std::mem::take(&mut bucket.skipped)).filter(|&skipped| skipped > 0))
+        let skipped = std::mem::take(&mut state.skipped);
+        Some(LogPermit {
+            skipped: (skipped > 0).then_some(skipped),
+        })
     }
 }
 
@@ -65,8 +80,14 @@ mod tests {
                 .count(),
             3
         );
-        assert_eq!(log_limiter.admit("view", now), Some(None));
-        assert_eq!(log_limiter.admit("damage", now + second), Some(Some(97)));
+        assert_eq!(
+            log_limiter.admit("view", now),
+            Some(LogPermit { skipped: None })
+        );
+        assert_eq!(
+            log_limiter.admit("damage", now + second),
+            Some(LogPermit { skipped: Some(97) })
+        );
         assert_eq!(log_limiter.admit("damage", now + second), None);
     }
 

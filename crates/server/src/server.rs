@@ -9,32 +9,21 @@ use std::net::SocketAddr;
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mendlog_replica::{Config, OpenError, Replica, StopReason};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime;
 
-use crate::disk::Writer;
+use crate::config::{HANDOVER_TIMEOUT, SHUTDOWN_LINGER, STOP_CHECK_PERIOD};
+use crate::disk::{Writer, spawn_space_keeper};
+use crate::inbox::{Handle, Input};
+use crate::metrics::Metrics;
 use crate::net::peers::{Links, Runtimes};
 use crate::observe::Monitor;
-use crate::runtime::{Clock, Driver, Handle, Input};
-use crate::threads::{
-    ThreadPriority, spawn_runtime, spawn_space_keeper, spawn_warmers, usual_client_threads,
-};
+use crate::runtime::{Clock, Driver};
+use crate::threads::{ThreadPriority, default_client_threads, spawn_prefaulters, spawn_runtime};
 use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, net::handshakes, observe, rpc};
-
-/// How long a replica that is shutting down waits for another to become the primary.
-const HANDOVER: Duration = Duration::from_secs(1);
-
-/// How long a replica that is shutting down waits for its last replies and messages to reach their
-/// sockets.
-const LAST_WORDS: Duration = Duration::from_millis(20);
-
-/// How often the process checks whether the replica has stopped itself. A stopped replica is inert,
-/// so this need not be quick.
-const STOP_CHECK: Duration = Duration::from_millis(500);
 
 /// Everything that is needed to start a replica.
 pub struct Options {
@@ -117,9 +106,9 @@ impl Server {
         let client_listener = bind(&runtimes.handshakes, "clients", listen).await?;
         handshakes::limit_segment_size(&client_listener);
         let address = client_listener.local_addr()?;
-        let watcher = spawn_runtime("monitor".into(), ThreadPriority::Background)?;
+        let monitor_runtime = spawn_runtime("monitor".into(), ThreadPriority::Background)?;
         let http_listener = match http {
-            Some(http) => Some(bind(&watcher, "operators", http).await?),
+            Some(http) => Some(bind(&monitor_runtime, "operators", http).await?),
             None => None,
         };
 
@@ -135,8 +124,10 @@ impl Server {
             inbox.send(Input::Done(done))
         })?;
         let connections = rpc::Connections::within(open_files);
+        let metrics = Arc::new(Metrics::default());
         let monitor = Monitor::new(
             config.clone(),
+            metrics.clone(),
             handle.clone(),
             security.clone(),
             connections.clone(),
@@ -145,11 +136,11 @@ impl Server {
             config.clone(),
             handle.clone(),
             security.clone(),
-            monitor.clone(),
+            metrics.clone(),
             connections.clone(),
         );
         let client_threads =
-            client_threads.map_or_else(usual_client_threads, |threads| threads.get().into());
+            client_threads.map_or_else(default_client_threads, |threads| threads.get().into());
         let replies = rpc::start(
             shared,
             client_threads,
@@ -158,6 +149,10 @@ impl Server {
         )?;
         runtimes.bulk.spawn(connections.clone().keep_reclaiming());
         let live = runtimes.live.clone();
+        let on_sample = {
+            let monitor = monitor.clone();
+            Box::new(move |peer, sample: &[u8]| monitor.on_peer_sample(peer, sample))
+        };
         let links = Links::start(
             &config,
             &peers,
@@ -165,16 +160,26 @@ impl Server {
             peer_listener,
             runtimes,
             handle.clone(),
-            monitor.clone(),
+            metrics.clone(),
+            on_sample,
         );
-        watcher.spawn(monitor.clone().keep_watch(links.broadcast_status()));
+        monitor_runtime.spawn(monitor.clone().sample_forever(links.broadcast_status()));
         if let Some(listener) = http_listener {
-            watcher.spawn(observe::serve(monitor, listener));
+            monitor_runtime.spawn(observe::serve(monitor, listener));
         }
-        spawn_warmers()?;
+        spawn_prefaulters()?;
         spawn_space_keeper(disk, config.tuning.reserve_bytes)?;
         crate::heap::spawn_trimmer(handle.clone(), connections)?;
-        Driver::new(replica, clock, handle.clone(), links, replies, writer).spawn(&live)?;
+        Driver::new(
+            replica,
+            clock,
+            handle.clone(),
+            links,
+            replies,
+            writer,
+            &metrics.queues,
+        )
+        .spawn(&live)?;
         Ok(Self {
             handle,
             address,
@@ -207,7 +212,7 @@ impl Server {
     /// cluster. The process should then exit.
     pub async fn stopped(&self) -> StopReason {
         loop {
-            tokio::time::sleep(STOP_CHECK).await;
+            tokio::time::sleep(STOP_CHECK_PERIOD).await;
             if let Some(reason) = self.handle.status().await.stopped {
                 return reason;
             }
@@ -216,10 +221,10 @@ impl Server {
 
     /// Hands over to another primary, if that can be done quickly. The process should then exit.
     pub async fn retire(self) {
-        tokio::time::timeout(HANDOVER, self.handle.retire())
+        tokio::time::timeout(HANDOVER_TIMEOUT, self.handle.retire())
             .await
             .ok();
-        tokio::time::sleep(LAST_WORDS).await;
+        tokio::time::sleep(SHUTDOWN_LINGER).await;
     }
 }
 

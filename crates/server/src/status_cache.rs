@@ -11,10 +11,8 @@ use mendlog_replica::Status;
 use tokio::runtime;
 use tokio::sync::{Notify, watch};
 
-use crate::Handle;
-
-/// The least time between two status requests from one thread to the driver.
-const PAUSE: Duration = Duration::from_millis(1);
+use crate::config::STATUS_MIN_INTERVAL;
+use crate::inbox::Handle;
 
 /// One thread's source of the replica's status. Clones share it.
 #[derive(Clone)]
@@ -38,7 +36,7 @@ impl StatusCache {
                 wanted.notified().await;
                 let asked = Instant::now();
                 publish.send_replace(Some((asked, Arc::new(replica.status().await))));
-                tokio::time::sleep(PAUSE).await;
+                tokio::time::sleep(STATUS_MIN_INTERVAL).await;
             }
         });
         cache

@@ -85,7 +85,7 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
         .filter(|&replica| replica != primary)
         .collect();
     let patient = Options {
-        patience: PATIENCE,
+        attempt_timeout: PATIENCE,
         ..cluster.options.clone()
     };
     let reader = Client::new([cluster.address(primary)], patient).unwrap();

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use mendlog_base::Instant;
+use mendlog_base::{Instant, Rate, TokenBucket};
 use mendlog_ledger::{BankId, Caller, ClientId, Limit, Request};
 use mendlog_state::StateMachine;
 
@@ -34,8 +34,8 @@ pub(super) struct OverLimit {
 
 #[derive(Default)]
 struct BankRates {
-    transfers: TokenBucket,
-    new_clients: TokenBucket,
+    transfers: TokenBucket<Instant>,
+    new_clients: TokenBucket<Instant>,
     clients: RecentClients,
 }
 
@@ -55,25 +55,25 @@ impl RateLimits {
             return Ok(());
         };
         let limits = state_machine.limits();
-        let rate = |limit, period| Rate {
-            tokens: limits.get(Some(bank), limit),
-            period,
+        let rate = |limit, period| {
+            let tokens = limits.get(Some(bank), limit);
+            Rate {
+                tokens,
+                period,
+                burst: tokens,
+            }
         };
+        let client_rate = rate(Limit::NewClientsPerHour, NEW_CLIENTS_PERIOD);
+        let transfer_rate = rate(Limit::TransfersPerSecond, TRANSFERS_PERIOD);
         let rates = self.0.entry(bank).or_default();
+        rates.new_clients.refill(now, client_rate);
+        rates.transfers.refill(now, transfer_rate);
         let transfers = request.count() as u64;
         let is_new_client = !rates.clients.contains(id.client) && !state_machine.knows_client(id);
 
-        let refusal = if is_new_client
-            && !rates
-                .new_clients
-                .allows(now, rate(Limit::NewClientsPerHour, NEW_CLIENTS_PERIOD), 1)
-        {
+        let refusal = if is_new_client && !rates.new_clients.allows(client_rate, 1) {
             Rejection::NewClientLimit
-        } else if !rates.transfers.allows(
-            now,
-            rate(Limit::TransfersPerSecond, TRANSFERS_PERIOD),
-            transfers,
-        ) {
+        } else if !rates.transfers.allows(transfer_rate, transfers) {
             Rejection::TransferRateLimit
         } else {
             rates.transfers.take(transfers);
@@ -85,38 +85,6 @@ impl RateLimits {
             refusal,
             may_have_run: !state_machine.has_never_run(id),
         })
-    }
-}
-
-/// So many tokens in each period.
-#[derive(Clone, Copy)]
-struct Rate {
-    tokens: u64,
-    period: Duration,
-}
-
-/// A token bucket that is told its rate at each use, since the operator may change it at any time.
-/// It starts full.
-#[derive(Default)]
-struct TokenBucket {
-    /// How far it is from full. More than its size after a request that was larger than the bucket.
-    used: f64,
-    refilled_at: Instant,
-}
-
-impl TokenBucket {
-    /// Refills the bucket, and says whether `count` tokens may be taken. A full bucket allows any
-    /// count and goes into debt, or else a request larger than the bucket would never get through.
-    fn allows(&mut self, now: Instant, rate: Rate, count: u64) -> bool {
-        let size = rate.tokens as f64;
-        let refill = size * (now - self.refilled_at).div_duration_f64(rate.period);
-        self.used = (self.used - refill).max(0.0);
-        self.refilled_at = now;
-        rate.tokens > 0 && self.used + count.min(rate.tokens) as f64 <= size
-    }
-
-    fn take(&mut self, count: u64) {
-        self.used += count as f64;
     }
 }
 
@@ -150,7 +118,7 @@ mod tests {
     /// Offers `count` tokens every millisecond for so many seconds from `start`, and gives how many
     /// were taken.
     fn taken(
-        bucket: &mut TokenBucket,
+        bucket: &mut TokenBucket<Instant>,
         start: u64,
         seconds: u64,
         per_second: u64,
@@ -158,10 +126,12 @@ mod tests {
     ) -> u64 {
         let rate = Rate {
             tokens: per_second,
+            burst: per_second,
             period: TRANSFERS_PERIOD,
         };
         let offer = |millis| {
-            let allowed = bucket.allows(Instant(0) + Duration::from_millis(millis), rate, count);
+            bucket.refill(Instant(0) + Duration::from_millis(millis), rate);
+            let allowed = bucket.allows(rate, count);
             let taken = if allowed { count } else { 0 };
             bucket.take(taken);
             taken

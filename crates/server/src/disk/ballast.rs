@@ -13,10 +13,8 @@ use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, OFlags};
 
 use super::directory::Directory;
+use crate::config::BALLAST_DIVISOR;
 
-/// The ballast is the reserve divided by this. With the default reserve, that is twice the most log
-/// that can be uncommitted.
-const SHARE: u64 = 16;
 /// Extra space to release for a write, which covers pre-zeroing and file system metadata.
 const MARGIN: u64 = 1 << 20;
 
@@ -34,7 +32,7 @@ impl Ballast {
         reserve_bytes: u64,
     ) -> io::Result<()> {
         let mut ballast = self.0.lock();
-        let wanted = reserve_bytes / SHARE;
+        let wanted = reserve_bytes / BALLAST_DIVISOR;
         let (file, length) = match &mut *ballast {
             Some(held) => held,
             none => none.insert((directory.open(".", OFlags::TMPFILE | OFlags::RDWR)?, 0)),
@@ -48,7 +46,11 @@ impl Ballast {
 
     /// Runs a write of `bytes` bytes. If the disk is full, releases that much ballast and retries
     /// once.
-    pub fn make_way_for(&self, bytes: usize, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+    pub fn write_or_release(
+        &self,
+        bytes: usize,
+        write: impl Fn() -> io::Result<()>,
+    ) -> io::Result<()> {
         let result = write();
         let is_full = result
             .as_ref()
@@ -104,7 +106,7 @@ mod tests {
                     .then_some(())
                     .ok_or(io::ErrorKind::StorageFull.into())
             };
-            ballast.make_way_for(MIB as usize, attempt).is_ok()
+            ballast.write_or_release(MIB as usize, attempt).is_ok()
         };
 
         ballast.top_up(&directory, 66 * MIB, 64 * MIB).unwrap();

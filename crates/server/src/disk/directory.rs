@@ -14,11 +14,7 @@ use mendlog_store::FORMAT_VERSION;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags, ResolveFlags, StatxFlags};
 use rustix::io::Errno;
 
-/// How long a start waits for the previous process's io_uring writes to end. They take milliseconds
-/// unless the disk is stalled.
-const ASYNC_WRITES_WAIT: Duration = Duration::from_secs(30);
-/// How often a start checks whether the previous process's io_uring writes have ended.
-const ASYNC_WRITES_POLL: Duration = Duration::from_millis(2);
+use crate::config::{ASYNC_WRITES_POLL, ASYNC_WRITES_WAIT};
 
 /// Why a data directory cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -53,7 +49,7 @@ impl Directory {
 
     /// Opens a directory, first creating it and any missing parents. New directories are flushed,
     /// so they survive a power cut.
-    pub fn make(path: &Path) -> io::Result<Self> {
+    pub fn create(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         let absent = path.ancestors().take_while(|path| !path.exists()).count();
         if absent > 0 {
@@ -111,7 +107,7 @@ impl Directory {
     /// lock, and the next process waits for it.
     pub fn lock_for_async_writes(&self) -> io::Result<File> {
         let file = self.open(".", OFlags::RDONLY | OFlags::DIRECTORY)?;
-        superblock_lock(&file, libc::F_OFD_SETLK, libc::F_RDLCK)?;
+        fcntl_lock(&file, libc::F_OFD_SETLK, libc::F_RDLCK)?;
         Ok(file)
     }
 
@@ -120,7 +116,7 @@ impl Directory {
         let deadline = Instant::now() + ASYNC_WRITES_WAIT;
         // An error means that the file system lacks these locks. No ring can have been created
         // there, so there is nothing to wait for.
-        while superblock_lock(&self.0, libc::F_OFD_GETLK, libc::F_WRLCK)
+        while fcntl_lock(&self.0, libc::F_OFD_GETLK, libc::F_WRLCK)
             .is_ok_and(|held| held != libc::F_UNLCK)
         {
             if Instant::now() > deadline {
@@ -225,11 +221,7 @@ impl Directory {
 
 /// Takes or tests an `fcntl` lock on a whole file. A test returns the type of the conflicting lock,
 /// or `F_UNLCK` if there is none.
-fn superblock_lock(
-    file: &File,
-    command: libc::c_int,
-    kind: libc::c_int,
-) -> io::Result<libc::c_int> {
+fn fcntl_lock(file: &File, command: libc::c_int, kind: libc::c_int) -> io::Result<libc::c_int> {
     let mut lock = libc::flock {
         l_type: kind as _,
         l_whence: libc::SEEK_SET as _,

@@ -31,12 +31,10 @@ pub use directory::DirectoryError;
 use file::{Access, OpenFile, RingFile};
 use recycled_files::RecycledFiles;
 use unflushed::Unflushed;
+
+use crate::config::{MAX_OPEN_DATA_FILES, SPACE_CHECK_PERIOD};
 pub(crate) use writer::Writer;
 pub use writer::{IoInUse, IoMode};
-
-/// The most data files that are kept open. A full disk has tens of thousands, of which a few dozen
-/// are in active use. Each takes up to two descriptors.
-const MAX_HANDLES: usize = 256;
 
 /// A replica's data directory, as a [`Disk`].
 pub struct FileDisk {
@@ -53,7 +51,7 @@ impl FileDisk {
     /// Opens a directory for writing and locks it exclusively. It is created if it does not exist.
     pub fn open(path: &Path) -> Result<Self, DirectoryError> {
         let mut disk = Self::new(
-            Directory::make(path)?
+            Directory::create(path)?
                 .refuse_old_format()?
                 .lock_exclusive()?,
             Access::Write,
@@ -67,13 +65,13 @@ impl FileDisk {
     /// probably wrong.
     pub fn refuse_foreign(&self) -> Result<(), DirectoryError> {
         if self.list()?.is_empty()
-            && let Some(stranger) = self
+            && let Some(unrelated) = self
                 .directory
                 .names()?
                 .into_iter()
                 .find(|name| RecycledFiles::table(name).is_none())
         {
-            return Err(DirectoryError::Foreign(stranger));
+            return Err(DirectoryError::Foreign(unrelated));
         }
         Ok(())
     }
@@ -108,13 +106,13 @@ impl FileDisk {
 
     /// Whether the directory holds recycled table files. [`list`](Disk::list) omits them, but they
     /// show that a replica has used the directory.
-    pub fn has_spent_files(&self) -> bool {
+    pub fn has_recycled_files(&self) -> bool {
         !self.recycled.is_empty()
     }
 
     /// Refills the ballast, and deletes recycled files if free space is getting close to
     /// `reserve_bytes`.
-    pub(crate) fn tend_space(&self, reserve_bytes: u64) {
+    pub(crate) fn manage_free_space(&self, reserve_bytes: u64) {
         let Ok(free) = self.directory.free_bytes() else {
             return;
         };
@@ -122,7 +120,7 @@ impl FileDisk {
             .top_up(&self.directory, free, reserve_bytes)
             .ok();
         self.recycled
-            .shed(&self.directory, free.saturating_sub(reserve_bytes));
+            .free_excess(&self.directory, free.saturating_sub(reserve_bytes));
     }
 
     /// Opens a file for the io_uring writer, reusing `earlier` if it is the same file. `None` if
@@ -185,7 +183,7 @@ impl FileDisk {
             .min_by_key(|(_, (_, used))| *used)
             .map(|(&name, _)| name);
         let evicted = oldest
-            .filter(|_| handles.len() >= MAX_HANDLES)
+            .filter(|_| handles.len() >= MAX_OPEN_DATA_FILES)
             .and_then(|name| handles.remove(&name));
         handles
             .entry(name)
@@ -201,9 +199,9 @@ impl FileDisk {
             .ok_or(io::ErrorKind::NotFound)?;
         // Record the write before it starts, so that a loss during the write is reported to this
         // thread. Record it again afterwards, in case a concurrent flush cleared the first record.
-        self.unflushed.note_write(name);
+        self.unflushed.record_write(name);
         file.write(first_block, blocks)?;
-        self.unflushed.note_write(name);
+        self.unflushed.record_write(name);
         Ok(())
     }
 
@@ -250,7 +248,9 @@ impl Disk for FileDisk {
         let write = || self.write_file(name, first_block, blocks);
         match name {
             FileName::Table(_) => write(),
-            _ => self.ballast.make_way_for(blocks.len() * BLOCK_SIZE, write),
+            _ => self
+                .ballast
+                .write_or_release(blocks.len() * BLOCK_SIZE, write),
         }
     }
 
@@ -283,7 +283,7 @@ impl Disk for FileDisk {
             self.directory.unlink(&name.to_string())?;
         }
         self.forget(name, &file);
-        self.unflushed.forgive(name);
+        self.unflushed.discard(name);
         match (recycled, Arc::into_inner(file)) {
             (Some(table), Some(_)) => self.recycled.keep(&self.directory, table),
             // Another thread still has the file open, and could write into whichever table reused
@@ -311,3 +311,18 @@ impl Disk for FileDisk {
 
 #[cfg(test)]
 mod tests;
+
+/// Starts the thread that keeps the ballast full, and deletes recycled files before they can fill
+/// the disk.
+pub(crate) fn spawn_space_keeper(disk: Arc<FileDisk>, reserve_bytes: u64) -> io::Result<()> {
+    let keep_space = move || {
+        loop {
+            disk.manage_free_space(reserve_bytes);
+            std::thread::sleep(SPACE_CHECK_PERIOD);
+        }
+    };
+    std::thread::Builder::new()
+        .name("space-keeper".into())
+        .spawn(keep_space)
+        .map(drop)
+}

@@ -16,17 +16,15 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
 use super::directory::Directory;
+use crate::config::RECYCLED_SPACE_DIVISOR;
 
 /// What a table's file name is prefixed with while the file awaits reuse.
 const PREFIX: &str = "recycled-";
 
-/// Recycled files may take up the free space above the reserve divided by this.
-const SHARE: u64 = 8;
-
 /// A recycled file is deleted by truncating this many bytes at a time, with a pause of up to
-/// `LONGEST_SHRINK_REST` between steps.
+/// `MAX_SHRINK_PAUSE` between steps.
 const SHRINK_STEP: u64 = 1 << 20;
-const LONGEST_SHRINK_REST: Duration = Duration::from_millis(4);
+const MAX_SHRINK_PAUSE: Duration = Duration::from_millis(4);
 
 /// The files that await reuse, oldest first: each one's former table and its length.
 #[derive(Default)]
@@ -103,11 +101,11 @@ impl RecycledFiles {
     }
 
     /// Deletes the oldest recycled files until the rest fit in their share of `room` free bytes.
-    pub fn shed(&self, directory: &Directory, room: u64) {
+    pub fn free_excess(&self, directory: &Directory, room: u64) {
         let total =
             |files: &[(TableName, u64)]| files.iter().map(|(_, length)| length).sum::<u64>();
         while let Some((recycled, _)) =
-            self.take(|files| (total(files) > room / SHARE).then_some(0))
+            self.take(|files| (total(files) > room / RECYCLED_SPACE_DIVISOR).then_some(0))
         {
             discard(directory, recycled).ok();
         }
@@ -157,7 +155,7 @@ pub fn discard(directory: &Directory, table: TableName) -> io::Result<()> {
     for steps in (1..length.div_ceil(SHRINK_STEP)).rev() {
         let began = Instant::now();
         file.set_len(steps * SHRINK_STEP)?;
-        std::thread::sleep((began.elapsed() * 4).min(LONGEST_SHRINK_REST));
+        std::thread::sleep((began.elapsed() * 4).min(MAX_SHRINK_PAUSE));
     }
     Ok(())
 }

@@ -106,12 +106,12 @@ fn a_write_to_a_file_that_is_then_deleted_is_not_called_durable() {
 fn handles_are_bounded_but_one_with_unflushed_writes_is_kept() {
     let (_directory, disk) = disk();
     disk.write(FileName::Superblock, 0, &[block(1)]).unwrap();
-    for number in 0..MAX_HANDLES as u64 + 10 {
+    for number in 0..MAX_OPEN_DATA_FILES as u64 + 10 {
         disk.handle(FileName::LogFile(number), Access::Create)
             .unwrap();
     }
     let handles = disk.handles.lock();
-    assert_eq!(handles.len(), MAX_HANDLES);
+    assert_eq!(handles.len(), MAX_OPEN_DATA_FILES);
     assert!(handles.contains_key(&FileName::Superblock));
 }
 
@@ -194,7 +194,7 @@ const NEXT: FileName = FileName::Table(TableName {
 
 /// A disk on which `TABLE` was written with two blocks and then removed, which leaves a recycled
 /// file.
-fn disk_with_a_spent_table(before_removal: impl FnOnce(&Path)) -> (TempDir, FileDisk) {
+fn disk_with_a_recycled_table(before_removal: impl FnOnce(&Path)) -> (TempDir, FileDisk) {
     let (directory, disk) = disk();
     disk.write(TABLE, 0, &[block(1), block(2)]).unwrap();
     disk.flush(TABLE).unwrap();
@@ -206,8 +206,8 @@ fn disk_with_a_spent_table(before_removal: impl FnOnce(&Path)) -> (TempDir, File
 }
 
 #[test]
-fn a_spent_tables_space_goes_to_the_next_of_its_size_even_after_a_restart() {
-    let (directory, disk) = disk_with_a_spent_table(|_| {});
+fn a_recycled_tables_space_goes_to_the_next_of_its_size_even_after_a_restart() {
+    let (directory, disk) = disk_with_a_recycled_table(|_| {});
     drop(disk);
     let disk = FileDisk::open(directory.path()).unwrap();
 
@@ -229,23 +229,23 @@ fn a_spent_tables_space_goes_to_the_next_of_its_size_even_after_a_restart() {
 }
 
 #[test]
-fn a_spent_file_may_be_deleted_by_hand() {
-    let (directory, disk) = disk_with_a_spent_table(|_| {});
+fn a_recycled_file_may_be_deleted_by_hand() {
+    let (directory, disk) = disk_with_a_recycled_table(|_| {});
     fs::remove_file(directory.path().join(format!("recycled-{TABLE}"))).unwrap();
 
     disk.write(NEXT, 0, &[block(4)]).unwrap();
     disk.flush(NEXT).unwrap();
 
     assert_eq!(disk.read(NEXT, 0, 9).unwrap(), block(4));
-    assert!(!disk.has_spent_files());
+    assert!(!disk.has_recycled_files());
 }
 
 #[test]
-fn a_spent_table_is_given_back_only_when_room_is_short() {
-    let (directory, disk) = disk_with_a_spent_table(|_| {});
-    disk.tend_space(0);
+fn a_recycled_table_is_given_back_only_when_room_is_short() {
+    let (directory, disk) = disk_with_a_recycled_table(|_| {});
+    disk.manage_free_space(0);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
-    disk.tend_space(u64::MAX);
+    disk.manage_free_space(u64::MAX);
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
 }
 
@@ -253,7 +253,7 @@ fn a_spent_table_is_given_back_only_when_room_is_short() {
 fn a_table_that_was_backed_up_by_a_hard_link_is_never_written_over() {
     let link =
         |path: &Path| fs::hard_link(path.join(TABLE.to_string()), path.join("backup")).unwrap();
-    let (directory, disk) = disk_with_a_spent_table(link);
+    let (directory, disk) = disk_with_a_recycled_table(link);
 
     disk.write(NEXT, 0, &[block(4)]).unwrap();
 
@@ -267,11 +267,11 @@ fn a_table_that_was_backed_up_by_a_hard_link_is_never_written_over() {
 fn a_table_that_is_still_open_when_it_is_removed_is_never_written_over() {
     let (_directory, disk) = disk();
     disk.write(TABLE, 0, &[block(1)]).unwrap();
-    let straggler = disk.find(TABLE).unwrap().unwrap();
+    let still_open = disk.find(TABLE).unwrap().unwrap();
     disk.remove(TABLE).unwrap();
 
     disk.write(NEXT, 0, &[block(4)]).unwrap();
-    straggler.write(0, &[block(1)]).unwrap();
+    still_open.write(0, &[block(1)]).unwrap();
 
     assert_eq!(disk.read(NEXT, 0, 1).unwrap(), block(4));
 }

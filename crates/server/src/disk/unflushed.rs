@@ -27,17 +27,17 @@ pub struct Unflushed {
 struct Writers {
     waiting: Vec<ThreadId>,
     /// Threads whose writes were lost, and whose next flush must fail.
-    let_down: Vec<ThreadId>,
+    lost_by: Vec<ThreadId>,
     /// Whether there has been a loss that no flush has reported yet.
-    untold: bool,
+    has_unreported_loss: bool,
 }
 
 impl Writers {
     fn lose(&mut self) {
-        self.untold |= !self.waiting.is_empty();
+        self.has_unreported_loss |= !self.waiting.is_empty();
         take(&mut self.waiting)
             .into_iter()
-            .for_each(|writer| insert(&mut self.let_down, writer));
+            .for_each(|writer| insert(&mut self.lost_by, writer));
     }
 }
 
@@ -49,7 +49,7 @@ fn insert(threads: &mut Vec<ThreadId>, thread: ThreadId) {
 
 impl Unflushed {
     /// Records that the calling thread has written to `file`.
-    pub fn note_write(&self, file: FileName) {
+    pub fn record_write(&self, file: FileName) {
         insert(
             &mut self.files.lock().entry(file).or_default().waiting,
             thread::current().id(),
@@ -76,7 +76,7 @@ impl Unflushed {
     }
 
     /// Forgets the unflushed writes to `file`, because the replica has removed it on purpose.
-    pub fn forgive(&self, file: FileName) {
+    pub fn discard(&self, file: FileName) {
         self.files.lock().remove(&file);
     }
 
@@ -98,8 +98,8 @@ impl Unflushed {
             writers.lose();
         }
         let me = thread::current().id();
-        let lost = take(&mut writers.untold) | writers.let_down.contains(&me);
-        writers.let_down.retain(|&writer| writer != me);
+        let lost = take(&mut writers.has_unreported_loss) | writers.lost_by.contains(&me);
+        writers.lost_by.retain(|&writer| writer != me);
         if *writers == Writers::default() {
             files.remove(&file);
         }
@@ -123,7 +123,7 @@ mod tests {
     #[test]
     fn a_failure_that_another_thread_was_told_of_is_told_to_the_writer_too() {
         let unflushed = Unflushed::default();
-        unflushed.note_write(FILE);
+        unflushed.record_write(FILE);
         thread::scope(|scope| {
             scope.spawn(|| {
                 unflushed
@@ -134,7 +134,7 @@ mod tests {
 
         unflushed.flush(FILE, || Ok(())).unwrap_err();
 
-        unflushed.note_write(FILE);
+        unflushed.record_write(FILE);
         unflushed.flush(FILE, || Ok(())).unwrap();
         assert!(unflushed.files.lock().is_empty());
     }

@@ -177,7 +177,7 @@ fn spawn_thread(disk: Arc<FileDisk>) -> io::Result<mpsc::Sender<BlockingWrite>> 
     thread::Builder::new()
         .name("writer".into())
         .spawn(move || {
-            ThreadPriority::Commit.declare();
+            ThreadPriority::Commit.apply();
             for BlockingWrite {
                 write,
                 mut files,

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use mendlog_base::TokenBucket;
 use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use rustix::time::{ClockId, clock_gettime};
@@ -27,37 +28,12 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Mutex as FifoMutex, Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
-use crate::log_rate_limiter::LogRateLimiter;
-use crate::observe::CallerMetrics;
-
-/// How long a new connection has to authenticate before it is closed.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Handshakes may use their thread's processor time divided by this.
-const TIME_SHARE: u32 = 2;
-
-/// How much unused handshake time can accumulate. This burst lets all the banks of a failed replica
-/// connect at full speed.
-const TIME_SAVED: Duration = Duration::from_secs(1);
-
-/// The most source addresses that are remembered as having authenticated. It exceeds all the banks'
-/// machines together. When it is reached, the set is cleared and learned again.
-const MAX_KNOWN_SOURCES: usize = 1 << 16;
-
-/// When a full handshake queue picks a group to evict from, group sizes are rounded down to a
-/// multiple of this. A few concurrent handshakes from one address are normal.
-const USUAL_GROUP: usize = 4;
-/// The same rounding for a source address that has authenticated before.
-const USUAL_KNOWN_GROUP: usize = 16;
-
-/// The kernel's backlog of unaccepted connections. It is enough for every bank to reconnect at once
-/// after a replica fails.
-const BACKLOG: u32 = 4096;
-
-/// The TCP maximum segment size on the client port. With a very large MTU, as on loopback and in
-/// tunnels, a new connection's window can be smaller than one segment, and a sender with a backlog
-/// then stalls for 200 ms (`journal/packets.md`).
-const LARGEST_SEGMENT: u32 = 16 << 10;
+use crate::config::{
+    CLIENT_MAX_SEGMENT, HANDSHAKE_TIME, HANDSHAKE_TIMEOUT, LISTEN_BACKLOG, MAX_KNOWN_SOURCES,
+    USUAL_KNOWN_SOURCE_HANDSHAKES, USUAL_SOURCE_HANDSHAKES,
+};
+use crate::log_rate_limiter::{LogPermit, LogRateLimiter};
+use crate::metrics::CallerMetrics;
 
 /// Resolves `address`, and listens on the first result that can be bound.
 pub async fn listen(address: &str) -> io::Result<TcpListener> {
@@ -69,7 +45,7 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
         }?;
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;
-        socket.listen(BACKLOG)
+        socket.listen(LISTEN_BACKLOG)
     };
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
     for address in tokio::net::lookup_host(address).await? {
@@ -78,18 +54,17 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
     result
 }
 
-/// Advertises a maximum segment size of [`LARGEST_SEGMENT`] on a listener. Clients need this,
+/// Advertises a maximum segment size of [`CLIENT_MAX_SEGMENT`] on a listener. Clients need this,
 /// because after a fail-over they open a connection with a backlog to send. Peers do not: their
 /// connections are long-lived, and small segments would slow them down.
 pub fn limit_segment_size(listener: &TcpListener) {
     // Ignore failure, since this affects only speed.
-    SockRef::from(listener).set_tcp_mss(LARGEST_SEGMENT).ok();
+    SockRef::from(listener).set_tcp_mss(CLIENT_MAX_SEGMENT).ok();
 }
 
 thread_local! {
-    /// The time before which no handshake may run on this thread, because earlier ones have used up
-    /// their share of processor time. All the thread's queues share it.
-    static PAID_UNTIL: Arc<FifoMutex<Option<Instant>>> = Arc::default();
+    /// The processor time that handshakes may still use on this thread. All its queues share this.
+    static TIME_BUDGET: Arc<FifoMutex<TokenBucket<Instant>>> = Arc::default();
 }
 
 /// One port's connections that have yet to authenticate.
@@ -100,7 +75,7 @@ pub struct HandshakeQueue {
     /// Bounds the open sockets. An evicted connection keeps its descriptor until its task has run.
     descriptors: Arc<Semaphore>,
     accepted: usize,
-    complaints: LogRateLimiter<()>,
+    log_limiter: LogRateLimiter<()>,
 }
 
 struct Shared {
@@ -108,7 +83,7 @@ struct Shared {
     /// Round-robin locks: one for unknown source addresses, and one for those that have
     /// authenticated before.
     lanes: [FifoMutex<()>; 2],
-    paid_until: Arc<FifoMutex<Option<Instant>>>,
+    time_budget: Arc<FifoMutex<TokenBucket<Instant>>>,
     metrics: Arc<CallerMetrics>,
 }
 
@@ -162,19 +137,19 @@ impl HandshakeQueue {
     pub fn new(listener: TcpListener, capacity: usize, metrics: Arc<CallerMetrics>) -> Self {
         let open_files = getrlimit(Resource::Nofile).current;
         let capacity = open_files.map_or(capacity, |limit| capacity.min(limit as usize / 8));
-        let paid_until = PAID_UNTIL.with(Arc::clone);
+        let time_budget = TIME_BUDGET.with(Arc::clone);
         Self {
             listener,
             capacity,
             shared: Arc::new(Shared {
                 pending: Mutex::default(),
                 lanes: Default::default(),
-                paid_until,
+                time_budget,
                 metrics,
             }),
             descriptors: Arc::new(Semaphore::new(capacity + batch_size(capacity))),
             accepted: 0,
-            complaints: LogRateLimiter::new(1, Duration::from_secs(10)),
+            log_limiter: LogRateLimiter::new(1, Duration::from_secs(10)),
         }
     }
 
@@ -188,7 +163,9 @@ impl HandshakeQueue {
                 }
                 Ok(_) => {}
                 Err(error) => {
-                    if let Some(skipped) = self.complaints.admit((), Instant::now().into_std()) {
+                    if let Some(LogPermit { skipped }) =
+                        self.log_limiter.admit((), Instant::now().into_std())
+                    {
                         tracing::warn!(event = "AcceptFailed", %error, skipped, "cannot accept a connection");
                     }
                     tokio::time::sleep(Duration::from_millis(10)).await;
@@ -278,9 +255,9 @@ impl Pending {
         let candidates = self.groups.iter().filter_map(|(&key, group)| {
             let size = group.members.len()
                 / if key.is_known {
-                    USUAL_KNOWN_GROUP
+                    USUAL_KNOWN_SOURCE_HANDSHAKES
                 } else {
-                    USUAL_GROUP
+                    USUAL_SOURCE_HANDSHAKES
                 };
             Some((key, size, *group.members.keys().next()?))
         });
@@ -343,9 +320,10 @@ impl HandshakePermit {
                 let _lane = self.shared.lanes[usize::from(self.key.is_known)]
                     .lock()
                     .await;
-                let mut paid_until = self.shared.paid_until.lock().await;
-                if let Some(time) = paid_until.filter(|&time| time > Instant::now()) {
-                    tokio::time::sleep_until(time).await;
+                let mut time_budget = self.shared.time_budget.lock().await;
+                time_budget.refill(Instant::now(), HANDSHAKE_TIME);
+                if let Some(debt) = time_budget.time_in_debt(HANDSHAKE_TIME) {
+                    tokio::time::sleep(debt).await;
                 } else {
                     // Yield, so that other handshakes can queue for the locks. Otherwise they would
                     // run in order of arrival, and a flood would be ahead of everyone.
@@ -353,10 +331,7 @@ impl HandshakePermit {
                 }
                 let before = thread_time();
                 let poll = futures::poll!(&mut handshake);
-                let now = Instant::now();
-                let earliest = now.checked_sub(TIME_SAVED).unwrap_or(now);
-                let start = paid_until.map_or(earliest, |time| time.max(earliest));
-                *paid_until = Some(start + (thread_time() - before) * TIME_SHARE);
+                time_budget.take((thread_time() - before).as_micros() as u64);
                 if let Poll::Ready(outcome) = poll {
                     return Some(outcome);
                 }
@@ -399,6 +374,7 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
+    use crate::config::HANDSHAKE_TIME_DIVISOR;
 
     const FLOOD: [u8; 4] = [10, 0, 0, 1];
     const HONEST: [u8; 4] = [10, 0, 0, 2];
@@ -444,11 +420,11 @@ mod tests {
             .await
             .unwrap();
 
-        assert!(SockRef::from(&caller).tcp_mss().unwrap() <= LARGEST_SEGMENT);
+        assert!(SockRef::from(&caller).tcp_mss().unwrap() <= CLIENT_MAX_SEGMENT);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_silent_make_way_for_newcomers_and_then_time_out() {
+    async fn silent_sockets_are_evicted_by_new_ones_or_time_out() {
         let mut queue = queue(2).await;
         let address = queue.listener.local_addr().unwrap();
         let mut callers = [(); 3].map(|()| std::net::TcpStream::connect(address).unwrap());
@@ -521,7 +497,12 @@ mod tests {
             permits.push(queue.permit(source.into()).await);
         }
         let began = Instant::now();
-        *queue.shared.paid_until.lock().await = Some(began + COST);
+        queue
+            .shared
+            .time_budget
+            .lock()
+            .await
+            .empty_for(began, HANDSHAKE_TIME, COST);
 
         let handshake = || async {
             let until = thread_time() + COST;
@@ -534,7 +515,7 @@ mod tests {
                 .map(|permit| permit.take_turns(handshake())),
         )
         .await;
-        assert!(ended[19] >= Some(20 * COST * TIME_SHARE));
+        assert!(ended[19] >= Some(20 * COST * HANDSHAKE_TIME_DIVISOR));
         assert!(
             ended[20] < ended[2],
             "the honest source waited for the whole flood"

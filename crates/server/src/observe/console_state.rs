@@ -9,8 +9,8 @@ use mendlog_replica::Config;
 use serde::Serialize;
 use serde_json::json;
 
-use super::calls::no_waits;
 use super::console_sample::ConsoleSample;
+use crate::metrics::latency_histogram;
 
 /// How many points of history the console keeps, at one per second. Longer history belongs in
 /// Prometheus.
@@ -53,7 +53,7 @@ impl ConsoleState {
 
     /// Combines the latest samples into a point for `time`, in seconds since 1970.
     pub fn plot(&mut self, now: Instant, time: u64) {
-        let mut waits = no_waits();
+        let mut latencies = latency_histogram();
         for (_, console_sample) in self
             .latest
             .iter()
@@ -62,15 +62,15 @@ impl ConsoleState {
         {
             // Cap the counts, which come from the network, so that their sum cannot overflow.
             console_sample
-                .waits
+                .latencies
                 .iter()
-                .for_each(|&(wait, count)| waits.saturating_record_n(wait, count.min(1 << 32)));
+                .for_each(|&(wait, count)| latencies.saturating_record_n(wait, count.min(1 << 32)));
         }
         let [p50, p99] = [0.5, 0.99].map(|share| {
-            if waits.is_empty() {
+            if latencies.is_empty() {
                 0
             } else {
-                waits.value_at_quantile(share)
+                latencies.value_at_quantile(share)
             }
         });
         if self.history.len() == POINTS {
@@ -78,7 +78,7 @@ impl ConsoleState {
         }
         self.history.push_back(Point {
             time,
-            entries: waits.len(),
+            entries: latencies.len(),
             p50,
             p99,
         });
@@ -108,7 +108,7 @@ mod tests {
         let (mut console_state, start) = (ConsoleState::new(3), Instant::now());
         let now = start + Duration::from_secs(2);
         let console_sample = |wait, count| ConsoleSample {
-            waits: vec![(wait, count)],
+            latencies: vec![(wait, count)],
             ..ConsoleSample::default()
         };
         console_state.post(start, ReplicaId(0), console_sample(1, 5000));

@@ -6,7 +6,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use http_body_util::Full;
@@ -19,25 +19,13 @@ use mendlog_replica::Status;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 
-use super::{Monitor, metrics, readiness};
+use super::{Monitor, scrape};
+use crate::config::{
+    HTTP_MAX_CONNECTIONS, HTTP_MAX_HEAD, LARGE_METRICS, LARGE_METRICS_KEPT, PROBE_TIMEOUT,
+};
 use crate::net::handshakes::HandshakeQueue;
+use crate::status::readiness;
 use crate::status_cache::StatusCache;
-
-/// The most open connections on the `--http` port. A health probe needs one. The rest absorbs a
-/// flood, so that probes are not evicted before they are answered.
-const OPEN_CONNECTIONS: usize = 1024;
-/// The most bytes in the head of a request on the `--http` port.
-const MAX_HEAD: usize = 16 << 10;
-
-/// A metrics page larger than this is cached and shared between scrapes. With hundreds of banks it
-/// is nearly a megabyte, and scrapers that do not read could otherwise each hold a copy.
-const LARGE_METRICS: usize = 64 << 10;
-/// How long a large metrics page is cached.
-const LARGE_METRICS_KEPT: Duration = Duration::from_secs(1);
-
-/// How long `/livez` and the other pages wait for the driver's status. The driver never blocks, so
-/// one that takes this long is stuck.
-const DRIVER_PATIENCE: Duration = Duration::from_secs(3);
 
 const TEXT: &str = "text/plain; charset=utf-8";
 
@@ -66,7 +54,7 @@ const CONSOLE: [(&str, &str, &str); 4] = [
 ];
 
 /// What the port's connections share.
-struct Site {
+struct HttpState {
     monitor: Arc<Monitor>,
     status: StatusCache,
     /// The last metrics page and when it was rendered, if it was large enough to cache.
@@ -77,32 +65,32 @@ struct Site {
 pub async fn serve(monitor: Arc<Monitor>, listener: TcpListener) {
     let mut queue = HandshakeQueue::new(
         listener,
-        OPEN_CONNECTIONS,
-        monitor.callers.anonymous.clone(),
+        HTTP_MAX_CONNECTIONS,
+        monitor.metrics.callers.anonymous.clone(),
     );
     let status = StatusCache::start(monitor.replica.clone(), &tokio::runtime::Handle::current());
-    let site = Arc::new(Site {
+    let state = Arc::new(HttpState {
         monitor,
         status,
         large_metrics: Mutex::default(),
     });
     loop {
         let (socket, _, permit) = queue.accept().await;
-        let site = site.clone();
+        let state = state.clone();
         let service = service_fn(move |request: hyper::Request<_>| {
-            let (site, (head, _)) = (site.clone(), request.into_parts());
-            async move { Ok::<_, Infallible>(answer(&site, &head.method, head.uri.path()).await) }
+            let (state, (head, _)) = (state.clone(), request.into_parts());
+            async move { Ok::<_, Infallible>(answer(&state, &head.method, head.uri.path()).await) }
         });
         tokio::spawn(permit.run(socket, |socket| {
             let mut http = http1::Builder::new();
             http.keep_alive(false)
-                .max_buf_size(MAX_HEAD)
+                .max_buf_size(HTTP_MAX_HEAD)
                 .serve_connection(TokioIo::new(socket), service)
         }));
     }
 }
 
-impl Site {
+impl HttpState {
     fn metrics(&self, status: &Status) -> Bytes {
         let mut large = self.large_metrics.lock();
         if let Some((_, page)) = large
@@ -111,13 +99,13 @@ impl Site {
         {
             return page.clone();
         }
-        let page = Bytes::from(metrics::scrape(&self.monitor, status));
+        let page = Bytes::from(scrape::scrape(&self.monitor, status));
         *large = (page.len() > LARGE_METRICS).then(|| (Instant::now(), page.clone()));
         page
     }
 }
 
-async fn answer(site: &Site, method: &Method, path: &str) -> Response<Full<Bytes>> {
+async fn answer(state: &HttpState, method: &Method, path: &str) -> Response<Full<Bytes>> {
     if method != Method::GET && method != Method::HEAD {
         return page(
             StatusCode::METHOD_NOT_ALLOWED,
@@ -129,15 +117,15 @@ async fn answer(site: &Site, method: &Method, path: &str) -> Response<Full<Bytes
         return page(StatusCode::OK, kind, body);
     }
     let status = async || {
-        tokio::time::timeout(DRIVER_PATIENCE, site.status.fresh())
+        tokio::time::timeout(PROBE_TIMEOUT, state.status.fresh())
             .await
             .map_err(|_| "stuck".to_owned())
     };
     let found = match path {
-        "/console.json" => Ok(("application/json", site.monitor.console().into())),
+        "/console.json" => Ok(("application/json", state.monitor.console().into())),
         "/metrics" => status()
             .await
-            .map(|status| (metrics::CONTENT_TYPE, site.metrics(&status))),
+            .map(|status| (scrape::CONTENT_TYPE, state.metrics(&status))),
         "/livez" => status().await.map(|_| (TEXT, "live\n".into())),
         "/readyz" => status()
             .await

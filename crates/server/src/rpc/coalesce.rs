@@ -3,23 +3,14 @@
 //!
 //! At peak load a request reaches each client thread every 80 µs. Sleeping and waking for each one
 //! costs more than serving it, and wakes the driver too. So while calls are that frequent, the
-//! thread polls its sockets at most once per [`GAP`]. Replies from the driver are never delayed.
+//! thread polls its sockets at most once per [`COALESCE_GAP`]. Replies from the driver are never delayed.
 //! `journal/wake-ups.md` has the measurements.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 
-/// The least time between two polls of a busy client thread's sockets. A request is delayed by less
-/// than half of it on average.
-const GAP: Duration = Duration::from_micros(250);
-
-/// The period over which a client thread measures its rate of calls, to decide whether to coalesce.
-const PERIOD: Duration = Duration::from_millis(10);
-
-/// The fewest calls per period for which a client thread coalesces. With fewer, a pause would
-/// seldom collect two requests, and would only add a wake-up.
-const MIN_CALLS: usize = 50;
+use crate::config::{COALESCE_GAP, COALESCE_MIN_CALLS, COALESCE_PERIOD};
 
 /// Decides when one client thread pauses before polling its sockets.
 pub struct Coalescer {
@@ -50,15 +41,16 @@ impl State {
         self.turn_began = now;
         self.has_replies = false;
         let elapsed = now - self.period_began;
-        if elapsed >= PERIOD {
-            self.is_busy = self.calls as f64 >= MIN_CALLS as f64 * elapsed.div_duration_f64(PERIOD);
+        if elapsed >= COALESCE_PERIOD {
+            self.is_busy = self.calls as f64
+                >= COALESCE_MIN_CALLS as f64 * elapsed.div_duration_f64(COALESCE_PERIOD);
             self.period_began = now;
             self.calls = 0;
         }
     }
 
-    fn rests_until(&self) -> Option<Instant> {
-        (self.is_busy && !self.has_replies).then(|| self.turn_began + GAP)
+    fn pauses_until(&self) -> Option<Instant> {
+        (self.is_busy && !self.has_replies).then(|| self.turn_began + COALESCE_GAP)
     }
 }
 
@@ -86,7 +78,7 @@ impl Coalescer {
     /// its next poll is due.
     pub fn end_turn(&self) {
         let mut state = self.state.lock();
-        if let Some(until) = state.rests_until().filter(|&until| until > Instant::now()) {
+        if let Some(until) = state.pauses_until().filter(|&until| until > Instant::now()) {
             self.interrupted.wait_until(&mut state, until);
         }
     }
@@ -103,20 +95,29 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_thread_rests_only_while_calls_are_frequent_and_no_reply_is_waiting() {
+    fn a_thread_pauses_only_while_calls_are_frequent_and_no_reply_is_waiting() {
         let mut now = Instant::now();
         let mut state = State::new(now);
-        let mut rest_after = |calls, time, has_replies| {
+        let mut pause_after = |calls, time, has_replies| {
             state.calls = calls;
             now += time;
             state.begin_turn(now);
             state.has_replies = has_replies;
-            state.rests_until().map(|until| until - now)
+            state.pauses_until().map(|until| until - now)
         };
 
-        assert_eq!(rest_after(MIN_CALLS - 1, PERIOD, false), None);
-        assert_eq!(rest_after(MIN_CALLS, PERIOD, false), Some(GAP));
-        assert_eq!(rest_after(MIN_CALLS, PERIOD, true), None);
-        assert_eq!(rest_after(MIN_CALLS, 2 * PERIOD, false), None);
+        assert_eq!(
+            pause_after(COALESCE_MIN_CALLS - 1, COALESCE_PERIOD, false),
+            None
+        );
+        assert_eq!(
+            pause_after(COALESCE_MIN_CALLS, COALESCE_PERIOD, false),
+            Some(COALESCE_GAP)
+        );
+        assert_eq!(pause_after(COALESCE_MIN_CALLS, COALESCE_PERIOD, true), None);
+        assert_eq!(
+            pause_after(COALESCE_MIN_CALLS, 2 * COALESCE_PERIOD, false),
+            None
+        );
     }
 }

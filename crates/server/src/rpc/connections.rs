@@ -9,74 +9,38 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use connectrpc::ConnectError;
 use hyper::Request;
 use hyper::header::{HeaderName, HeaderValue};
+use mendlog_base::TokenBucket;
 use mendlog_ledger::Caller;
 use mendlog_replica::{Overload, Rejection};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::quota::{
-    BANKS_POOL_BYTES, MemoryPool, MemoryQuota, NEVER_RECLAIMED, OPERATOR_POOL_BYTES, Reservation,
+use super::{CallerContext, encode};
+use crate::config::{
+    BANK_CONNECTION_RATE, BANK_CONTROL_FRAME_RATE, BANKS_POOL_BYTES, MAX_BANK_CALLS,
+    MAX_BANK_CONNECTIONS, MAX_CONNECTIONS, MAX_HEADER_BYTES, NEVER_RECLAIMED, OPERATOR_POOL_BYTES,
+    RECLAIM_PERIOD, RECONNECT_DELAY, REFUSED_CALL_FRAMES, USUAL_CONNECTIONS,
 };
-use super::{CallerContext, MAX_HEADER_BYTES, encode};
-use crate::observe::CallerMetrics;
+use crate::metrics::CallerMetrics;
+use crate::quota::{MemoryPool, MemoryQuota, Reservation};
 
-/// The most client connections, over all callers.
-const MAX_CONNECTIONS: u64 = 16_384;
-
-/// The most connections of one bank. One connection can carry a bank's whole traffic, so this
-/// allows 64 of its machines per replica.
-const MAX_BANK_CONNECTIONS: usize = 64;
-
-/// How many of a bank's connections are charged for their typical buffers rather than their
-/// largest, so that all banks fit in the pool.
-const USUAL_CONNECTIONS: usize = 6;
 /// The memory that a connection's TLS and HTTP buffers typically use.
 const USUAL_CONNECTION_BYTES: usize = 64 << 10;
 /// The most memory that a connection's TLS and HTTP buffers can use.
 const FULL_CONNECTION_BYTES: usize = 192 << 10;
 
-/// The rate at which a bank may connect: four times its connection limit in a burst, and then 50 a
-/// second.
-const HANDSHAKES: Rate = Rate {
-    per_second: 50,
-    burst: 4 * MAX_BANK_CONNECTIONS as u32,
-};
-
-/// The most open calls over all of a bank's connections. A stream is one call, however many
-/// requests it carries.
-const MAX_BANK_CALLS: usize = 2048;
-
 /// The fixed memory charge for a bank's call. It covers the call's task, its state in the
-/// libraries, and the first [`FREE_BYTES`] of its body.
+/// libraries, and the first [`crate::config::FREE_BYTES`] of its body.
 const CALL_BYTES: usize = 12 << 10;
 
 /// The memory that decoded headers use, as a multiple of their size by HTTP/2's rule (name, value
 /// and 32 bytes each).
 const HEADER_COST: usize = 6;
-
-/// The rate of HTTP/2 control frames (pings, resets, window updates and so on) over all of a bank's
-/// connections. gRPC clients send up to two per round trip. Beyond this rate, reading from the bank
-/// pauses.
-const CONTROL_FRAMES: Rate = Rate {
-    per_second: 20_000,
-    burst: 2 * MAX_BANK_CALLS as u32,
-};
-
-/// A refused call counts as this many control frames, so that a bank which keeps being refused is
-/// read more slowly.
-const REFUSED_CALL_FRAMES: u32 = 10;
-
-/// How long a bank cannot connect after it has been disconnected for using too much memory. Without
-/// a delay it would refill its quota at once.
-const COOLING_OFF: Duration = Duration::from_secs(2);
-
-/// How often the banks' memory pool is checked for being nearly full.
-const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
 
 /// The registry of authenticated client connections.
 pub struct Connections {
@@ -84,11 +48,11 @@ pub struct Connections {
     banks_pool: Arc<MemoryPool>,
     operator_pool: Arc<MemoryPool>,
     recent_bank_memory: AtomicUsize,
-    register: Mutex<Register>,
+    register: Mutex<Registry>,
 }
 
 #[derive(Default)]
-struct Register {
+struct Registry {
     callers: HashMap<Caller, CallerConnections>,
     count: usize,
     next_id: u64,
@@ -105,10 +69,11 @@ struct CallerConnections {
 }
 
 /// The call count and rate limits that all of a bank's connections share.
+#[derive(Default)]
 pub struct BankLimits {
     open_calls: AtomicUsize,
-    handshakes: Mutex<TokenBucket>,
-    control_frames: Mutex<TokenBucket>,
+    handshakes: Mutex<TokenBucket<Instant>>,
+    control_frames: Mutex<TokenBucket<Instant>>,
 }
 
 /// A connection's entry in the registry. Dropping it removes the entry.
@@ -189,7 +154,7 @@ impl Connections {
             .or_insert_with(|| CallerConnections {
                 metrics: metrics.clone(),
                 quota: self.banks_pool.quota(metrics.clone()),
-                limits: Arc::new(BankLimits::new(now)),
+                limits: Arc::default(),
                 open: BTreeMap::new(),
             });
         metrics.handshakes.fetch_add(1, Relaxed);
@@ -200,11 +165,18 @@ impl Connections {
         };
         let (quota, buffers) = match caller {
             Caller::Operator => (self.operator_pool.quota(metrics), None),
-            Caller::Bank(_) if !own.limits.handshakes.lock().try_take(now) => {
-                metrics.refused("handshake_rate");
-                return None;
+            Caller::Bank(_) => {
+                let is_within_rate = own
+                    .limits
+                    .handshakes
+                    .lock()
+                    .try_take(now, BANK_CONNECTION_RATE);
+                if !is_within_rate {
+                    metrics.refused("handshake_rate");
+                    return None;
+                }
+                (own.quota.clone(), Some(own.quota.charge(bytes)?))
             }
-            Caller::Bank(_) => (own.quota.clone(), Some(own.quota.charge(bytes)?)),
         };
         let caller_context = CallerContext {
             caller,
@@ -282,7 +254,7 @@ impl Connections {
     }
 }
 
-impl Register {
+impl Registry {
     fn close_all(&mut self, caller: Caller, reason: &'static str) {
         if let Some(own) = self
             .callers
@@ -290,10 +262,11 @@ impl Register {
             .filter(|own| !own.open.is_empty())
         {
             own.metrics.refused(reason);
-            own.limits
-                .handshakes
-                .lock()
-                .empty_until(Instant::now() + COOLING_OFF);
+            own.limits.handshakes.lock().empty_for(
+                Instant::now(),
+                BANK_CONNECTION_RATE,
+                RECONNECT_DELAY,
+            );
             self.count -= std::mem::take(&mut own.open).len();
         }
     }
@@ -330,19 +303,15 @@ impl Drop for ConnectionSlot {
 }
 
 impl BankLimits {
-    /// Limits with no open calls and full token buckets.
-    pub fn new(now: Instant) -> Self {
-        Self {
-            open_calls: 0.into(),
-            handshakes: Mutex::new(TokenBucket::new(HANDSHAKES, now)),
-            control_frames: Mutex::new(TokenBucket::new(CONTROL_FRAMES, now)),
-        }
-    }
-
     /// Counts control frames that have been read. If the bank is over its rate, returns the time
     /// until which reading must pause.
     pub fn spend_control_frames(&self, frames: u32, now: Instant) -> Option<Instant> {
-        self.control_frames.lock().borrow(frames, now)
+        let mut bucket = self.control_frames.lock();
+        bucket.refill(now, BANK_CONTROL_FRAME_RATE);
+        bucket.take(frames.into());
+        bucket
+            .time_in_debt(BANK_CONTROL_FRAME_RATE)
+            .map(|debt| now + debt)
     }
 }
 
@@ -405,52 +374,10 @@ impl Drop for OpenCall {
     }
 }
 
-#[derive(Clone, Copy)]
-struct Rate {
-    per_second: u32,
-    burst: u32,
-}
-
-/// A token bucket, kept as the time at which it will be full again.
-struct TokenBucket {
-    rate: Rate,
-    full_at: Instant,
-}
-
-impl TokenBucket {
-    fn new(rate: Rate, now: Instant) -> Self {
-        Self { rate, full_at: now }
-    }
-
-    fn time_to_earn(&self, tokens: u32) -> Duration {
-        Duration::from_secs(tokens.into()) / self.rate.per_second
-    }
-
-    /// Takes tokens whether or not they are there. If not, gives the time at which they will have
-    /// been earned.
-    fn borrow(&mut self, tokens: u32, now: Instant) -> Option<Instant> {
-        self.full_at = self.full_at.max(now) + self.time_to_earn(tokens);
-        let debt = (self.full_at - now).checked_sub(self.time_to_earn(self.rate.burst))?;
-        Some(now + debt)
-    }
-
-    fn empty_until(&mut self, time: Instant) {
-        self.full_at = time + self.time_to_earn(self.rate.burst);
-    }
-
-    /// Takes a token if there is one.
-    fn try_take(&mut self, now: Instant) -> bool {
-        let full_at = self.full_at.max(now) + self.time_to_earn(1);
-        let available = full_at <= now + self.time_to_earn(self.rate.burst);
-        if available {
-            self.full_at = full_at;
-        }
-        available
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
     use mendlog_ledger::BankId;
 
@@ -509,12 +436,12 @@ mod tests {
         assert!(!is_open(&mut slot));
         assert!(
             connections
-                .register(GREEDY, Arc::default(), before + COOLING_OFF / 2)
+                .register(GREEDY, Arc::default(), before + RECONNECT_DELAY / 2)
                 .is_none()
         );
         assert!(
             connections
-                .register(GREEDY, Arc::default(), Instant::now() + 2 * COOLING_OFF)
+                .register(GREEDY, Arc::default(), Instant::now() + 2 * RECONNECT_DELAY)
                 .is_some()
         );
     }

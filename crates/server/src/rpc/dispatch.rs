@@ -9,17 +9,18 @@ use std::mem::swap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mendlog_ledger::{AccountState, RequestId};
+use mendlog_ledger::AccountState;
 use mendlog_replica::{Call, Overload, Rejection, Reply, Unavailability};
 use mendlog_state::{BankLimits, Entry, Query};
 use parking_lot::Mutex;
 use tokio::runtime;
-use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::sync::{Notify, oneshot};
 
 use super::coalesce::Coalescer;
-use super::quota::Reservation;
 use super::{CallerContext, Shared};
-use crate::observe::CallKind;
+use crate::inbox::{Answered, ReplyTo, Waiter};
+use crate::metrics::CallKind;
+use crate::quota::Reservation;
 
 /// The memory that a call uses besides its items, in the server and in the replica. This is an
 /// estimate.
@@ -38,45 +39,13 @@ pub struct Accepted {
     pub charge: Reservation,
 }
 
-/// A reply, which stays charged to its caller until the connection's task has taken it.
-pub struct Answered {
-    /// The replica's reply.
-    pub reply: Result<Reply, Rejection>,
-    /// The reservation that was made for the call.
-    pub charge: Reservation,
-}
-
-/// Where the reply to a call is delivered.
-pub enum ReplyTo {
-    /// To the task of a unary call.
-    Call(oneshot::Sender<Answered>),
-    /// To a `StreamTransfers` stream, tagged with the request's ID.
-    Stream(RequestId, mpsc::UnboundedSender<(RequestId, Answered)>),
-}
-
-/// What the driver keeps for a call until the replica replies.
-pub struct Waiter {
-    thread: usize,
-    to: ReplyTo,
-    kind: CallKind,
-    since: Instant,
-    charge: Reservation,
-}
-
-impl Waiter {
-    /// Whether this is a unary call that its caller has cancelled or disconnected from.
-    pub fn is_abandoned(&self) -> bool {
-        matches!(&self.to, ReplyTo::Call(call) if call.is_closed())
-    }
-}
-
 /// The replies for one client thread from one poll of the replica.
-type Turn = Vec<(Waiter, Result<Reply, Rejection>)>;
+type Batch = Vec<(Waiter, Result<Reply, Rejection>)>;
 
 /// The driver's side of the dispatchers. It collects the replies for each client thread, and hands
 /// them over in one step.
 #[derive(Default)]
-pub struct Replies(Vec<(Turn, Arc<Dispatcher>)>);
+pub struct Replies(Vec<(Batch, Arc<Dispatcher>)>);
 
 impl Replies {
     /// Queues the reply to a call. Nothing is delivered until [`Self::flush`].
@@ -86,9 +55,9 @@ impl Replies {
 
     /// Hands the queued replies to their client threads, and wakes those.
     pub fn flush(&mut self) {
-        for (turn, dispatcher) in self.0.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
-            dispatcher.replies.lock().append(turn);
-            turn.shrink_to(BUFFERED_CALLS);
+        for (batch, dispatcher) in self.0.iter_mut().filter(|(batch, _)| !batch.is_empty()) {
+            dispatcher.replies.lock().append(batch);
+            batch.shrink_to(BUFFERED_CALLS);
             dispatcher.replied.notify_one();
             dispatcher.coalescer.interrupt();
         }
@@ -105,7 +74,7 @@ pub struct Dispatcher {
     coalescer: Arc<Coalescer>,
     calls: Mutex<Vec<(Call, Waiter)>>,
     called: Notify,
-    replies: Mutex<Turn>,
+    replies: Mutex<Batch>,
     replied: Notify,
 }
 
@@ -127,7 +96,7 @@ impl Dispatcher {
             replies: Mutex::default(),
             replied: Notify::new(),
         });
-        replies.0.push((Turn::new(), dispatcher.clone()));
+        replies.0.push((Batch::new(), dispatcher.clone()));
         runtime.spawn(dispatcher.clone().send_calls());
         runtime.spawn(dispatcher.clone().deliver_replies());
         dispatcher
@@ -158,9 +127,9 @@ impl Dispatcher {
         caller_context: &CallerContext,
         call: Call,
     ) -> Result<Accepted, Rejection> {
-        let (kind, bytes) = size_up(&call);
+        let (kind, bytes) = kind_and_size(&call);
         let Some(charge) = caller_context.quota.charge(OVERHEAD + bytes) else {
-            self.shared.monitor.calls.answered(
+            self.shared.metrics.calls.answered(
                 kind,
                 Duration::ZERO,
                 &Err(Rejection::Overloaded(Overload::Memory)),
@@ -216,11 +185,11 @@ impl Dispatcher {
     /// The task that counts the driver's replies, and passes each to the task that is waiting for
     /// it.
     async fn deliver_replies(self: Arc<Self>) {
-        let mut turn = Turn::new();
+        let mut batch = Batch::new();
         loop {
-            turn.shrink_to(BUFFERED_CALLS);
+            batch.shrink_to(BUFFERED_CALLS);
             self.replied.notified().await;
-            swap(&mut *self.replies.lock(), &mut turn);
+            swap(&mut *self.replies.lock(), &mut batch);
             let now = Instant::now();
             for (
                 Waiter {
@@ -231,10 +200,10 @@ impl Dispatcher {
                     ..
                 },
                 reply,
-            ) in turn.drain(..)
+            ) in batch.drain(..)
             {
                 self.shared
-                    .monitor
+                    .metrics
                     .calls
                     .answered(kind, now - since, &reply);
                 match &reply {
@@ -254,7 +223,7 @@ impl Dispatcher {
 }
 
 /// The kind of a call, and the memory that it needs: a write's items, or a read's future answer.
-fn size_up(call: &Call) -> (CallKind, usize) {
+fn kind_and_size(call: &Call) -> (CallKind, usize) {
     let entries = |count: usize| count * size_of::<Entry>();
     match call {
         Call::Write(request) => (CallKind::Write, request.size()),
@@ -271,6 +240,6 @@ fn size_up(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
         Call::Tail(_) | Call::Read(_, Query::Restores) => (CallKind::Feed, 0),
-        Call::StateHash | Call::Scrub => (CallKind::Upkeep, 0),
+        Call::StateHash | Call::Scrub => (CallKind::Admin, 0),
     }
 }

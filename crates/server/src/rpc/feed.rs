@@ -6,7 +6,6 @@
 //! consumer holds one page, which is charged to its quota, and delays nobody.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use connectrpc::ConnectError;
 use futures::{Stream, stream};
@@ -19,22 +18,16 @@ use mendlog_state::{Answer, Found, Query};
 use tokio::time::{Instant, sleep};
 
 use super::dispatch::Dispatcher;
-use super::followers::{Followers, MAX_FOLLOWERS_PER_BANK, Subscription};
-use super::quota::Reservation;
+use super::subscribers::{Subscribers, Subscription};
 use super::{CallerContext, encode};
-use crate::observe::PageSource;
-
-/// How long a feed waits before retrying a page that was rejected for overload.
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
-
-/// A feed whose page has been rejected for overload for this long is ended, so that its consumer
-/// can try another replica. Ending it sooner would only add reconnections to a brief overload.
-const OVERLOAD_LIMIT: Duration = Duration::from_secs(4);
+use crate::config::{FEED_OVERLOAD_PAUSE, FEED_OVERLOAD_TIMEOUT, MAX_BANK_SUBSCRIPTIONS};
+use crate::metrics::PageSource;
+use crate::quota::Reservation;
 
 /// The state of one `ReadLog` call.
 pub struct Feed {
     dispatcher: Arc<Dispatcher>,
-    followers: Arc<Followers>,
+    subscribers: Arc<Subscribers>,
     caller_context: CallerContext,
     cursor: Cursor,
     /// The incarnation of the log that the consumer has read up to the cursor.
@@ -50,7 +43,7 @@ impl Feed {
     /// Checks that the caller may read the requested feed, and subscribes to it if `follow` is set.
     pub(super) fn open(
         dispatcher: Arc<Dispatcher>,
-        followers: &Arc<Followers>,
+        subscribers: &Arc<Subscribers>,
         caller_context: CallerContext,
         request: &api::ReadLogRequestView,
     ) -> Result<Self, ConnectError> {
@@ -66,13 +59,13 @@ impl Feed {
         let too_many = || {
             caller_context.quota.metrics().refused("open_feeds");
             ConnectError::resource_exhausted(format!(
-                "a bank may follow its feed {MAX_FOLLOWERS_PER_BANK} times at once on one replica; close one"
+                "a bank may follow its feed {MAX_BANK_SUBSCRIPTIONS} times at once on one replica; close one"
             ))
         };
         let subscription = request
             .follow
             .then(|| {
-                followers
+                subscribers
                     .subscribe(caller_context.caller, feed)
                     .ok_or_else(too_many)
             })
@@ -89,7 +82,7 @@ impl Feed {
         let last_source = PageSource::History;
         Ok(Self {
             dispatcher,
-            followers: followers.clone(),
+            subscribers: subscribers.clone(),
             caller_context,
             cursor,
             incarnation: request.incarnation,
@@ -105,8 +98,8 @@ impl Feed {
             feed.check_cursor().await?;
             while !feed.cursor.is_finished() {
                 let page = feed.next_page().await.map_err(|refusal| {
-                    feed.followers
-                        .monitor
+                    feed.subscribers
+                        .metrics
                         .feeds
                         .cut_off(feed.caller_context.caller, refusal);
                     encode::refusal(refusal)
@@ -134,7 +127,7 @@ impl Feed {
 
     /// Refuses a cursor that is past entries which a restore has given up.
     async fn check_cursor(&mut self) -> Result<(), ConnectError> {
-        let restores = match self.followers.restores.get() {
+        let restores = match self.subscribers.restores.get() {
             Some(restores) => restores,
             None => {
                 let call = Call::Read(self.caller_context.caller, Query::Restores);
@@ -150,7 +143,7 @@ impl Feed {
                 else {
                     return Err(encode::mismatch());
                 };
-                self.followers.restores.get_or_init(|| restores)
+                self.subscribers.restores.get_or_init(|| restores)
             }
         };
         let after = self.cursor.position();
@@ -176,12 +169,12 @@ impl Feed {
             Some(subscription) => subscription.skip_wait()?,
             None => {}
         }
-        let give_up_at = Instant::now() + OVERLOAD_LIMIT;
+        let give_up_at = Instant::now() + FEED_OVERLOAD_TIMEOUT;
         loop {
             match self.read_page().await {
                 Err(Rejection::Overloaded(_)) if Instant::now() < give_up_at => {
                     self.cursor.shrink_pages();
-                    sleep(OVERLOAD_PAUSE).await;
+                    sleep(FEED_OVERLOAD_PAUSE).await;
                 }
                 result => return result,
             }
@@ -206,8 +199,8 @@ impl Feed {
             .charge(size_of_val(&page.entries[..]));
         self.charge = Some(charge.ok_or(Rejection::Overloaded(Overload::Memory))?);
         self.cursor = cursor;
-        self.followers
-            .monitor
+        self.subscribers
+            .metrics
             .feeds
             .sent(&page, source, self.last_source);
         self.last_source = source;
@@ -217,8 +210,8 @@ impl Feed {
     async fn read_history(&self, cursor: &mut Cursor) -> Result<Page, Rejection> {
         let _read = match cursor.feed() {
             Caller::Bank(bank) if cursor.is_far_behind() => Some(
-                self.followers
-                    .convoy
+                self.subscribers
+                    .shared_scan
                     .begin_read(bank, cursor.position())
                     .await,
             ),

@@ -4,6 +4,8 @@
 //! [`Metered`](super::metered::Metered) feeds it the bytes as they are read. It only observes: the
 //! library still parses every frame, and rejects malformed ones.
 
+use crate::config::{MAX_HEADER_BLOCK, USUAL_HEADERS};
+
 /// The length of the connection preface, which a client sends before its first frame.
 const PREFACE_BYTES: usize = 24;
 const FRAME_HEAD_BYTES: usize = 9;
@@ -19,17 +21,10 @@ const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
 
-/// The most bytes that one call's encoded headers may have: twice the limit on decoded headers.
-const MAX_HEADER_BLOCK: usize = 2 * super::MAX_HEADER_BYTES;
-
 /// The size of a connection's read buffer, all of which stays allocated while any slice of it
 /// lives. The `h2` library keeps a pseudo-header such as `:path` as a slice, even in the HPACK
 /// table, where it counts as only 40 bytes.
 pub const PINNED_BUFFER_BYTES: usize = 32 << 10;
-
-/// Each of a call's headers beyond this number counts as a control frame. One byte can encode a
-/// whole header, which takes as long to decode as a ping.
-const USUAL_HEADERS: usize = 32;
 
 /// The pseudo-headers in a connection's HPACK table that its fixed memory charge covers. An honest
 /// client has its authority and a few paths there.
@@ -62,7 +57,7 @@ struct Fragment {
 
 /// What one call to [`FrameScanner::scan`] found.
 #[derive(Debug, Default, PartialEq)]
-pub struct Seen {
+pub struct FrameCounts {
     /// The number of frames that carry no part of a request: pings, resets, settings, window
     /// updates, and empty or unknown frames.
     pub control_frames: u32,
@@ -86,8 +81,8 @@ impl Default for FrameScanner {
 impl FrameScanner {
     /// Scans the connection's next bytes. An error is the refusal reason for which the connection
     /// must be closed.
-    pub fn scan(&mut self, mut bytes: &[u8]) -> Result<Seen, &'static str> {
-        let mut seen = Seen::default();
+    pub fn scan(&mut self, mut bytes: &[u8]) -> Result<FrameCounts, &'static str> {
+        let mut seen = FrameCounts::default();
         loop {
             let payload = take(&mut bytes, self.remaining);
             self.remaining -= payload.len();
@@ -120,7 +115,12 @@ impl FrameScanner {
             * PINNED_BUFFER_BYTES
     }
 
-    fn begin_frame(&mut self, kind: u8, flags: u8, seen: &mut Seen) -> Result<(), &'static str> {
+    fn begin_frame(
+        &mut self,
+        kind: u8,
+        flags: u8,
+        seen: &mut FrameCounts,
+    ) -> Result<(), &'static str> {
         let reason = match kind {
             CONTINUATION if self.remaining == 0 && flags & END_HEADERS == 0 => "control_frame_rate",
             DATA if self.remaining > 0 || flags & END_STREAM != 0 => return Ok(()),
@@ -148,7 +148,7 @@ impl FrameScanner {
         Ok(())
     }
 
-    fn end_fragment(&mut self, &Fragment { flags, offset }: &Fragment, seen: &mut Seen) {
+    fn end_fragment(&mut self, &Fragment { flags, offset }: &Fragment, seen: &mut FrameCounts) {
         let is_padded = flags & PADDED != 0;
         let padding = self
             .block
@@ -296,10 +296,10 @@ mod tests {
                 .scan(&frame(HEADERS, END_HEADERS, &vec![0x82; headers]))
                 .unwrap()
         };
-        assert_eq!(count(USUAL_HEADERS), Seen::default());
+        assert_eq!(count(USUAL_HEADERS), FrameCounts::default());
         assert_eq!(
             count(USUAL_HEADERS + 5),
-            Seen {
+            FrameCounts {
                 control_frames: 5,
                 control_reason: "header_rate"
             }

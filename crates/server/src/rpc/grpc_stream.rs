@@ -27,10 +27,11 @@ use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 
 use super::dispatch::Dispatcher;
 use super::frames::PINNED_BUFFER_BYTES;
-use super::offload_thread::{BULKY_BYTES, OffloadThread};
+use super::offload_thread::OffloadThread;
 use super::pipeline::TransferStream;
-use super::quota::{FREE_BYTES, Reservation};
-use super::{CallerContext, MAX_DECODED_BYTES, MAX_MESSAGE, decode, encode};
+use super::{CallerContext, decode, encode};
+use crate::config::{FREE_BYTES, MAX_DECODED_BYTES, MAX_MESSAGE, OFFLOAD_BYTES};
+use crate::quota::Reservation;
 
 const PATH: &str = "/mendlog.v1.LedgerService/StreamTransfers";
 
@@ -46,7 +47,7 @@ const ANSWER_BYTES: usize = 4096;
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
 
 /// Whether this fast path can serve `request`.
-pub fn takes<B>(request: &hyper::Request<B>) -> bool {
+pub fn can_serve<B>(request: &hyper::Request<B>) -> bool {
     let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
     request.uri().path() == PATH
         && (request.method(), request.version()) == (&Method::POST, Version::HTTP_2)
@@ -201,7 +202,7 @@ impl<B: Body<Data = Bytes> + Unpin> Stream for Requests<B> {
                 .set(if holds_buffer { PINNED_BUFFER_BYTES } else { 0 });
             if let Some(message) = message {
                 let caller = self.caller_context.caller;
-                if message.len() <= BULKY_BYTES {
+                if message.len() <= OFFLOAD_BYTES {
                     self.charge = None;
                     return Poll::Ready(Some(decode_message(caller, &message)));
                 }
@@ -309,9 +310,10 @@ mod tests {
     use http_body_util::StreamBody;
 
     use super::*;
-    use crate::rpc::quota::MemoryQuota;
+    use crate::quota::MemoryQuota;
 
-    static ROOM: LazyLock<OffloadThread> = LazyLock::new(|| OffloadThread::open(0).unwrap());
+    static OFFLOAD_THREAD: LazyLock<OffloadThread> =
+        LazyLock::new(|| OffloadThread::open(0).unwrap());
 
     fn message(request_number: u64, transfers: u128) -> Vec<u8> {
         let transfer = |id| {
@@ -356,7 +358,7 @@ mod tests {
         block_on_stream(Requests::new(
             StreamBody::new(futures::stream::iter(frames)),
             caller_context,
-            ROOM.clone(),
+            OFFLOAD_THREAD.clone(),
         ))
         .map(|request| {
             request

@@ -12,11 +12,9 @@ use connectrpc_health::{
 };
 use mendlog_api::{LEDGER_SERVICE_SERVICE_NAME, REPLICA_SERVICE_SERVICE_NAME};
 
-use crate::observe::readiness;
+use crate::config::HEALTH_WATCH_PERIOD;
+use crate::status::readiness;
 use crate::status_cache::StatusCache;
-
-/// How often a gRPC health `Watch` call checks for a change.
-const WATCH_EVERY: Duration = Duration::from_millis(100);
 
 /// Adds the health service to `router`.
 pub fn install(router: Router, status: StatusCache) -> Router {
@@ -60,11 +58,11 @@ impl Checker for Health {
             start,
             |(health, service, told)| async move {
                 loop {
-                    let status = health.status_of(&service, WATCH_EVERY).await.ok()?;
+                    let status = health.status_of(&service, HEALTH_WATCH_PERIOD).await.ok()?;
                     if told != Some(status) {
                         return Some((status, (health, service, Some(status))));
                     }
-                    tokio::time::sleep(WATCH_EVERY).await;
+                    tokio::time::sleep(HEALTH_WATCH_PERIOD).await;
                 }
             },
         )))

@@ -24,28 +24,14 @@ use hyper::{Request, Response};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::download::Unsent;
+use super::Session;
 use super::metered::Metered;
-use super::quota::{MemoryQuota, Reservation};
-use super::{MAX_HEADER_BYTES, SILENCE, Session};
-
-/// The HTTP/2 receive window of a stream. The largest request fits in it, and so needs one round
-/// trip.
-const STREAM_WINDOW: u32 = 2 << 20;
-/// The HTTP/2 receive window of a connection.
-const CONNECTION_WINDOW: u32 = 8 << 20;
-
-/// The largest HTTP/2 frame from a bank. The library buffers whole frames, so this is the
-/// protocol's minimum, which is also the size of a TLS record.
-const BANK_MAX_FRAME: u32 = 16 << 10;
-/// The largest HTTP/2 frame from the operator.
-const OPERATOR_MAX_FRAME: u32 = 256 << 10;
-
-/// The most concurrent calls on one connection of a bank. gRPC clients queue further calls
-/// themselves.
-const BANK_MAX_STREAMS: u32 = 256;
-/// The most concurrent calls on one connection of the operator.
-const OPERATOR_MAX_STREAMS: u32 = 1024;
+use super::response_body::Unsent;
+use crate::config::{
+    BANK_MAX_FRAME, BANK_MAX_STREAMS, CLIENT_IDLE_TIMEOUT, CONNECTION_WINDOW, MAX_HEADER_BYTES,
+    OPERATOR_MAX_FRAME, OPERATOR_MAX_STREAMS, STREAM_WINDOW,
+};
+use crate::quota::{MemoryQuota, Reservation};
 
 /// The memory needed to keep a chunk of a body, besides its bytes.
 const CHUNK_OVERHEAD: usize = 128;
@@ -54,8 +40,8 @@ const CHUNK_OVERHEAD: usize = 128;
 const USUAL_CHUNKS: usize = 64;
 
 /// Serves HTTP/2 on a connection until it closes, with one task per call.
-pub(super) async fn serve(session: &Arc<Session>, wire: Metered) -> Result<(), h2::Error> {
-    let (heard, is_bank) = (wire.heard.clone(), session.caller_context.is_bank());
+pub(super) async fn serve(session: &Arc<Session>, transport: Metered) -> Result<(), h2::Error> {
+    let (heard, is_bank) = (transport.heard.clone(), session.caller_context.is_bank());
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
@@ -72,8 +58,8 @@ pub(super) async fn serve(session: &Arc<Session>, wire: Metered) -> Result<(), h
         // The library rejects larger headers without telling us. Set its limit above ours, so that
         // refusals are normally counted.
         .max_header_list_size(2 * MAX_HEADER_BYTES as u32)
-        .handshake(wire);
-    let Ok(connection) = timeout(SILENCE, handshake).await else {
+        .handshake(transport);
+    let Ok(connection) = timeout(CLIENT_IDLE_TIMEOUT, handshake).await else {
         return Ok(());
     };
     let mut connection = connection?;
@@ -106,10 +92,10 @@ pub(super) async fn serve(session: &Arc<Session>, wire: Metered) -> Result<(), h
 /// by every read.
 async fn keep_alive(mut pings: PingPong, heard: &AtomicBool) {
     loop {
-        sleep(SILENCE).await;
+        sleep(CLIENT_IDLE_TIMEOUT).await;
         if !heard.swap(false, Relaxed) {
             let mut pong = pin!(pings.ping(Ping::opaque()));
-            while timeout(SILENCE, &mut pong).await.is_err() {
+            while timeout(CLIENT_IDLE_TIMEOUT, &mut pong).await.is_err() {
                 if !heard.swap(false, Relaxed) {
                     return;
                 }

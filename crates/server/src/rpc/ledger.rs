@@ -20,28 +20,28 @@ use mendlog_state::{Answer, Found, Query};
 
 use super::dispatch::Dispatcher;
 use super::feed::Feed;
-use super::followers::Followers;
-use super::offload_thread::BULKY_ITEMS;
 use super::pipeline::TransferStream;
-use super::upload::BodyAccount;
+use super::request_body::BodyAccount;
+use super::subscribers::Subscribers;
 use super::{CallerContext, controls, decode, encode};
+use crate::config::OFFLOAD_ITEMS;
 
 /// One client thread's instance of `LedgerService`.
 pub struct Ledger {
     /// The thread's channel to the driver.
     pub dispatcher: Arc<Dispatcher>,
     /// The state that `ReadLog` calls share.
-    pub followers: Arc<Followers>,
+    pub subscribers: Arc<Subscribers>,
 }
 
 impl Ledger {
     async fn read(&self, context: &RequestContext, query: Query) -> Result<Answer, ConnectError> {
-        if let Some(meter) = context
+        if let Some(account) = context
             .extensions()
             .get::<BodyAccount>()
-            .filter(|_| query.items() > BULKY_ITEMS)
+            .filter(|_| query.items() > OFFLOAD_ITEMS)
         {
-            meter.expect_bulk();
+            account.expect_large_response();
         }
         read(&self.dispatcher, CallerContext::of(context)?, query).await
     }
@@ -109,13 +109,13 @@ impl api::LedgerService for Ledger {
         messages: InboundStream<api::CreateTransfersRequest>,
     ) -> ServiceResult<ServiceStream<api::WriteResponse>> {
         let caller_context = CallerContext::of(&context)?.clone();
-        let (caller, meter) = (
+        let (caller, account) = (
             caller_context.caller,
             context.extensions().get::<BodyAccount>().cloned(),
         );
-        meter.iter().for_each(BodyAccount::expect_stream);
+        account.iter().for_each(BodyAccount::expect_stream);
         let requests = messages.map(move |message| {
-            if let Some(failure) = meter.as_ref().and_then(BodyAccount::failure) {
+            if let Some(failure) = account.as_ref().and_then(BodyAccount::failure) {
                 return Err(failure);
             }
             decode::transfers(caller, message?.view())
@@ -226,7 +226,7 @@ impl api::LedgerService for Ledger {
         let caller_context = CallerContext::of(&context)?.clone();
         let feed = Feed::open(
             self.dispatcher.clone(),
-            &self.followers,
+            &self.subscribers,
             caller_context,
             request.view(),
         )?;

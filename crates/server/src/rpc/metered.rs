@@ -18,17 +18,17 @@ use tokio::time::Sleep;
 
 use super::CallerContext;
 use super::frames::FrameScanner;
-use super::quota::Reservation;
 use super::stall::WriteStall;
-use super::turns::TURN;
-use crate::net::security::Wire;
+use crate::config::TIME_SLICE;
+use crate::net::security::Transport;
+use crate::quota::Reservation;
 
 /// The first bytes of every HTTP/2 connection. No HTTP/1 request starts with them.
 const HTTP2_START: [u8; 4] = *b"PRI ";
 
 /// A client's connection, wrapped to count and limit its traffic.
 pub struct Metered {
-    wire: Box<dyn Wire>,
+    transport: Box<dyn Transport>,
     caller_context: CallerContext,
     /// The first bytes, which were read to detect the protocol and must still be passed to HTTP.
     start: Vec<u8>,
@@ -48,14 +48,14 @@ pub struct Metered {
 impl Metered {
     /// Waits for the connection's first bytes. Also returns whether the protocol is HTTP/2.
     pub(super) async fn open(
-        mut wire: Box<dyn Wire>,
+        mut transport: Box<dyn Transport>,
         caller_context: CallerContext,
     ) -> io::Result<(Self, bool)> {
         let mut start = [0; HTTP2_START.len()];
-        wire.read_exact(&mut start).await?;
+        transport.read_exact(&mut start).await?;
         let is_http2 = start == HTTP2_START;
         let metered = Self {
-            wire,
+            transport,
             start: start.into(),
             heard: Arc::default(),
             scanner: (is_http2 && caller_context.is_bank()).then(FrameScanner::default),
@@ -76,7 +76,7 @@ impl Metered {
                 ready!(pause.as_mut().poll(context));
             }
             let now = Instant::now();
-            if now - *self.reading_since.get_or_insert(now) >= TURN {
+            if now - *self.reading_since.get_or_insert(now) >= TIME_SLICE {
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
@@ -89,14 +89,18 @@ impl Metered {
         Poll::Ready(())
     }
 
-    fn poll_wire(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_transport(
+        &mut self,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
         if !self.start.is_empty() {
             let count = self.start.len().min(buffer.remaining());
             buffer.put_slice(self.start.drain(..count).as_slice());
             return Poll::Ready(Ok(()));
         }
         ready!(self.poll_may_read(context));
-        Pin::new(&mut self.wire).poll_read(context, buffer)
+        Pin::new(&mut self.transport).poll_read(context, buffer)
     }
 
     fn on_read(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -168,7 +172,7 @@ impl AsyncRead for Metered {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        if self.poll_wire(cx, buffer)?.is_pending() {
+        if self.poll_transport(cx, buffer)?.is_pending() {
             self.reading_since = None;
             return Poll::Pending;
         }
@@ -182,7 +186,7 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let poll = Pin::new(&mut self.wire).poll_write(cx, bytes);
+        let poll = Pin::new(&mut self.transport).poll_write(cx, bytes);
         self.on_write(cx, poll)
     }
 
@@ -191,16 +195,16 @@ impl AsyncWrite for Metered {
         cx: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        let poll = Pin::new(&mut self.wire).poll_write_vectored(cx, slices);
+        let poll = Pin::new(&mut self.transport).poll_write_vectored(cx, slices);
         self.on_write(cx, poll)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.wire.is_write_vectored()
+        self.transport.is_write_vectored()
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        let poll = Pin::new(&mut self.wire).poll_flush(cx);
+        let poll = Pin::new(&mut self.transport).poll_flush(cx);
         if poll.is_pending() {
             return self.poll_stall(cx).map(Err);
         }
@@ -209,6 +213,6 @@ impl AsyncWrite for Metered {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.wire).poll_shutdown(cx)
+        Pin::new(&mut self.transport).poll_shutdown(cx)
     }
 }

@@ -11,92 +11,71 @@
 mod coalesce;
 mod connections;
 mod controls;
-mod convoy;
 mod decode;
 mod dispatch;
-mod download;
 mod encode;
 mod feed;
-mod followers;
 mod frames;
 mod grpc_stream;
 mod health;
+mod http;
 mod http2;
 mod ledger;
 mod metered;
 mod offload_thread;
 mod pipeline;
-mod quota;
+mod response_body;
+mod shared_scan;
+mod subscribers;
+
 mod replica;
+mod request_body;
 mod session;
 mod stall;
-mod turns;
-mod upload;
+mod time_slice;
 mod wake_queue;
 
 use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use connectrpc::{
     CompressionRegistry, ConnectError, ConnectRpcService, Limits, RequestContext, Router,
 };
 use connectrpc_reflection::Reflector;
-use mendlog_ledger::{Caller, MAX_ITEMS};
+use mendlog_ledger::Caller;
 use mendlog_replica::Config;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime;
 
 use crate::Security;
+use crate::config::{CLIENT_HANDSHAKE_QUEUE, CLIENT_LONGEST_POLL, MAX_DECODED_BYTES, MAX_MESSAGE};
+use crate::inbox::Handle;
+use crate::metrics::Metrics;
 use crate::net::handshakes::{HandshakePermit, HandshakeQueue};
-use crate::observe::Monitor;
-use crate::runtime::Handle;
+use crate::quota::MemoryQuota;
 use crate::status_cache::StatusCache;
 use crate::threads::{self, ThreadPriority};
 use coalesce::Coalescer;
 use connections::BankLimits;
 pub use connections::{Connections, Usage};
 use dispatch::Dispatcher;
-pub use dispatch::{BUFFERED_CALLS, Replies, Waiter};
-use followers::Followers;
+pub use dispatch::{BUFFERED_CALLS, Replies};
 use offload_thread::OffloadThread;
-use quota::MemoryQuota;
+use subscribers::Subscribers;
+
 use session::Session;
-use turns::Turns;
-
-/// The largest request message. A request of 10,000 transfers has 1.6 MB, or about twice that as
-/// JSON.
-const MAX_MESSAGE: usize = 4 << 20;
-
-/// The most memory that a message's repeated fields may use once decoded. This needs its own limit,
-/// because two encoded bytes decode to a whole empty transfer.
-const MAX_DECODED_BYTES: usize = 2 * MAX_ITEMS * size_of::<mendlog_api::TransferView>();
-
-/// The most header bytes in a bank's call, counting 32 extra bytes per header. This is gRPC's usual
-/// limit.
-const MAX_HEADER_BYTES: usize = 8 << 10;
-
-/// How long a client connection may be silent. An HTTP/2 connection is then pinged and has as long
-/// again to answer. An HTTP/1 connection is closed.
-const SILENCE: Duration = Duration::from_secs(20);
-
-/// The size of the client port's handshake queue. It is enough for every bank to reconnect at once
-/// after a replica fails.
-const PENDING_HANDSHAKES: usize = 2048;
-
-/// The longest that one poll of a task takes on a client thread. A longer poll is put down to
-/// preemption, and only this much is charged to the bank's time slice.
-const LONGEST_STEP: Duration = Duration::from_millis(2);
+use time_slice::TimeSlicer;
 
 /// What all the client threads share.
 pub struct Shared {
     config: Config,
     replica: Handle,
     security: Security,
-    monitor: Arc<Monitor>,
+    metrics: Arc<Metrics>,
     connections: Arc<Connections>,
 }
 
@@ -106,14 +85,14 @@ impl Shared {
         config: Config,
         replica: Handle,
         security: Security,
-        monitor: Arc<Monitor>,
+        metrics: Arc<Metrics>,
         connections: Arc<Connections>,
     ) -> Arc<Self> {
         Arc::new(Self {
             config,
             replica,
             security,
-            monitor,
+            metrics,
             connections,
         })
     }
@@ -147,7 +126,7 @@ impl CallerContext {
         Self {
             caller,
             quota: MemoryQuota::alone(),
-            limits: Arc::new(BankLimits::new(Instant::now())),
+            limits: Arc::default(),
         }
     }
 
@@ -168,7 +147,7 @@ struct ClientThread {
     dispatcher: Arc<Dispatcher>,
     offload_thread: OffloadThread,
     /// Each bank's time slicer for this thread, and its handle to the offload thread.
-    banks: Mutex<HashMap<Caller, (Arc<Turns>, OffloadThread)>>,
+    banks: Mutex<HashMap<Caller, (Arc<TimeSlicer>, OffloadThread)>>,
 }
 
 /// Starts `count` client threads. Their connections are accepted and authenticated on `acceptor`,
@@ -182,7 +161,7 @@ pub fn start(
     let mut replies = Replies::default();
     let feeds_runtime = threads::spawn_runtime("feeds".into(), ThreadPriority::Live)?;
     let feeds_dispatcher = Dispatcher::open(&shared, &feeds_runtime, Arc::default(), &mut replies);
-    let followers = Followers::start(shared.monitor.clone(), feeds_dispatcher, &feeds_runtime);
+    let subscribers = Subscribers::start(shared.metrics.clone(), feeds_dispatcher, &feeds_runtime);
     let open = |number| {
         let coalescer = Arc::<Coalescer>::default();
         let runtime = threads::spawn_runtime_with(
@@ -196,7 +175,7 @@ pub fn start(
         )?;
         let dispatcher = Dispatcher::open(&shared, &runtime, coalescer, &mut replies);
         let status = StatusCache::start(shared.replica.clone(), &runtime);
-        let service = service(&shared, dispatcher.clone(), status, followers.clone());
+        let service = service(&shared, dispatcher.clone(), status, subscribers.clone());
         let offload_thread = OffloadThread::open(number)?;
         Ok(Arc::new(ClientThread {
             shared: shared.clone(),
@@ -211,8 +190,8 @@ pub fn start(
     acceptor.spawn(async move {
         let mut queue = HandshakeQueue::new(
             listener,
-            PENDING_HANDSHAKES,
-            shared.monitor.callers.anonymous.clone(),
+            CLIENT_HANDSHAKE_QUEUE,
+            shared.metrics.callers.anonymous.clone(),
         );
         for thread in client_threads.iter().cycle() {
             let (socket, address, permit) = queue.accept().await;
@@ -226,12 +205,12 @@ fn service(
     shared: &Arc<Shared>,
     dispatcher: Arc<Dispatcher>,
     status: StatusCache,
-    followers: Arc<Followers>,
+    subscribers: Arc<Subscribers>,
 ) -> ConnectRpcService {
     let router = Router::new()
         .add_service(Arc::new(ledger::Ledger {
             dispatcher: dispatcher.clone(),
-            followers,
+            subscribers,
         }))
         .add_service(Arc::new(replica::Replica {
             shared: shared.clone(),
@@ -264,47 +243,47 @@ impl ClientThread {
     ) {
         let Shared {
             security,
-            monitor,
+            metrics,
             connections,
             ..
         } = &*self.shared;
-        let (wire, caller, pass) = match permit
+        let (transport, caller, grant) = match permit
             .run(socket, |socket| security.accept_client(socket))
             .await
         {
             Some(Ok(accepted)) => accepted,
-            Some(Err(error)) => return monitor.client_handshake_failed(address, &error),
+            Some(Err(error)) => return metrics.client_handshake_failed(address, &error),
             None => return,
         };
-        let metrics = monitor.callers.of(caller);
+        let metrics = metrics.callers.of(caller);
         let Some(mut slot) = connections.register(caller, metrics.clone(), Instant::now()) else {
             return;
         };
-        let (turns, offload_thread) = if slot.caller_context.is_bank() {
+        let (time_slicer, offload_thread) = if slot.caller_context.is_bank() {
             let new = || {
                 (
-                    Turns::new(LONGEST_STEP, metrics.clone()),
+                    TimeSlicer::new(CLIENT_LONGEST_POLL, metrics.clone()),
                     self.offload_thread.for_bank(metrics),
                 )
             };
-            let (turns, offload_thread) =
+            let (time_slicer, offload_thread) =
                 self.banks.lock().entry(caller).or_insert_with(new).clone();
-            (Some(turns), offload_thread)
+            (Some(time_slicer), offload_thread)
         } else {
             (None, self.offload_thread.clone())
         };
         let session = Arc::new(Session {
             thread: self.clone(),
             caller_context: slot.caller_context.clone(),
-            turns,
+            time_slicer,
             offload_thread,
         });
         self.runtime.spawn(async move {
             tokio::select! {
                 biased;
-                () = pass.withdrawn() => session.caller_context.quota.metrics().refused("certificate_withdrawn"),
+                () = grant.withdrawn() => session.caller_context.quota.metrics().refused("certificate_withdrawn"),
                 () = slot.evicted() => {}
-                () = session.serve(wire) => {}
+                () = http::serve(&session, transport) => {}
             }
         });
     }

@@ -10,31 +10,22 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::RemoteHandle;
 use tokio::runtime;
 
-use super::turns::Turns;
-use crate::observe::CallerMetrics;
+use super::time_slice::TimeSlicer;
+use crate::config::OFFLOAD_LONGEST_POLL;
+use crate::metrics::CallerMetrics;
 use crate::threads;
-
-/// A request with more bytes than this is decoded on the offload thread.
-pub const BULKY_BYTES: usize = 16 << 10;
-/// A response with more items than this is encoded on the offload thread.
-pub const BULKY_ITEMS: usize = 256;
-
-/// The longest that one poll of a task takes on an offload thread, which is about the time to
-/// decode the largest message.
-const LONGEST_STEP: Duration = Duration::from_millis(30);
 
 /// A handle to one offload thread.
 #[derive(Clone)]
 pub struct OffloadThread {
     runtime: runtime::Handle,
     /// The bank's time slicer for this thread, if the handle belongs to a bank.
-    turns: Option<Arc<Turns>>,
+    time_slicer: Option<Arc<TimeSlicer>>,
 }
 
 impl OffloadThread {
@@ -46,7 +37,7 @@ impl OffloadThread {
         )?;
         Ok(Self {
             runtime,
-            turns: None,
+            time_slicer: None,
         })
     }
 
@@ -55,7 +46,7 @@ impl OffloadThread {
     pub fn for_bank(&self, metrics: Arc<CallerMetrics>) -> Self {
         Self {
             runtime: self.runtime.clone(),
-            turns: Some(Turns::new(LONGEST_STEP, metrics)),
+            time_slicer: Some(TimeSlicer::new(OFFLOAD_LONGEST_POLL, metrics)),
         }
     }
 
@@ -65,10 +56,10 @@ impl OffloadThread {
         work: impl Future<Output = T> + Send + 'static,
     ) -> RemoteHandle<T> {
         let (work, handle) = work.remote_handle();
-        match self.turns.clone() {
-            Some(turns) => self
+        match self.time_slicer.clone() {
+            Some(time_slicer) => self
                 .runtime
-                .spawn(async move { turns.run(pin!(work), || ()).await }),
+                .spawn(async move { time_slicer.run(pin!(work), || ()).await }),
             None => self.runtime.spawn(work),
         };
         handle
@@ -76,12 +67,12 @@ impl OffloadThread {
 
     /// Runs `call` on the current thread. If `is_large` holds when the call is pending, moves it to
     /// the offload thread.
-    pub async fn run_if<Call>(&self, is_bulky: impl Fn() -> bool, mut call: Call) -> Call::Output
+    pub async fn run_if<Call>(&self, is_large: impl Fn() -> bool, mut call: Call) -> Call::Output
     where
         Call: Future<Output: Send> + Send + Unpin + 'static,
     {
         let here = poll_fn(|context| match call.poll_unpin(context) {
-            Poll::Pending if is_bulky() => Poll::Ready(None),
+            Poll::Pending if is_large() => Poll::Ready(None),
             poll => poll.map(Some),
         });
         match here.await {
@@ -99,12 +90,12 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_bulky_call_ends_on_another_thread() {
-        let room = OffloadThread::open(0).unwrap();
-        for bulky in [false, true] {
+        let offload = OffloadThread::open(0).unwrap();
+        for large in [false, true] {
             let call = Box::pin(tokio::task::yield_now().map(|()| thread::current().id()));
             assert_eq!(
-                room.run_if(|| bulky, call).await != thread::current().id(),
-                bulky
+                offload.run_if(|| large, call).await != thread::current().id(),
+                large
             );
         }
     }

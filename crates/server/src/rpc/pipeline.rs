@@ -11,7 +11,6 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use connectrpc::{ConnectError, ErrorCode};
 use futures::{Stream, StreamExt};
@@ -21,21 +20,12 @@ use mendlog_replica::Call;
 use tokio::sync::mpsc;
 use tokio::time::Sleep;
 
-use super::dispatch::{Answered, Dispatcher, ReplyTo};
+use super::dispatch::Dispatcher;
 use super::{CallerContext, encode};
-
-/// The most that one `StreamTransfers` call may have in flight, in bytes of memory quota. It is
-/// about 15,000 single transfers, or 16 full requests.
-const MAX_UNDER_WAY: usize = 8 << 20;
-
-/// A `StreamTransfers` call yields to its thread's other connections after taking this many bytes
-/// of requests.
-const TURN: usize = 128 << 10;
-
-/// After an error, how long a stream's other requests have to be answered before the stream ends.
-const GRACE: Duration = Duration::from_millis(100);
-/// The same grace period when the error is overload.
-const LONG_GRACE: Duration = Duration::from_secs(2);
+use crate::config::{
+    STREAM_GRACE, STREAM_MAX_IN_FLIGHT, STREAM_OVERLOAD_GRACE, STREAM_YIELD_BYTES,
+};
+use crate::inbox::{Answered, ReplyTo};
 
 /// The state of one `StreamTransfers` call. It is a stream of responses.
 pub struct TransferStream<Requests> {
@@ -44,7 +34,7 @@ pub struct TransferStream<Requests> {
     /// The incoming requests. `None` once no more will be read.
     requests: Option<Requests>,
     /// The quota bytes of the requests that have not been answered.
-    under_way: usize,
+    in_flight: usize,
     sender: mpsc::UnboundedSender<(RequestId, Answered)>,
     answers: mpsc::UnboundedReceiver<(RequestId, Answered)>,
     /// The first error, and the timer for the other requests' grace period.
@@ -63,7 +53,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
             dispatcher,
             caller_context,
             requests: Some(requests),
-            under_way: 0,
+            in_flight: 0,
             sender,
             answers,
             failure: None,
@@ -71,9 +61,9 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
     }
 
     fn take_requests(&mut self, context: &mut Context) {
-        let turn_ends = self.under_way + TURN;
-        while self.under_way < MAX_UNDER_WAY
-            && (self.under_way == 0 || self.caller_context.quota.has_room())
+        let turn_ends = self.in_flight + STREAM_YIELD_BYTES;
+        while self.in_flight < STREAM_MAX_IN_FLIGHT
+            && (self.in_flight == 0 || self.caller_context.quota.has_room())
             && let Some(requests) = &mut self.requests
             && let Poll::Ready(next) = requests.poll_next_unpin(context)
         {
@@ -82,7 +72,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
                 Some(Err(error)) => self.fail(error),
                 None => self.requests = None,
             }
-            if self.under_way >= turn_ends {
+            if self.in_flight >= turn_ends {
                 return context.waker().wake_by_ref();
             }
         }
@@ -94,7 +84,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
             .dispatcher
             .accept(&self.caller_context, Call::Write(request))
             .map_err(encode::refusal)?;
-        self.under_way += call.charge.bytes();
+        self.in_flight += call.charge.bytes();
         self.dispatcher
             .submit(call, ReplyTo::Stream(id, self.sender.clone()));
         Ok(())
@@ -103,9 +93,9 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> TransferStr
     fn fail(&mut self, error: ConnectError) {
         self.requests = None;
         let grace = if error.code == ErrorCode::ResourceExhausted {
-            LONG_GRACE
+            STREAM_OVERLOAD_GRACE
         } else {
-            GRACE
+            STREAM_GRACE
         };
         self.failure
             .get_or_insert_with(|| (error, Box::pin(tokio::time::sleep(grace))));
@@ -119,14 +109,14 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         while let Poll::Ready(Some((id, answered))) = self.answers.poll_recv(context) {
-            self.under_way -= answered.charge.bytes();
+            self.in_flight -= answered.charge.bytes();
             match encode::written(id, answered.reply) {
                 Ok(response) => return Poll::Ready(Some(Ok(response))),
-                Err(error) => self.fail(naming(id, error)),
+                Err(error) => self.fail(with_request_number(id, error)),
             }
         }
         self.take_requests(context);
-        if self.requests.is_some() || self.under_way > 0 {
+        if self.requests.is_some() || self.in_flight > 0 {
             let Some((_, grace)) = &mut self.failure else {
                 return Poll::Pending;
             };
@@ -138,7 +128,7 @@ impl<Requests: Stream<Item = Result<Request, ConnectError>> + Unpin> Stream
 
 /// Adds the request's number to an error's message, so that the client knows which of the stream's
 /// requests failed.
-fn naming(id: RequestId, mut error: ConnectError) -> ConnectError {
+fn with_request_number(id: RequestId, mut error: ConnectError) -> ConnectError {
     error.message = error
         .message
         .map(|message| format!("request {}: {message}", id.number));

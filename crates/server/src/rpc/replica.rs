@@ -86,8 +86,8 @@ impl api::ReplicaService for Replica {
 fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
     let config = &shared.config;
     let disk_seconds_left = shared
-        .monitor
-        .disk_seconds_left(&status)
+        .metrics
+        .disk_seconds_left(&status, config)
         .map(|left| left as u64);
     api::GetStatusResponse {
         cluster: config.cluster.name.clone(),

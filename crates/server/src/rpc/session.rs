@@ -1,34 +1,28 @@
 //! The state of one authenticated connection. It admits each call, and routes it to the code that
 //! answers it.
 
-use std::convert::Infallible;
 use std::error::Error;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use connectrpc::{ConnectError, ConnectRpcBody};
-use futures::FutureExt;
+
 use http_body_util::Either;
 use hyper::body::Body;
 use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
+
 use hyper::{Request, Response, StatusCode, Uri};
-use hyper_util::rt::{TokioIo, TokioTimer};
+
 use tower_service::Service;
 
 use super::connections::OpenCall;
-use super::download::Download;
-use super::metered::Metered;
-use super::offload_thread::OffloadThread;
-use super::turns::Turns;
-use super::upload::BodyAccount;
-use super::{CallerContext, ClientThread, MAX_HEADER_BYTES, SILENCE, grpc_stream, http2};
-use crate::net::security::Wire;
+use super::response_body::ChargedResponseBody;
 
-/// The size of an HTTP/1 connection's buffer in each direction. A request's head must fit in it.
-const HTTP1_BUFFER: usize = 4 * MAX_HEADER_BYTES;
+use super::offload_thread::OffloadThread;
+use super::request_body::BodyAccount;
+use super::time_slice::TimeSlicer;
+use super::{CallerContext, ClientThread, grpc_stream};
 
 /// What the tasks of one connection share.
 pub(super) struct Session {
@@ -37,7 +31,7 @@ pub(super) struct Session {
     /// The caller, and its limits.
     pub caller_context: CallerContext,
     /// The bank's time slicer for this thread. `None` for the operator.
-    pub turns: Option<Arc<Turns>>,
+    pub time_slicer: Option<Arc<TimeSlicer>>,
     /// Where the connection's large messages are decoded and encoded.
     pub offload_thread: OffloadThread,
 }
@@ -46,52 +40,10 @@ pub(super) struct Session {
 pub(super) type Admission = (OpenCall, Result<(), ConnectError>);
 
 impl Session {
-    /// Serves a connection with HTTP/2 or HTTP/1, as its first bytes indicate, until it closes.
-    pub async fn serve(self: &Arc<Self>, wire: Box<dyn Wire>) {
-        let Ok(Ok((wire, is_http2))) =
-            tokio::time::timeout(SILENCE, Metered::open(wire, self.caller_context.clone())).await
-        else {
-            return;
-        };
-        let violation = if is_http2 {
-            let error = self.run(pin!(http2::serve(self, wire))).await.err();
-            error
-                .filter(h2::Error::is_library)
-                .map(|error| match error.reason() {
-                    Some(h2::Reason::ENHANCE_YOUR_CALM) => "http2_abuse",
-                    _ => "http_protocol_error",
-                })
-        } else {
-            let error = self.run(pin!(self.serve_http1(wire))).await.err();
-            error.filter(hyper::Error::is_parse).map(|error| {
-                if error.is_parse_too_large() {
-                    "headers_too_large"
-                } else {
-                    "http_protocol_error"
-                }
-            })
-        };
-        if let Some(reason) = violation {
-            self.caller_context.quota.metrics().refused(reason);
-        }
-    }
-
-    async fn serve_http1(&self, wire: Metered) -> hyper::Result<()> {
-        let route = service_fn(|mut request| {
-            self.route(self.admit(&mut request), request)
-                .map(Ok::<_, Infallible>)
-        });
-        let mut http = http1::Builder::new();
-        http.timer(TokioTimer::new())
-            .header_read_timeout(SILENCE)
-            .max_buf_size(HTTP1_BUFFER);
-        http.serve_connection(TokioIo::new(wire), route).await
-    }
-
     /// Runs one of the connection's tasks. A bank's tasks are time-sliced, and the bank is
     /// disconnected if a task overdraws its memory quota.
     pub async fn run<Task: Future>(&self, task: Pin<&mut Task>) -> Task::Output {
-        let Some(turns) = &self.turns else {
+        let Some(time_slicer) = &self.time_slicer else {
             return task.await;
         };
         let check_quota = || {
@@ -102,7 +54,7 @@ impl Session {
                     .disconnect(self.caller_context.caller, "memory_overdraft");
             }
         };
-        turns.run(task, check_quota).await
+        time_slicer.run(task, check_quota).await
     }
 
     /// Counts a call against its caller's limits. This is done as soon as its headers have arrived.
@@ -125,7 +77,7 @@ impl Session {
         &self,
         (call, admitted): Admission,
         request: Request<B>,
-    ) -> Response<Download<Either<grpc_stream::Answers<B>, ConnectRpcBody>>>
+    ) -> Response<ChargedResponseBody<Either<grpc_stream::Answers<B>, ConnectRpcBody>>>
     where
         B: Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static,
     {
@@ -133,7 +85,7 @@ impl Session {
             Err(refusal) => refusal
                 .into_http_response(request.headers())
                 .map(Either::Right),
-            Ok(()) if grpc_stream::takes(&request) => {
+            Ok(()) if grpc_stream::can_serve(&request) => {
                 let (dispatcher, offload_thread) =
                     (self.thread.dispatcher.clone(), self.offload_thread.clone());
                 grpc_stream::serve(
@@ -146,7 +98,7 @@ impl Session {
             }
             Ok(()) => self.call_library(request).await.map(Either::Right),
         };
-        Download::of(response, self.caller_context.quota.clone(), call)
+        ChargedResponseBody::of(response, self.caller_context.quota.clone(), call)
     }
 
     async fn call_library<B>(&self, request: Request<B>) -> Response<ConnectRpcBody>
@@ -155,18 +107,21 @@ impl Session {
     {
         let is_for_console = request.uri().path() == "/";
         let content_type = request.headers().get(CONTENT_TYPE).cloned();
-        let meter = BodyAccount::new(
+        let account = BodyAccount::new(
             &self.caller_context,
             content_type.as_ref().map_or(b"", HeaderValue::as_bytes),
         );
-        let mut request = request.map(|body| meter.watch(body, &self.caller_context));
+        let mut request = request.map(|body| account.watch(body, &self.caller_context));
         request.extensions_mut().insert(self.caller_context.clone());
-        request.extensions_mut().insert(meter.clone());
+        request.extensions_mut().insert(account.clone());
         let call = self.thread.service.clone().call(request);
-        let Ok(mut response) = self.offload_thread.run_if(|| meter.is_bulky(), call).await;
+        let Ok(mut response) = self
+            .offload_thread
+            .run_if(|| account.is_large(), call)
+            .await;
         // Report why the body was cut off. The library would report an internal error, which
         // clients do not retry.
-        if let Some(failure) = meter.failure() {
+        if let Some(failure) = account.failure() {
             let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
             response = failure.into_http_response(&protocol);
         }

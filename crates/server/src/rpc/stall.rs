@@ -11,27 +11,16 @@
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::quota::{MemoryQuota, Reservation};
+use crate::config::{STALL_CHECK_PERIOD, WRITE_TIMEOUT, WRITE_TIMEOUT_UNDER_PRESSURE};
+use crate::quota::{MemoryQuota, Reservation};
 
 /// The memory charged for a bank's connection whose socket is not being read. It covers what TLS,
 /// HTTP/2 and the kernel queue besides response bodies, which is mostly the headers of finished
 /// calls.
 const STALLED_BYTES: usize = 512 << 10;
-
-/// How long a bank's socket may accept no bytes while the bank is short of memory. This outlasts a
-/// garbage collection pause or a few TCP retransmissions.
-const WRITE_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(5);
-
-/// How long a bank's socket may accept no bytes in any case. The keep-alive closes a silent
-/// connection no later than this.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// How often a stalled connection checks the two write timeouts.
-const STALL_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// The state of a connection whose writes are blocked.
 pub struct WriteStall {

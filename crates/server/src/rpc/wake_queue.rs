@@ -8,23 +8,11 @@
 use std::collections::{HashSet, VecDeque};
 use std::hash::Hash;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::observe::QueueMeter;
-
-/// The least time between two reads of the log's tail, and so between two rounds of waking feeds.
-/// Timer granularity adds up to a millisecond.
-pub const TICK: Duration = Duration::from_millis(3);
-
-/// How many feeds are woken per tick. That is about 6,000 pages a second, which takes a tenth of a
-/// core.
-const WAKES_PER_TICK: usize = 24;
-
-/// A feed that has waited this long is woken at the next tick, however many are due. With the
-/// commit and two ticks, this stays well within the 50 ms in which an entry should reach its bank.
-const MAX_DELAY: Duration = Duration::from_millis(20);
+use crate::config::{FEED_MAX_WAKE_DELAY, WAKES_PER_TICK};
+use crate::metrics::QueueMeter;
 
 /// The feeds that have new entries and have not yet been woken, oldest first.
 pub struct WakeQueue<Feed> {
@@ -68,7 +56,7 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
     pub fn take_due(&mut self, now: Instant) -> Vec<Feed> {
         let overdue = self
             .waiting
-            .partition_point(|&(_, since)| now - since >= MAX_DELAY);
+            .partition_point(|&(_, since)| now - since >= FEED_MAX_WAKE_DELAY);
         let count = overdue.max(WAKES_PER_TICK).min(self.waiting.len());
         if let Some(&(_, since)) = self.waiting.front() {
             self.meter.leave(count, now - since);
@@ -83,7 +71,10 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
+    use crate::config::FEED_TICK;
 
     /// Simulates `feeds` feeds that all get entries on every tick. Returns the longest delay, and
     /// the wake-ups per tick.
@@ -94,7 +85,7 @@ mod tests {
         let mut oldest_entry = vec![None; feeds];
         let mut longest = Duration::ZERO;
         let mut wakes = 0;
-        for now in (0..TICKS).map(|tick| start + TICK * tick) {
+        for now in (0..TICKS).map(|tick| start + FEED_TICK * tick) {
             for (feed, oldest) in oldest_entry.iter_mut().enumerate() {
                 oldest.get_or_insert(now);
                 queue.push(feed, now);
@@ -106,7 +97,7 @@ mod tests {
             longest = oldest_entry
                 .iter()
                 .flatten()
-                .map(|&since| now + TICK - since)
+                .map(|&since| now + FEED_TICK - since)
                 .fold(longest, Ord::max);
         }
         (longest, wakes / TICKS as usize)
@@ -119,13 +110,13 @@ mod tests {
 
     #[test]
     fn more_feeds_wait_longer_and_cost_no_more() {
-        assert_eq!(run(5 * WAKES_PER_TICK), (4 * TICK, WAKES_PER_TICK));
+        assert_eq!(run(5 * WAKES_PER_TICK), (4 * FEED_TICK, WAKES_PER_TICK));
     }
 
     #[test]
     fn no_feed_waits_beyond_the_limit_however_many_there_are() {
         let (longest, wakes) = run(900);
-        assert!(longest < MAX_DELAY + TICK, "{longest:?}");
+        assert!(longest < FEED_MAX_WAKE_DELAY + FEED_TICK, "{longest:?}");
         assert!(wakes < 900 / 7, "{wakes}");
     }
 }

@@ -6,17 +6,13 @@
 //! time out too.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use mendlog_base::Instant;
 use mendlog_replica::{Call, CallToken, Replica};
 
 use super::waiters::Waiters;
-use crate::rpc::Waiter;
-
-/// How often open reads are checked for having been cancelled. It is small compared with any
-/// client's timeout.
-const CHECK_PERIOD: Duration = Duration::from_millis(20);
+use crate::config::ABANDONED_READ_CHECK_PERIOD;
+use crate::inbox::Waiter;
 
 /// The reads that were still open at the last check, or have arrived since.
 #[derive(Default)]
@@ -43,7 +39,7 @@ impl OpenReads {
         if now < self.next_check {
             return;
         }
-        self.next_check = now + CHECK_PERIOD;
+        self.next_check = now + ABANDONED_READ_CHECK_PERIOD;
         self.tokens.retain(|&token| waiters.get(token).is_some());
         let abandoned: BTreeSet<CallToken> = self
             .tokens

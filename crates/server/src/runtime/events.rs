@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use mendlog_replica::Event;
 
 use crate::event_names;
-use crate::log_rate_limiter::LogRateLimiter;
+use crate::log_rate_limiter::{LogPermit, LogRateLimiter};
 
 /// The log of the replica's events.
 pub struct EventLog(LogRateLimiter<Discriminant<Event>>);
@@ -21,7 +21,8 @@ impl Default for EventLog {
 impl EventLog {
     /// Logs an event, unless too many of its kind have been logged recently.
     pub fn log(&mut self, replica_event: &Event) {
-        let Some(skipped) = self.0.admit(discriminant(replica_event), Instant::now()) else {
+        let Some(LogPermit { skipped }) = self.0.admit(discriminant(replica_event), Instant::now())
+        else {
             return;
         };
         let event = event_names::name_of(replica_event);

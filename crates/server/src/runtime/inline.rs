@@ -14,17 +14,7 @@ use mendlog_base::Instant;
 use mendlog_replica::{Done, Job, Lane};
 use rustix::time::{ClockId, clock_gettime};
 
-/// The period over which the driver's processor utilization is measured. It spans many batches, and
-/// is short enough to react to a burst before a backlog forms.
-const PERIOD: Duration = Duration::from_millis(10);
-
-/// Jobs are not run inline while the driver uses more than this share of a core. Messages would
-/// then wait longer for the driver than it takes to wake a pool thread.
-const MAX_UTILIZATION: f64 = 0.7;
-
-/// The most jobs that skip the inline attempt after a failed one. If every attempt fails, 3% of the
-/// work is done twice.
-const MAX_SKIPS: u32 = 31;
+use crate::config::{INLINE_LOAD_PERIOD, INLINE_MAX_SKIPS, INLINE_MAX_UTILIZATION};
 
 /// The jobs that will be attempted on the driver's thread. Use it only from that thread, whose
 /// processor time it measures.
@@ -94,7 +84,7 @@ impl Backoff {
             self.penalty /= 2;
         } else {
             self.skips = self.penalty;
-            self.penalty = MAX_SKIPS.min(2 * self.penalty + 1);
+            self.penalty = INLINE_MAX_SKIPS.min(2 * self.penalty + 1);
         }
     }
 }
@@ -110,9 +100,10 @@ struct Load {
 impl Load {
     fn update(&mut self, now: Instant, processor_time: impl FnOnce() -> Duration) {
         let elapsed = now - self.period_began;
-        if elapsed >= PERIOD {
+        if elapsed >= INLINE_LOAD_PERIOD {
             let used = processor_time();
-            self.is_busy = used.saturating_sub(self.used_before) > elapsed.mul_f64(MAX_UTILIZATION);
+            self.is_busy =
+                used.saturating_sub(self.used_before) > elapsed.mul_f64(INLINE_MAX_UTILIZATION);
             self.period_began = now;
             self.used_before = used;
         }
@@ -149,6 +140,6 @@ mod tests {
             attempts
         };
         assert!((30..40).contains(&attempts_in_1000(false)));
-        assert!(attempts_in_1000(true) >= 1000 - MAX_SKIPS);
+        assert!(attempts_in_1000(true) >= 1000 - INLINE_MAX_SKIPS);
     }
 }

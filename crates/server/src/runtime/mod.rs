@@ -9,7 +9,7 @@
 
 mod abandoned;
 mod events;
-mod inbox;
+
 mod inline;
 mod pool;
 mod timer;
@@ -23,21 +23,19 @@ use mendlog_replica::{Call, Effect, Now, Replica};
 use tokio::runtime;
 use tokio::sync::oneshot;
 
+use crate::config::MAX_CALL_DELAY;
 use crate::disk::Writer;
+use crate::inbox::{Handle, Input, Waiter};
+use crate::metrics::Queues;
 use crate::net::peers::Links;
-use crate::rpc::{BUFFERED_CALLS, Replies, Waiter};
+use crate::rpc::{BUFFERED_CALLS, Replies};
 use abandoned::OpenReads;
 use events::EventLog;
-pub use inbox::Handle;
-pub(crate) use inbox::Input;
+
 use inline::InlineJobs;
 use pool::Pools;
 use timer::Timer;
 use waiters::Waiters;
-
-/// A new call does not wake the driver if the driver will wake within this time anyway. A replica
-/// that has just forwarded writes to the primary would only hold the next ones until then.
-const MAX_CALL_DELAY: Duration = Duration::from_micros(500);
 
 /// Converts between the system's clocks and the replica's time, which starts at zero.
 #[derive(Clone, Copy)]
@@ -90,12 +88,13 @@ impl Driver {
         links: Links,
         replies: Replies,
         writer: Writer,
+        queues: &Queues,
     ) -> Self {
         Self {
             replica,
             clock,
             writer,
-            pools: Pools::new(&inbox, &links.monitor().queues),
+            pools: Pools::new(&inbox, queues),
             inbox,
             links,
             replies,
@@ -126,7 +125,7 @@ impl Driver {
             self.open_reads
                 .cancel_abandoned(now.instant, &self.waiters, &mut self.replica);
             let deadline = self.replica.poll(now, &mut effects);
-            self.carry_out(now, &mut effects);
+            self.perform(now, &mut effects);
             if let Some(retired) = self.retiring.take_if(|_| self.replica.has_retired()) {
                 retired.send(()).ok();
             }
@@ -141,7 +140,7 @@ impl Driver {
                 tokio::select! {
                     biased;
                     () = self.inbox.arrival(defers_calls) => {}
-                    () = timer.ring_by(self.clock.when(deadline)) => {}
+                    () = timer.wait_until(self.clock.when(deadline)) => {}
                 }
             }
             self.inbox.collect(&mut inputs, &mut calls);
@@ -180,7 +179,7 @@ impl Driver {
         }
     }
 
-    fn carry_out(&mut self, now: Now, effects: &mut Vec<Effect>) {
+    fn perform(&mut self, now: Now, effects: &mut Vec<Effect>) {
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send(peer, message) => {

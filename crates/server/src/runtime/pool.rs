@@ -13,8 +13,8 @@ use std::time::Instant;
 use mendlog_replica::{Job, Lane};
 use parking_lot::Mutex;
 
-use super::{Handle, Input};
-use crate::observe::{QueueMeter, QueueName, Queues};
+use crate::inbox::{Handle, Input};
+use crate::metrics::{QueueMeter, QueueName, Queues};
 use crate::threads::ThreadPriority;
 
 /// Each lane, with the `queue` label under which its waiting jobs are reported.
@@ -65,7 +65,7 @@ struct Pool {
 #[derive(Default)]
 struct Queue {
     jobs: VecDeque<(Job, Instant)>,
-    resting: Vec<Thread>,
+    idle: Vec<Thread>,
 }
 
 impl Pools {
@@ -86,12 +86,12 @@ impl Pools {
         let lane = job.lane();
         let pool = self.lanes.entry(lane).or_default();
         pool.meter.enter(1);
-        let resting = {
+        let idle = {
             let mut queue = pool.queue.lock();
             queue.jobs.push_back((job, Instant::now()));
-            queue.resting.pop()
+            queue.idle.pop()
         };
-        if let Some(thread) = resting {
+        if let Some(thread) = idle {
             thread.unpark();
         } else if pool.threads < width(lane) {
             let (queue, inbox) = (pool.queue.clone(), self.inbox.clone());
@@ -113,7 +113,7 @@ impl Pools {
 
 /// The loop of one pool thread.
 fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
-    priority(lane).declare();
+    priority(lane).apply();
     let me = thread::current();
     let mut done = None;
     loop {
@@ -121,9 +121,9 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
             let mut queue = queue.lock();
             let job = queue.jobs.pop_front();
             // Remove this thread from the idle list, where a spurious wake-up may have left it.
-            queue.resting.retain(|thread| thread.id() != me.id());
+            queue.idle.retain(|thread| thread.id() != me.id());
             if job.is_none() {
-                queue.resting.push(me.clone());
+                queue.idle.push(me.clone());
             }
             job
         };

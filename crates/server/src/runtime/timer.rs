@@ -42,7 +42,7 @@ impl Timer {
 
     /// Waits until `deadline` at the latest. Setting the timer costs a system call, so one that is
     /// already set for an earlier time is left alone.
-    pub async fn ring_by(&mut self, deadline: Instant) {
+    pub async fn wait_until(&mut self, deadline: Instant) {
         if self.set_for.is_none_or(|set_for| deadline < set_for) {
             // Wait at least a nanosecond, because zero would disarm the timer.
             let wait = deadline
@@ -74,17 +74,19 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn it_rings_again_and_again_and_a_sooner_deadline_replaces_a_later() {
+    async fn it_fires_again_and_again_and_a_sooner_deadline_replaces_a_later() {
         let mut timer = Timer::new().unwrap();
         for micros in [0, 300, 0, 2000] {
             assert_eq!(
-                timer.ring_by(Instant::now() + 60 * LONGEST).now_or_never(),
+                timer
+                    .wait_until(Instant::now() + 60 * LONGEST)
+                    .now_or_never(),
                 None
             );
             let deadline = Instant::now() + Duration::from_micros(micros);
-            assert_eq!(timer.ring_by(deadline).now_or_never(), None);
+            assert_eq!(timer.wait_until(deadline).now_or_never(), None);
             assert_eq!(timer.set_for, Some(deadline));
-            timer.ring_by(deadline).await;
+            timer.wait_until(deadline).await;
             assert!(Instant::now() >= deadline);
         }
     }

@@ -65,7 +65,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_old_ticket_does_not_find_the_call_that_now_has_its_slot() {
+    fn an_old_token_does_not_find_the_call_that_now_has_its_slot() {
         let mut waiters = Waiters::default();
         let first = waiters.insert("first");
         assert_eq!(waiters.remove(first), Some("first"));

@@ -6,13 +6,10 @@
 
 mod priority;
 
-use std::sync::Arc;
-use std::time::Duration;
 use std::{future, io, thread};
 
 use tokio::runtime::{Builder, Handle};
 
-use crate::FileDisk;
 pub use priority::ThreadPriority;
 
 /// Starts a thread with a single-threaded Tokio runtime, which runs until the process ends.
@@ -31,7 +28,7 @@ pub fn spawn_runtime_with(
     let runtime = builder.build()?;
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name).spawn(move || {
-        priority.declare();
+        priority.apply();
         runtime.block_on(future::pending::<()>())
     })?;
     Ok(handle)
@@ -39,7 +36,7 @@ pub fn spawn_runtime_with(
 
 /// The default number of client threads. Two can carry a replica's share of the peak load. With
 /// more, each is woken for less work, and wake-ups are most of the cost.
-pub fn usual_client_threads() -> usize {
+pub fn default_client_threads() -> usize {
     thread::available_parallelism()
         .map_or(1, usize::from)
         .div_ceil(2)
@@ -47,26 +44,11 @@ pub fn usual_client_threads() -> usize {
 }
 
 /// Starts the threads that prefault memory for the account table, before it is loaded or grows.
-pub fn spawn_warmers() -> io::Result<()> {
+pub fn spawn_prefaulters() -> io::Result<()> {
     for number in 0..2 {
         thread::Builder::new()
             .name(format!("prefault-{number}"))
             .spawn(mendlog_base::memory::warm_forever)?;
     }
     Ok(())
-}
-
-/// Starts the thread that keeps the ballast full, and deletes recycled files before they can fill
-/// the disk.
-pub fn spawn_space_keeper(disk: Arc<FileDisk>, reserve_bytes: u64) -> io::Result<()> {
-    let keep_space = move || {
-        loop {
-            disk.tend_space(reserve_bytes);
-            thread::sleep(Duration::from_millis(250));
-        }
-    };
-    thread::Builder::new()
-        .name("space-keeper".into())
-        .spawn(keep_space)
-        .map(drop)
 }

@@ -7,10 +7,10 @@
 use rustix::process::{getpid, getpriority_process};
 
 /// The scheduler time slice that latency-sensitive threads request, in nanoseconds.
-const SHORT_TURN_NANOS: u64 = 300_000;
+const SHORT_SLICE_NANOS: u64 = 300_000;
 /// How far the nice value of latency-sensitive threads is below that of the process's other
 /// threads.
-const PRECEDENCE: i32 = 10;
+const NICE_OFFSET: i32 = 10;
 /// How much nicer the archive's threads are. They then get a quarter of a contended core, so
 /// uploads never starve.
 const ARCHIVE_NICENESS: i32 = 5;
@@ -30,7 +30,7 @@ pub enum ThreadPriority {
 
 impl ThreadPriority {
     /// Applies this priority to the calling thread.
-    pub fn declare(self) {
+    pub fn apply(self) {
         // Start from the main thread's nice value. This thread's own was inherited from its
         // creator, and may be lowered already.
         let Ok(usual) = getpriority_process(Some(getpid())) else {
@@ -40,22 +40,22 @@ impl ThreadPriority {
             schedule(usual, 0);
         } else if self == Self::Archive {
             schedule(usual + ARCHIVE_NICENESS, 0);
-        } else if !schedule(usual - PRECEDENCE, SHORT_TURN_NANOS) {
-            schedule(usual, SHORT_TURN_NANOS);
+        } else if !schedule(usual - NICE_OFFSET, SHORT_SLICE_NANOS) {
+            schedule(usual, SHORT_SLICE_NANOS);
         }
     }
 }
 
 /// Sets the calling thread's nice value and time slice. Returns false, having changed nothing, if
 /// the kernel refuses.
-fn schedule(nice: i32, turn_nanos: u64) -> bool {
+fn schedule(nice: i32, slice_nanos: u64) -> bool {
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: 0,
         sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
         sched_nice: nice,
         sched_priority: 0,
-        sched_runtime: turn_nanos,
+        sched_runtime: slice_nanos,
         sched_deadline: 0,
         sched_period: 0,
     };

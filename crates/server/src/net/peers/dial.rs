@@ -3,7 +3,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use mendlog_base::ReplicaId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
@@ -11,27 +11,15 @@ use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use super::hello::{self, Mismatch};
+use super::hello::{self, HelloError};
 use super::outbox::Outbox;
-use super::{Class, DEAD_AFTER, Mesh, watch_for_death};
-use crate::net::security::{ConnectionGrant, Wire};
-use crate::observe::QueueMeter;
-
-/// The initial delay before redialing a peer. It doubles after each failure.
-const FIRST_REST: Duration = Duration::from_millis(10);
-/// The longest delay before redialing a peer.
-const LONGEST_REST: Duration = Duration::from_millis(320);
-
-/// The timeout for connecting to each of a peer's addresses. TCP would retransmit its SYN after
-/// this long anyway.
-const CONNECT_WITHIN: Duration = Duration::from_secs(1);
-
-/// How long a peer must be unreachable before a warning is logged. Peers start and restart at
-/// different moments, which is not worth a warning.
-const COMPLAIN_AFTER: Duration = Duration::from_secs(3);
-
-/// The size of the write buffer on a link to a peer. Smaller frames are combined into one write.
-const WRITE_BUFFER: usize = 32 << 10;
+use super::{Class, PeerLinks, enable_keepalive};
+use crate::config::{
+    PEER_CONNECT_TIMEOUT, PEER_FIRST_BACKOFF, PEER_MAX_BACKOFF, PEER_TIMEOUT, PEER_WARN_AFTER,
+    PEER_WRITE_BUFFER,
+};
+use crate::metrics::QueueMeter;
+use crate::net::security::{ConnectionGrant, Transport};
 
 /// The state of the outgoing link of one class to one peer.
 pub struct Link {
@@ -54,28 +42,29 @@ impl Link {
 }
 
 /// Keeps the link of `class` to `peer` connected, and sends its frames. Never returns.
-pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
-    let link = &mesh.links[&(peer, class)];
-    let (mut rest, mut down_since, mut logged_as_outage) = (FIRST_REST, Instant::now(), None);
+pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class) {
+    let link = &peer_links.links[&(peer, class)];
+    let (mut backoff, mut down_since, mut logged_as_outage) =
+        (PEER_FIRST_BACKOFF, Instant::now(), None);
     loop {
-        match dial(&mesh, &link.address, peer, class).await {
-            Ok((wire, pass)) => {
+        match dial(&peer_links, &link.address, peer, class).await {
+            Ok((transport, grant)) => {
                 if logged_as_outage.take().is_some() {
                     tracing::info!(event = "PeerReached", %peer, address = link.address, "reached a peer again");
                 }
                 let error = tokio::select! {
                     biased;
-                    () = pass.withdrawn() => None,
-                    ended = send(wire, &link.outbox) => ended.err(),
+                    () = grant.withdrawn() => None,
+                    ended = send(transport, &link.outbox) => ended.err(),
                 };
                 tracing::debug!(%peer, ?class, ?error, "a link closed");
-                rest = FIRST_REST;
+                backoff = PEER_FIRST_BACKOFF;
                 down_since = Instant::now();
             }
             Err(error) => {
                 link.outbox.clear();
-                let is_outage = matches!(error, Mismatch::Io(_));
-                let is_brief = is_outage && down_since.elapsed() < COMPLAIN_AFTER;
+                let is_outage = matches!(error, HelloError::Io(_));
+                let is_brief = is_outage && down_since.elapsed() < PEER_WARN_AFTER;
                 // Log once for an outage, and once more if the cause turns out to be a
                 // configuration error. The bulk link would only repeat the live link's warning.
                 if class == Class::Live && !is_brief && logged_as_outage != Some(is_outage) {
@@ -84,26 +73,35 @@ pub async fn keep_up(mesh: Arc<Mesh>, peer: ReplicaId, class: Class) {
                 }
             }
         }
-        timeout(rest, link.seen.notified()).await.ok();
-        rest = LONGEST_REST.min(2 * rest);
+        timeout(backoff, link.seen.notified()).await.ok();
+        backoff = PEER_MAX_BACKOFF.min(2 * backoff);
     }
 }
 
 async fn dial(
-    mesh: &Mesh,
+    peer_links: &PeerLinks,
     address: &str,
     peer: ReplicaId,
     class: Class,
-) -> Result<(impl Wire, ConnectionGrant), Mismatch> {
+) -> Result<(impl Transport, ConnectionGrant), HelloError> {
     let socket = connect(address).await?;
     socket.set_nodelay(true)?;
-    watch_for_death(&socket)?;
+    enable_keepalive(&socket)?;
     let greet = async {
-        let (mut wire, pass) = mesh.security.connect_peer(socket, peer).await?;
-        hello::offer(&mut wire, mesh.cluster, mesh.me, peer, class).await?;
-        Ok((wire, pass))
+        let (mut transport, grant) = peer_links.security.connect_peer(socket, peer).await?;
+        hello::offer(
+            &mut transport,
+            peer_links.cluster,
+            peer_links.me,
+            peer,
+            class,
+        )
+        .await?;
+        Ok((transport, grant))
     };
-    timeout(DEAD_AFTER, greet).await.map_err(io::Error::from)?
+    timeout(PEER_TIMEOUT, greet)
+        .await
+        .map_err(io::Error::from)?
 }
 
 /// Connects to `address`. The name is resolved on every attempt, because a replaced machine keeps
@@ -111,7 +109,7 @@ async fn dial(
 async fn connect(address: &str) -> io::Result<TcpStream> {
     let mut failure = io::ErrorKind::AddrNotAvailable.into();
     for address in tokio::net::lookup_host(address).await? {
-        match timeout(CONNECT_WITHIN, TcpStream::connect(address)).await {
+        match timeout(PEER_CONNECT_TIMEOUT, TcpStream::connect(address)).await {
             Ok(Ok(socket)) => return Ok(socket),
             Ok(Err(error)) => failure = error,
             Err(elapsed) => failure = elapsed.into(),
@@ -120,18 +118,18 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(failure)
 }
 
-async fn send(wire: impl Wire, outbox: &Outbox) -> io::Result<()> {
-    let mut wire = BufWriter::with_capacity(WRITE_BUFFER, wire);
+async fn send(transport: impl Transport, outbox: &Outbox) -> io::Result<()> {
+    let mut transport = BufWriter::with_capacity(PEER_WRITE_BUFFER, transport);
     loop {
         while let Some(frame) = outbox.pop() {
-            wire.write_all(&frame).await?;
+            transport.write_all(&frame).await?;
         }
-        wire.flush().await?;
+        transport.flush().await?;
         tokio::select! {
             () = outbox.filled() => {}
             // The listener sends nothing after its hello, so a completed read means that the
             // connection has closed.
-            ended = wire.read_u8() => return ended.map(drop),
+            ended = transport.read_u8() => return ended.map(drop),
         }
     }
 }

@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::Class;
-use crate::net::security::Wire;
+use crate::net::security::Transport;
 
 const MAGIC: [u8; 7] = *b"mendlog";
 /// The peer protocol's version. Increase it whenever the layout of a frame or a message changes.
@@ -34,7 +34,7 @@ struct Hello {
 
 /// Why a connection between replicas could not be set up, or was closed.
 #[derive(Debug, thiserror::Error)]
-pub enum Mismatch {
+pub enum HelloError {
     /// The other end sent something that is not a hello.
     #[error("it does not speak mendlog's peer protocol; is this the right port?")]
     Garbage,
@@ -71,29 +71,29 @@ impl Hello {
         }
     }
 
-    async fn read(wire: &mut impl Wire) -> Result<Self, Mismatch> {
+    async fn read(transport: &mut impl Transport) -> Result<Self, HelloError> {
         let mut hello = Self::new_zeroed();
         let (magic, rest) = hello.as_mut_bytes().split_at_mut(MAGIC.len());
-        wire.read_exact(magic).await?;
+        transport.read_exact(magic).await?;
         if *magic != MAGIC {
-            return Err(Mismatch::Garbage);
+            return Err(HelloError::Garbage);
         }
-        wire.read_exact(rest).await?;
+        transport.read_exact(rest).await?;
         Ok(hello)
     }
 
     /// Checks that this hello and its `answer` agree on the version, the cluster and the listener's
     /// replica number.
-    fn check(self, answer: Self) -> Result<(), Mismatch> {
+    fn check(self, answer: Self) -> Result<(), HelloError> {
         if let Some(other) = [self.version, answer.version]
             .into_iter()
             .find(|&it| it != VERSION)
         {
-            Err(Mismatch::Version(other))
+            Err(HelloError::Version(other))
         } else if self.cluster != answer.cluster {
-            Err(Mismatch::Cluster)
+            Err(HelloError::Cluster)
         } else if self.to != answer.from {
-            Err(Mismatch::Address {
+            Err(HelloError::Address {
                 wanted: self.to,
                 reached: answer.from,
             })
@@ -103,40 +103,40 @@ impl Hello {
     }
 }
 
-async fn say(wire: &mut impl Wire, bytes: &[u8]) -> io::Result<()> {
-    wire.write_all(bytes).await?;
-    wire.flush().await
+async fn send(transport: &mut impl Transport, bytes: &[u8]) -> io::Result<()> {
+    transport.write_all(bytes).await?;
+    transport.flush().await
 }
 
 /// Performs the dialer's side of the exchange.
 pub async fn offer(
-    wire: &mut impl Wire,
+    transport: &mut impl Transport,
     cluster: ClusterId,
     me: ReplicaId,
     to: ReplicaId,
     class: Class,
-) -> Result<(), Mismatch> {
+) -> Result<(), HelloError> {
     let hello = Hello::new(cluster, me, to.0, class as u8);
-    say(wire, hello.as_bytes()).await?;
-    hello.check(Hello::read(wire).await?)?;
-    Ok(say(wire, &[0]).await?)
+    send(transport, hello.as_bytes()).await?;
+    hello.check(Hello::read(transport).await?)?;
+    Ok(send(transport, &[0]).await?)
 }
 
 /// Performs the listener's side of the exchange. Returns the replica number that the dialer claims,
 /// and the link's class.
 pub async fn answer(
-    wire: &mut impl Wire,
+    transport: &mut impl Transport,
     cluster: ClusterId,
     me: ReplicaId,
-) -> Result<(ReplicaId, Class), Mismatch> {
-    let hello = Hello::read(wire).await?;
+) -> Result<(ReplicaId, Class), HelloError> {
+    let hello = Hello::read(transport).await?;
     let class = [Class::Live, Class::Bulk]
         .get(usize::from(hello.class))
-        .ok_or(Mismatch::Garbage)?;
+        .ok_or(HelloError::Garbage)?;
     let answer = Hello::new(cluster, me, hello.from, hello.class);
-    say(wire, answer.as_bytes()).await?;
+    send(transport, answer.as_bytes()).await?;
     hello.check(answer)?;
-    wire.read_u8().await?;
+    transport.read_u8().await?;
     Ok((ReplicaId(hello.from), *class))
 }
 
@@ -151,7 +151,10 @@ mod tests {
     async fn dial(
         cluster: ClusterId,
         to: u8,
-    ) -> (Result<(), Mismatch>, Result<(ReplicaId, Class), Mismatch>) {
+    ) -> (
+        Result<(), HelloError>,
+        Result<(ReplicaId, Class), HelloError>,
+    ) {
         let (mut near, mut far) = tokio::io::duplex(64);
         tokio::join!(
             offer(&mut near, cluster, ReplicaId(1), ReplicaId(to), Class::Bulk),
@@ -167,16 +170,16 @@ mod tests {
         ));
         assert!(matches!(
             dial(ClusterId(8), 2).await,
-            (Err(Mismatch::Cluster), Err(Mismatch::Cluster))
+            (Err(HelloError::Cluster), Err(HelloError::Cluster))
         ));
         assert!(matches!(
             dial(OURS, 3).await,
             (
-                Err(Mismatch::Address {
+                Err(HelloError::Address {
                     wanted: 3,
                     reached: 2
                 }),
-                Err(Mismatch::Address { .. })
+                Err(HelloError::Address { .. })
             )
         ));
     }
@@ -189,19 +192,19 @@ mod tests {
         };
 
         let (mut near, mut far) = tokio::io::duplex(64);
-        say(&mut near, &[old(1, 2).as_bytes(), &[0]].concat())
+        send(&mut near, &[old(1, 2).as_bytes(), &[0]].concat())
             .await
             .unwrap();
         assert!(matches!(
             answer(&mut far, OURS, ReplicaId(2)).await,
-            Err(Mismatch::Version(1))
+            Err(HelloError::Version(1))
         ));
         assert_eq!(Hello::read(&mut near).await.unwrap().version, VERSION);
 
         let (mut near, mut far) = tokio::io::duplex(64);
-        say(&mut far, old(2, 1).as_bytes()).await.unwrap();
+        send(&mut far, old(2, 1).as_bytes()).await.unwrap();
         let offered = offer(&mut near, OURS, ReplicaId(1), ReplicaId(2), Class::Live).await;
-        assert!(matches!(offered, Err(Mismatch::Version(1))));
+        assert!(matches!(offered, Err(HelloError::Version(1))));
     }
 
     #[tokio::test]
@@ -214,7 +217,7 @@ mod tests {
             changed[place] = byte;
             for bytes in [&changed[..], &changed[..place]] {
                 let (mut near, mut far) = tokio::io::duplex(64);
-                say(&mut near, bytes).await.unwrap();
+                send(&mut near, bytes).await.unwrap();
                 near.shutdown().await.unwrap();
                 let link = answer(&mut far, OURS, ReplicaId(2)).await.ok();
                 assert_eq!(
@@ -229,14 +232,14 @@ mod tests {
     #[tokio::test]
     async fn a_hello_whose_dialler_has_given_up_makes_no_link() {
         let (mut near, mut far) = tokio::io::duplex(64);
-        say(&mut near, Hello::new(OURS, ReplicaId(1), 2, 0).as_bytes())
+        send(&mut near, Hello::new(OURS, ReplicaId(1), 2, 0).as_bytes())
             .await
             .unwrap();
         near.shutdown().await.unwrap();
 
         assert!(matches!(
             answer(&mut far, OURS, ReplicaId(2)).await,
-            Err(Mismatch::Io(_))
+            Err(HelloError::Io(_))
         ));
     }
 }

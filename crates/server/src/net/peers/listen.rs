@@ -16,27 +16,15 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, oneshot};
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 
-use super::hello::{self, Mismatch};
-use super::{CONSOLE_SAMPLE, Class, LENGTH_SIZE, MESSAGE, Mesh, Runtimes, watch_for_death};
-use crate::log_rate_limiter::LogRateLimiter;
+use super::hello::{self, HelloError};
+use super::{CONSOLE_SAMPLE, Class, LENGTH_SIZE, MESSAGE, PeerLinks, Runtimes, enable_keepalive};
+use crate::config::{
+    CONNECTIONS_PER_LINK, PEER_HANDSHAKE_QUEUE, PEER_INBOX_BYTES, PEER_READ_BUFFER,
+};
+use crate::inbox::{Handle, Input};
+use crate::log_rate_limiter::{LogPermit, LogRateLimiter};
 use crate::net::handshakes::{HandshakePermit, HandshakeQueue};
-use crate::net::security::{ConnectionGrant, Wire};
-use crate::runtime::{Handle, Input};
-
-/// The size of the peer port's handshake queue. Each peer needs two entries. The rest absorbs a
-/// flood, so that peers are not evicted before they authenticate.
-const PENDING_HANDSHAKES: usize = 512;
-/// The initial size of the read buffer on a connection from a peer.
-const READ_BUFFER: usize = 128 << 10;
-
-/// The most bytes from one peer connection that may wait for the driver. Beyond that the socket is
-/// not read, so TCP slows the sender.
-const ROOM: usize = 2 * Message::MAX_SIZE;
-
-/// The most incoming connections that stay open for one peer and class. A replica of a separately
-/// formatted cluster with the same name passes the hello, and only the core can tell it from the
-/// real peer. So a new connection must not displace the old one.
-const CONNECTIONS_PER_LINK: usize = 3;
+use crate::net::security::{ConnectionGrant, Transport};
 
 /// The open incoming connections of one link, oldest first. Dropping a connection's sender closes
 /// it.
@@ -62,25 +50,30 @@ impl Connections {
 }
 
 struct Listener {
-    mesh: Arc<Mesh>,
+    peer_links: Arc<PeerLinks>,
     runtimes: Runtimes,
     inbox: Handle,
     open: Mutex<BTreeMap<(ReplicaId, Class), Connections>>,
-    complaints: Mutex<LogRateLimiter<Discriminant<Mismatch>>>,
+    log_limiter: Mutex<LogRateLimiter<Discriminant<HelloError>>>,
 }
 
 /// Accepts and serves peers' connections on `socket`. Never returns.
-pub async fn accept(mesh: Arc<Mesh>, socket: TcpListener, runtimes: Runtimes, inbox: Handle) {
-    let complaints = Mutex::new(LogRateLimiter::new(2, Duration::from_secs(30)));
+pub async fn accept(
+    peer_links: Arc<PeerLinks>,
+    socket: TcpListener,
+    runtimes: Runtimes,
+    inbox: Handle,
+) {
+    let log_limiter = Mutex::new(LogRateLimiter::new(2, Duration::from_secs(30)));
     let listener = Arc::new(Listener {
-        mesh,
+        peer_links,
         runtimes,
         inbox,
         open: Mutex::default(),
-        complaints,
+        log_limiter,
     });
-    let anonymous = listener.mesh.monitor.callers.anonymous.clone();
-    let mut queue = HandshakeQueue::new(socket, PENDING_HANDSHAKES, anonymous);
+    let anonymous = listener.peer_links.metrics.callers.anonymous.clone();
+    let mut queue = HandshakeQueue::new(socket, PEER_HANDSHAKE_QUEUE, anonymous);
     loop {
         let (socket, address, permit) = queue.accept().await;
         tokio::spawn(listener.clone().admit(socket, address, permit));
@@ -95,12 +88,12 @@ impl Listener {
         permit: HandshakePermit,
     ) {
         match permit.run(socket, |socket| self.identify(socket)).await {
-            Some(Ok((wire, pass, peer, class))) => {
+            Some(Ok((transport, grant, peer, class))) => {
                 self.runtimes
                     .of(class)
-                    .spawn(self.clone().serve(wire, pass, address, peer, class));
+                    .spawn(self.clone().serve(transport, grant, address, peer, class));
             }
-            Some(Err(mismatch)) => self.complain(address, &mismatch),
+            Some(Err(error)) => self.log_refusal(address, &error),
             None => {}
         }
     }
@@ -108,35 +101,36 @@ impl Listener {
     async fn identify(
         &self,
         socket: TcpStream,
-    ) -> Result<(impl Wire + use<>, ConnectionGrant, ReplicaId, Class), Mismatch> {
-        watch_for_death(&socket)?;
-        let (mut wire, proved, pass) = self.mesh.security.accept_peer(socket).await?;
-        let (peer, class) = hello::answer(&mut wire, self.mesh.cluster, self.mesh.me).await?;
+    ) -> Result<(impl Transport + use<>, ConnectionGrant, ReplicaId, Class), HelloError> {
+        enable_keepalive(&socket)?;
+        let (mut transport, proved, grant) = self.peer_links.security.accept_peer(socket).await?;
+        let (peer, class) =
+            hello::answer(&mut transport, self.peer_links.cluster, self.peer_links.me).await?;
         if proved.is_some_and(|proved| proved != peer)
-            || !self.mesh.links.contains_key(&(peer, class))
+            || !self.peer_links.links.contains_key(&(peer, class))
         {
-            return Err(Mismatch::Impostor(peer.0));
+            return Err(HelloError::Impostor(peer.0));
         }
-        Ok((wire, pass, peer, class))
+        Ok((transport, grant, peer, class))
     }
 
     async fn serve(
         self: Arc<Self>,
-        wire: impl Wire,
-        pass: ConnectionGrant,
+        transport: impl Transport,
+        grant: ConnectionGrant,
         address: SocketAddr,
         peer: ReplicaId,
         class: Class,
     ) {
         let displaced = self.open.lock().entry((peer, class)).or_default().add();
-        self.mesh.links[&(peer, class)].seen.notify_one();
+        self.peer_links.links[&(peer, class)].seen.notify_one();
         tokio::select! {
             biased;
             _ = displaced => return,
-            () = pass.withdrawn() => return,
-            ended = self.receive(wire, peer) => {
+            () = grant.withdrawn() => return,
+            ended = self.receive(transport, peer) => {
                 if let Err(error) = ended {
-                    self.complain(address, &error.into());
+                    self.log_refusal(address, &error.into());
                 }
             }
         }
@@ -145,23 +139,23 @@ impl Listener {
         }
     }
 
-    async fn receive(&self, wire: impl Wire, from: ReplicaId) -> io::Result<()> {
+    async fn receive(&self, transport: impl Transport, from: ReplicaId) -> io::Result<()> {
         let codec = LengthDelimitedCodec::builder()
             .length_field_length(LENGTH_SIZE)
             .max_frame_length(1 + Message::MAX_SIZE)
             .new_codec();
-        let mut frames = FramedRead::with_capacity(wire, codec, READ_BUFFER);
-        let room = Arc::new(Semaphore::new(ROOM));
+        let mut frames = FramedRead::with_capacity(transport, codec, PEER_READ_BUFFER);
+        let room = Arc::new(Semaphore::new(PEER_INBOX_BYTES));
         while let Some(frame) = frames.next().await.transpose()? {
             let bytes = match frame.split_first() {
                 Some((&MESSAGE, bytes)) => bytes,
                 Some((&CONSOLE_SAMPLE, bytes)) => {
-                    self.mesh.monitor.hear(from, bytes);
+                    (self.peer_links.on_sample)(from, bytes);
                     continue;
                 }
                 _ => continue,
             };
-            let message = Message::decode(self.mesh.cluster, bytes)
+            let message = Message::decode(self.peer_links.cluster, bytes)
                 .map_err(|malformed| io::Error::new(io::ErrorKind::InvalidData, malformed))?;
             let room = room
                 .clone()
@@ -179,17 +173,17 @@ impl Listener {
 
     /// Counts and logs a connection that sent invalid data. A connection that merely broke is
     /// logged by its dialer instead.
-    fn complain(&self, address: SocketAddr, mismatch: &Mismatch) {
-        if matches!(mismatch, Mismatch::Io(error) if error.kind() != io::ErrorKind::InvalidData) {
+    fn log_refusal(&self, address: SocketAddr, error: &HelloError) {
+        if matches!(error, HelloError::Io(error) if error.kind() != io::ErrorKind::InvalidData) {
             return;
         }
-        self.mesh.monitor.peer_refused();
-        if let Some(skipped) = self
-            .complaints
+        self.peer_links.metrics.peer_refused();
+        if let Some(LogPermit { skipped }) = self
+            .log_limiter
             .lock()
-            .admit(discriminant(mismatch), Instant::now())
+            .admit(discriminant(error), Instant::now())
         {
-            tracing::warn!(event = "PeerRefused", %address, skipped, "closed a connection to the peer port: {mismatch}");
+            tracing::warn!(event = "PeerRefused", %address, skipped, "closed a connection to the peer port: {error}");
         }
     }
 }

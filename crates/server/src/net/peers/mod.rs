@@ -30,17 +30,10 @@ use tokio::runtime;
 use tokio::sync::mpsc;
 
 use crate::Security;
-use crate::observe::{Monitor, QueueName};
-use crate::runtime::Handle;
+use crate::config::{PEER_ENCODE_QUEUE, PEER_TIMEOUT};
+use crate::inbox::Handle;
+use crate::metrics::{Metrics, QueueName};
 use dial::Link;
-
-/// How many lists of outgoing messages, one from each poll of the replica, may wait to be encoded.
-/// Further ones are dropped.
-const TURNS: usize = 4096;
-
-/// A connection to a peer is closed when sent bytes stay unacknowledged for this long. TCP's own
-/// back-off would otherwise keep it silent for minutes after a partition has healed.
-const DEAD_AFTER: Duration = Duration::from_secs(2);
 
 const LENGTH_SIZE: usize = 4;
 
@@ -56,12 +49,16 @@ enum Class {
     Bulk = 1,
 }
 
+/// Receives the console samples that peers send.
+pub type SampleHandler = Box<dyn Fn(ReplicaId, &[u8]) + Send + Sync>;
+
 /// What all of one replica's links share.
-struct Mesh {
+struct PeerLinks {
     cluster: ClusterId,
     me: ReplicaId,
     security: Security,
-    monitor: Arc<Monitor>,
+    metrics: Arc<Metrics>,
+    on_sample: SampleHandler,
     links: BTreeMap<(ReplicaId, Class), Link>,
 }
 
@@ -86,18 +83,22 @@ impl Runtimes {
 }
 
 /// The messages from one poll of the replica, each with its recipients.
-type Turn = Vec<(ReplicaSet, Message)>;
+type Batch = Vec<(ReplicaSet, Message)>;
 
 /// The driver's handle for sending to peers. It collects the messages from one poll of the replica,
 /// and hands them to each class's thread in one step.
 pub struct Links {
-    mesh: Arc<Mesh>,
-    turns: [(Turn, mpsc::Sender<Turn>); 2],
+    peer_links: Arc<PeerLinks>,
+    batches: [(Batch, mpsc::Sender<Batch>); 2],
 }
 
 impl Links {
     /// Starts dialing every peer, and accepting on `listener`, which must belong to the handshake
     /// runtime.
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "it is called once, to wire the server together"
+    )]
     pub fn start(
         config: &Config,
         addresses: &[String],
@@ -105,55 +106,59 @@ impl Links {
         listener: TcpListener,
         runtimes: Runtimes,
         inbox: Handle,
-        monitor: Arc<Monitor>,
+        metrics: Arc<Metrics>,
+        on_sample: SampleHandler,
     ) -> Self {
         let classes = [Class::Live, Class::Bulk];
         let link = |peer: ReplicaId, class| {
             let name = QueueName::Outbox(peer, if class == Class::Live { "live" } else { "bulk" });
-            Link::new(&addresses[peer.index()], monitor.queues.meter(name))
+            Link::new(&addresses[peer.index()], metrics.queues.meter(name))
         };
         let links = ReplicaSet::all(config.cluster.replicas)
             .without(config.me)
             .iter()
             .flat_map(|peer| classes.map(|class| ((peer, class), link(peer, class))))
             .collect();
-        let mesh = Arc::new(Mesh {
+        let peer_links = Arc::new(PeerLinks {
             cluster: config.cluster.id(),
             me: config.me,
             security,
-            monitor,
+            metrics,
+            on_sample,
             links,
         });
-        for &(peer, class) in mesh.links.keys() {
+        for &(peer, class) in peer_links.links.keys() {
             runtimes
                 .of(class)
-                .spawn(dial::keep_up(mesh.clone(), peer, class));
+                .spawn(dial::maintain(peer_links.clone(), peer, class));
         }
-        let turns = classes.map(|class| {
-            let (sender, turns) = mpsc::channel(TURNS);
-            runtimes.of(class).spawn(encode(mesh.clone(), class, turns));
-            (Turn::new(), sender)
+        let batches = classes.map(|class| {
+            let (sender, batches) = mpsc::channel(PEER_ENCODE_QUEUE);
+            runtimes
+                .of(class)
+                .spawn(encode(peer_links.clone(), class, batches));
+            (Batch::new(), sender)
         });
-        runtimes
-            .handshakes
-            .clone()
-            .spawn(listen::accept(mesh.clone(), listener, runtimes, inbox));
-        Self { mesh, turns }
-    }
-
-    /// The monitor that the links report to.
-    pub fn monitor(&self) -> &Monitor {
-        &self.mesh.monitor
+        runtimes.handshakes.clone().spawn(listen::accept(
+            peer_links.clone(),
+            listener,
+            runtimes,
+            inbox,
+        ));
+        Self {
+            peer_links,
+            batches,
+        }
     }
 
     /// Returns a function that sends this replica's console sample to all its peers.
     pub fn broadcast_status(&self) -> impl Fn(&[u8]) + use<> {
-        let mesh = self.mesh.clone();
+        let peer_links = self.peer_links.clone();
         move |console_sample| {
             let frame = frame(&mut Vec::new(), CONSOLE_SAMPLE, |buffer| {
                 buffer.extend(console_sample)
             });
-            for (_, link) in mesh
+            for (_, link) in peer_links
                 .links
                 .iter()
                 .filter(|((_, class), _)| *class == Class::Bulk)
@@ -170,26 +175,33 @@ impl Links {
         } else {
             Class::Live
         };
-        self.turns[class as usize].0.push((to, message));
+        self.batches[class as usize].0.push((to, message));
     }
 
     /// Hands the queued messages to the links' threads, or drops them if those are too far behind.
     pub fn flush(&mut self) {
-        for (turn, sender) in self.turns.iter_mut().filter(|(turn, _)| !turn.is_empty()) {
-            sender.try_send(take(turn)).ok();
+        for (batch, sender) in self
+            .batches
+            .iter_mut()
+            .filter(|(batch, _)| !batch.is_empty())
+        {
+            sender.try_send(take(batch)).ok();
         }
     }
 }
 
 /// Encodes each message into a frame once, and pushes that to the outbox of every recipient.
-async fn encode(mesh: Arc<Mesh>, class: Class, mut turns: mpsc::Receiver<Turn>) {
+async fn encode(peer_links: Arc<PeerLinks>, class: Class, mut batches: mpsc::Receiver<Batch>) {
     let mut buffer = Vec::new();
-    while let Some(turn) = turns.recv().await {
-        for (to, message) in turn {
+    while let Some(batch) = batches.recv().await {
+        for (to, message) in batch {
             let frame = frame(&mut buffer, MESSAGE, |buffer| {
-                message.encode(mesh.cluster, buffer)
+                message.encode(peer_links.cluster, buffer)
             });
-            for link in to.iter().filter_map(|peer| mesh.links.get(&(peer, class))) {
+            for link in to
+                .iter()
+                .filter_map(|peer| peer_links.links.get(&(peer, class)))
+            {
                 link.outbox.push(frame.clone());
             }
         }
@@ -208,8 +220,8 @@ fn frame(buffer: &mut Vec<u8>, kind: u8, fill: impl FnOnce(&mut Vec<u8>)) -> Byt
 
 /// Sets TCP keep-alive and a user timeout, so that the kernel detects a vanished peer even on an
 /// idle connection.
-fn watch_for_death(socket: &TcpStream) -> io::Result<()> {
-    sockopt::set_tcp_user_timeout(socket, DEAD_AFTER.as_millis() as u32)?;
+fn enable_keepalive(socket: &TcpStream) -> io::Result<()> {
+    sockopt::set_tcp_user_timeout(socket, PEER_TIMEOUT.as_millis() as u32)?;
     sockopt::set_socket_keepalive(socket, true)?;
     sockopt::set_tcp_keepidle(socket, Duration::from_secs(1))?;
     Ok(sockopt::set_tcp_keepintvl(socket, Duration::from_secs(1))?)

@@ -2,22 +2,14 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use mendlog_replica::Message;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::observe::QueueMeter;
-
-/// The most bytes that may wait in the outbox of one link to a peer.
-const MAX_BYTES: usize = 4 * Message::MAX_SIZE;
-
-/// A frame that has waited this long in an outbox is dropped. By then the protocol has
-/// retransmitted it, or it is out of date.
-const MAX_AGE: Duration = Duration::from_secs(1);
+use crate::config::{PEER_OUTBOX_AGE, PEER_OUTBOX_BYTES};
+use crate::metrics::QueueMeter;
 
 /// A queue of frames that is bounded in bytes and in age. The oldest frames are dropped first,
 /// since the newest reflect the sender's current state.
@@ -57,7 +49,7 @@ impl Outbox {
         queue.bytes += frame.len();
         self.meter.enter(frame.len());
         queue.frames.push_back((now, frame));
-        while queue.bytes > MAX_BYTES || now - queue.frames[0].0 > MAX_AGE {
+        while queue.bytes > PEER_OUTBOX_BYTES || now - queue.frames[0].0 > PEER_OUTBOX_AGE {
             self.meter
                 .discard(queue.pop().map_or(0, |(_, frame)| frame.len()));
         }
@@ -85,6 +77,8 @@ impl Outbox {
 
 #[cfg(test)]
 mod tests {
+    use mendlog_replica::Message;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -95,7 +89,7 @@ mod tests {
         (0..10).for_each(|_| outbox.push(large.clone()));
         assert_eq!(outbox.queue.lock().frames.len(), 4);
 
-        tokio::time::advance(2 * MAX_AGE).await;
+        tokio::time::advance(2 * PEER_OUTBOX_AGE).await;
         outbox.push("newest".into());
         assert_eq!(outbox.pop().unwrap(), "newest");
         assert_eq!(outbox.pop(), None);

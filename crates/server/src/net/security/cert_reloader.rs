@@ -10,7 +10,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 use std::{fs, future, io, mem, thread};
 
 use mendlog_base::ReplicaId;
@@ -22,9 +22,7 @@ use super::deny_list::DenyList;
 use super::identity::{Claim, Identity};
 use super::trust::{Keys, Trust};
 use super::{TlsError, TlsFiles};
-
-/// How often the TLS files and the deny list are reread.
-const ROUND: Duration = Duration::from_secs(1);
+use crate::config::TLS_RELOAD_PERIOD;
 
 /// A connection's permission to stay open. The default, which is used without TLS, is never
 /// withdrawn.
@@ -35,7 +33,7 @@ impl ConnectionGrant {
     /// Completes when the permission is withdrawn. The connection must then be closed.
     pub async fn withdrawn(self) {
         match self.0 {
-            Some(pass) => drop(pass.await),
+            Some(grant) => drop(grant.await),
             None => future::pending().await,
         }
     }
@@ -47,7 +45,7 @@ struct GrantEntry {
     claim: Claim,
     chain: Vec<CertificateDer<'static>>,
     verified_by: Arc<Keys>,
-    pass: oneshot::Sender<()>,
+    grant: oneshot::Sender<()>,
 }
 
 /// The state of the TLS files, for the metrics.
@@ -64,7 +62,7 @@ pub struct CertStats {
 /// Holds the current [`Trust`], and a record of every open TLS connection.
 pub struct CertReloader {
     current: Mutex<(Arc<Trust>, CertStats)>,
-    stubs: Mutex<Vec<GrantEntry>>,
+    grants: Mutex<Vec<GrantEntry>>,
 }
 
 impl CertReloader {
@@ -88,14 +86,14 @@ impl CertReloader {
         let current = Mutex::new((Arc::new(Trust::new(keys, Arc::new(deny_list))), cert_stats));
         let cert_reloader = Arc::new(Self {
             current,
-            stubs: Mutex::default(),
+            grants: Mutex::default(),
         });
 
         let path = reader.files.cert.clone();
         let reloader = cert_reloader.clone();
         thread::Builder::new()
             .name("cert-reloader".into())
-            .spawn(move || reloader.patrol(&reader, pems))
+            .spawn(move || reloader.reload_forever(&reader, pems))
             .map_err(TlsError::about(&path))?;
         Ok(cert_reloader)
     }
@@ -119,20 +117,20 @@ impl CertReloader {
     ) -> io::Result<(Identity, ConnectionGrant)> {
         let chain = chain.unwrap_or_default().to_vec();
         let claim = trust.keys.claim(&chain).ok_or(io::ErrorKind::InvalidData)?;
-        let (identity, (pass, held)) = (claim.identity, oneshot::channel());
-        self.stubs.lock().push(GrantEntry {
+        let (identity, (grant, held)) = (claim.identity, oneshot::channel());
+        self.grants.lock().push(GrantEntry {
             claim,
             chain,
             verified_by: trust.keys.clone(),
-            pass,
+            grant,
         });
         Ok((identity, ConnectionGrant(Some(held))))
     }
 
-    fn patrol(&self, reader: &Reader, mut pems: [Vec<u8>; 3]) -> ! {
+    fn reload_forever(&self, reader: &Reader, mut pems: [Vec<u8>; 3]) -> ! {
         let mut failures = 0_u64;
         loop {
-            thread::sleep(ROUND);
+            thread::sleep(TLS_RELOAD_PERIOD);
             let result = self
                 .reread_deny_list(reader)
                 .and(self.reread_keys(reader, &mut pems));
@@ -146,7 +144,7 @@ impl CertReloader {
                     "{error}; carrying on with what it held before"
                 );
             }
-            self.check_passes();
+            self.check_grants();
         }
     }
 
@@ -190,20 +188,20 @@ impl CertReloader {
     }
 
     /// Withdraws the grant of each open connection whose certificate is no longer acceptable.
-    fn check_passes(&self) {
+    fn check_grants(&self) {
         // Take the entries out of the lock, because verifying chains is slow and new handshakes
         // must not wait for it.
-        let (trust, mut stubs) = (self.trust(), mem::take(&mut *self.stubs.lock()));
+        let (trust, mut grants) = (self.trust(), mem::take(&mut *self.grants.lock()));
         let mut closed = std::collections::BTreeSet::new();
-        stubs.retain(|grant_entry| !grant_entry.pass.is_closed());
-        stubs.retain_mut(|grant_entry| {
-            let Some(why) = grant_entry.objection(&trust) else {
+        grants.retain(|grant_entry| !grant_entry.grant.is_closed());
+        grants.retain_mut(|grant_entry| {
+            let Some(why) = grant_entry.withdrawal_reason(&trust) else {
                 return true;
             };
             closed.insert((grant_entry.claim.identity, why));
             false
         });
-        self.stubs.lock().append(&mut stubs);
+        self.grants.lock().append(&mut grants);
         for (holder, why) in closed {
             tracing::warn!(event = "CertificateWithdrawn", %holder, "closed connections whose certificate {why}");
         }
@@ -213,7 +211,7 @@ impl CertReloader {
 impl GrantEntry {
     /// Checks the certificate against `trust`, and returns why the connection must be closed, if it
     /// must. The chain is verified again only when the keys have changed.
-    fn objection(&mut self, trust: &Trust) -> Option<&'static str> {
+    fn withdrawal_reason(&mut self, trust: &Trust) -> Option<&'static str> {
         let verified_by = mem::replace(&mut self.verified_by, trust.keys.clone());
         if trust.deny_list.covers(&self.claim) {
             Some("is on the deny list")

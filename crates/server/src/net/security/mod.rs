@@ -30,21 +30,12 @@ pub use identity::{Claim, Identity};
 use socket::Socket;
 use trust::Trust;
 
-/// The read buffer under TLS on a peer's or the operator's connection. Without one, rustls makes a
-/// system call for every 4 KiB.
-const READ_BUFFER: usize = 64 << 10;
-
-/// The read buffer under TLS on a bank's connection. It is smaller because it counts against the
-/// bank's memory quota.
-const BANK_READ_BUFFER: usize = 24 << 10;
-
-/// The most unsent bytes that the kernel buffers for a bank's connection (`TCP_NOTSENT_LOWAT`).
-const BANK_UNSENT_BYTES: u32 = 128 << 10;
+use crate::config::{BANK_READ_BUFFER, BANK_UNSENT_BYTES, REFUSAL_LINGER, TLS_READ_BUFFER};
 
 /// An established connection: a TLS stream, or a plain socket with `--insecure`.
-pub trait Wire: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+pub trait Transport: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
 
-impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Wire for T {}
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Transport for T {}
 
 /// The paths of a replica's TLS files. All of them are reread every second.
 #[derive(Clone, Debug)]
@@ -99,11 +90,11 @@ impl Security {
     pub(crate) async fn accept_client(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(Box<dyn Wire>, Caller, ConnectionGrant)> {
-        let (wire, identity, pass) = self.accept(socket, |trust| &trust.for_clients).await?;
+    ) -> io::Result<(Box<dyn Transport>, Caller, ConnectionGrant)> {
+        let (transport, identity, grant) = self.accept(socket, |trust| &trust.for_clients).await?;
         match identity {
-            None | Some(Identity::Operator) => Ok((wire, Caller::Operator, pass)),
-            Some(Identity::Bank(bank)) => Ok((wire, Caller::Bank(bank), pass)),
+            None | Some(Identity::Operator) => Ok((transport, Caller::Operator, grant)),
+            Some(Identity::Bank(bank)) => Ok((transport, Caller::Bank(bank), grant)),
             Some(replica) => Err(refusal(format!("{replica} is not a client"))),
         }
     }
@@ -113,11 +104,11 @@ impl Security {
     pub(crate) async fn accept_peer(
         &self,
         socket: TcpStream,
-    ) -> io::Result<(Box<dyn Wire>, Option<ReplicaId>, ConnectionGrant)> {
-        let (wire, identity, pass) = self.accept(socket, |trust| &trust.for_peers).await?;
+    ) -> io::Result<(Box<dyn Transport>, Option<ReplicaId>, ConnectionGrant)> {
+        let (transport, identity, grant) = self.accept(socket, |trust| &trust.for_peers).await?;
         match identity {
-            None => Ok((wire, None, pass)),
-            Some(Identity::Replica(replica)) => Ok((wire, Some(replica), pass)),
+            None => Ok((transport, None, grant)),
+            Some(Identity::Replica(replica)) => Ok((transport, Some(replica), grant)),
             Some(client) => Err(refusal(format!("{client} is not a replica"))),
         }
     }
@@ -128,7 +119,7 @@ impl Security {
         &self,
         socket: TcpStream,
         to: ReplicaId,
-    ) -> io::Result<(Box<dyn Wire>, ConnectionGrant)> {
+    ) -> io::Result<(Box<dyn Transport>, ConnectionGrant)> {
         let Some(cert_reloader) = &self.0 else {
             return Ok((Box::new(socket), ConnectionGrant::default()));
         };
@@ -136,12 +127,12 @@ impl Security {
             cert_reloader.trust(),
             ServerName::from(socket.peer_addr()?.ip()),
         );
-        let wire = TlsConnector::from(trust.for_dialling.clone())
+        let transport = TlsConnector::from(trust.for_dialling.clone())
             .connect(host, socket)
             .await
             .map_err(explain)?;
-        match cert_reloader.issue(&trust, wire.get_ref().1.peer_certificates())? {
-            (found, pass) if found == Identity::Replica(to) => Ok((Box::new(wire), pass)),
+        match cert_reloader.issue(&trust, transport.get_ref().1.peer_certificates())? {
+            (found, grant) if found == Identity::Replica(to) => Ok((Box::new(transport), grant)),
             (found, _) => Err(refusal(format!(
                 "it has {found}'s certificate; check the order of --peers"
             ))),
@@ -152,7 +143,7 @@ impl Security {
         &self,
         socket: TcpStream,
         config: fn(&Trust) -> &Arc<ServerConfig>,
-    ) -> io::Result<(Box<dyn Wire>, Option<Identity>, ConnectionGrant)> {
+    ) -> io::Result<(Box<dyn Transport>, Option<Identity>, ConnectionGrant)> {
         let socket = Socket::new(socket);
         let Some(cert_reloader) = &self.0 else {
             return Ok((Box::new(socket), None, ConnectionGrant::default()));
@@ -165,20 +156,20 @@ impl Security {
             .into_fallible()
             .await
         {
-            Ok(mut wire) => {
-                let (identity, pass) =
-                    cert_reloader.issue(&trust, wire.get_ref().1.peer_certificates())?;
-                let mut socket = std::mem::take(wire.get_mut().0.get_mut());
-                let mut buffer = READ_BUFFER;
+            Ok(mut transport) => {
+                let (identity, grant) =
+                    cert_reloader.issue(&trust, transport.get_ref().1.peer_certificates())?;
+                let mut socket = std::mem::take(transport.get_mut().0.get_mut());
+                let mut buffer = TLS_READ_BUFFER;
                 if let Identity::Bank(_) = identity {
                     buffer = BANK_READ_BUFFER;
                     socket.limit_unsent(BANK_UNSENT_BYTES)?;
                 }
-                *wire.get_mut().0 = BufReader::with_capacity(buffer, socket);
-                Ok((Box::new(wire), Some(identity), pass))
+                *transport.get_mut().0 = BufReader::with_capacity(buffer, socket);
+                Ok((Box::new(transport), Some(identity), grant))
             }
             Err((error, socket)) => {
-                hear_out(socket.into_inner()).await;
+                drain_before_close(socket.into_inner()).await;
                 Err(explain(error))
             }
         }
@@ -187,11 +178,10 @@ impl Security {
 
 /// Reads and discards input for a moment before closing. Closing with unread bytes resets the
 /// connection, and the other end might then miss the TLS alert that says why it was refused.
-async fn hear_out(mut socket: Socket) {
-    const AT_MOST: std::time::Duration = std::time::Duration::from_millis(500);
+async fn drain_before_close(mut socket: Socket) {
     socket.shutdown().await.ok();
     tokio::time::timeout(
-        AT_MOST,
+        REFUSAL_LINGER,
         tokio::io::copy(&mut socket, &mut tokio::io::sink()),
     )
     .await

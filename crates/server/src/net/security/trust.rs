@@ -24,12 +24,7 @@ use rustls::{
 use super::deny_list::DenyList;
 use super::identity::{Claim, Identity};
 use super::{TlsError, TlsFiles};
-
-/// The most certificates in a chain. A chain is kept for the life of its connection, and each
-/// certificate can cost a signature check.
-const MAX_CHAIN_CERTIFICATES: usize = 6;
-/// The most bytes in a certificate chain.
-const MAX_CHAIN_BYTES: usize = 12 << 10;
+use crate::config::{MAX_CHAIN_BYTES, MAX_CHAIN_CERTIFICATES};
 
 /// Why a certificate is rejected.
 #[derive(Debug, thiserror::Error)]
@@ -155,7 +150,7 @@ impl Trust {
     /// Builds the configurations. Session resumption is off, so that every connection presents its
     /// certificate and is verified again.
     pub fn new(keys: Arc<Keys>, deny_list: Arc<DenyList>) -> Self {
-        let judge = |port| {
+        let verifier = |port| {
             Arc::new(CertVerifier {
                 keys: keys.clone(),
                 deny_list: deny_list.clone(),
@@ -167,7 +162,7 @@ impl Trust {
             let mut config = ServerConfig::builder_with_provider(provider())
                 .with_protocol_versions(&[&TLS13])
                 .expect("ring has TLS 1.3")
-                .with_client_cert_verifier(judge(port))
+                .with_client_cert_verifier(verifier(port))
                 .with_cert_resolver(mine.clone());
             config.alpn_protocols = protocols
                 .iter()
@@ -181,7 +176,7 @@ impl Trust {
             .with_protocol_versions(&[&TLS13])
             .expect("ring has TLS 1.3")
             .dangerous()
-            .with_custom_certificate_verifier(judge(Port::Peers))
+            .with_custom_certificate_verifier(verifier(Port::Peers))
             .with_client_cert_resolver(mine.clone());
         dialling.resumption = Resumption::disabled();
         dialling.enable_sni = false;
@@ -210,7 +205,7 @@ struct CertVerifier {
 }
 
 impl CertVerifier {
-    fn vet(&self, leaf: &CertificateDer, rest: &[CertificateDer]) -> Result<(), CertRejection> {
+    fn check(&self, leaf: &CertificateDer, rest: &[CertificateDer]) -> Result<(), CertRejection> {
         let claim = self
             .keys
             .verify(&[std::slice::from_ref(leaf), rest].concat())?;
@@ -263,7 +258,7 @@ impl ClientCertVerifier for CertVerifier {
         rest: &[CertificateDer],
         _: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        self.vet(leaf, rest)?;
+        self.check(leaf, rest)?;
         Ok(ClientCertVerified::assertion())
     }
 
@@ -279,7 +274,7 @@ impl ServerCertVerifier for CertVerifier {
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        self.vet(leaf, rest)?;
+        self.check(leaf, rest)?;
         Ok(ServerCertVerified::assertion())
     }
 

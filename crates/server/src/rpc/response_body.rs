@@ -15,14 +15,14 @@ use hyper::body::{Body, Frame, SizeHint};
 use hyper::{HeaderMap, Response, StatusCode};
 
 use super::connections::OpenCall;
-use super::quota::{MemoryQuota, Reservation};
+use crate::quota::{MemoryQuota, Reservation};
 
 /// The memory that HTTP/2 needs to queue a response frame, and to keep its stream after the call
 /// has ended.
 const FRAME_OVERHEAD: usize = 1 << 10;
 
 /// A response body that charges each of its frames. The call counts as open until this is dropped.
-pub(super) struct Download<B> {
+pub(super) struct ChargedResponseBody<B> {
     body: B,
     quota: Arc<MemoryQuota>,
     _call: OpenCall,
@@ -36,7 +36,7 @@ pub struct Unsent {
     _charge: Option<Reservation>,
 }
 
-impl<B> Download<B> {
+impl<B> ChargedResponseBody<B> {
     /// Wraps the body of `response`, and counts the response if it is a client error.
     pub fn of(response: Response<B>, quota: Arc<MemoryQuota>, call: OpenCall) -> Response<Self> {
         if let Some(reason) =
@@ -89,7 +89,7 @@ impl Buf for Unsent {
     }
 }
 
-impl<B: Body<Data = Bytes> + Unpin> Body for Download<B> {
+impl<B: Body<Data = Bytes> + Unpin> Body for ChargedResponseBody<B> {
     type Data = Unsent;
     type Error = B::Error;
 

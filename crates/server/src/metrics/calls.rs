@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use hdrhistogram::Histogram as Waits;
+use hdrhistogram::Histogram as LatencyHistogram;
 use mendlog_ledger::Outcome;
 use mendlog_replica::{Rejection, Reply};
 use parking_lot::Mutex;
@@ -29,7 +29,7 @@ pub enum CallKind {
     /// A read of a page of the log, or a wait for new entries.
     Feed,
     /// A scrub, or a request for the state hash.
-    Upkeep,
+    Admin,
 }
 
 /// The metrics of all calls.
@@ -42,12 +42,12 @@ pub struct Calls {
     accepted: Counter,
     refused: Counter,
     /// The latency of each entry acknowledged since the last console sample, in microseconds.
-    waits: Mutex<Waits<u64>>,
+    latencies: Mutex<LatencyHistogram<u64>>,
 }
 
 /// An empty latency histogram, for microseconds up to a minute with a precision of one sixteenth.
-pub fn no_waits() -> Waits<u64> {
-    Waits::new_with_max(60_000_000, 1).expect("the bounds are in order")
+pub fn latency_histogram() -> LatencyHistogram<u64> {
+    LatencyHistogram::new_with_max(60_000_000, 1).expect("the bounds are in order")
 }
 
 impl Default for Calls {
@@ -73,7 +73,7 @@ impl Default for Calls {
             by_kind,
             accepted,
             refused,
-            waits: Mutex::new(no_waits()),
+            latencies: Mutex::new(latency_histogram()),
         }
     }
 }
@@ -92,7 +92,7 @@ impl Calls {
                     .count() as u64;
                 self.accepted.inc_by(entries - refused);
                 self.refused.inc_by(refused);
-                self.waits
+                self.latencies
                     .lock()
                     .saturating_record_n(latency.as_micros() as u64, entries);
             }
@@ -103,17 +103,17 @@ impl Calls {
 
     /// Takes the latencies recorded since the last call, as pairs of microseconds and a count of
     /// entries.
-    pub(super) fn take_waits(&self) -> Vec<(u64, u64)> {
-        let fresh = no_waits();
-        let waits = std::mem::replace(&mut *self.waits.lock(), fresh);
-        waits
+    pub fn take_latencies(&self) -> Vec<(u64, u64)> {
+        let fresh = latency_histogram();
+        let latencies = std::mem::replace(&mut *self.latencies.lock(), fresh);
+        latencies
             .iter_recorded()
             .map(|wait| (wait.value_iterated_to(), wait.count_at_value()))
             .collect()
     }
 
     /// Adds these metrics to `registry`.
-    pub(super) fn register(&self, registry: &mut Registry) {
+    pub fn register(&self, registry: &mut Registry) {
         registry.register(
             "call_duration_seconds",
             "From a call's decoding to its reply",

@@ -17,9 +17,9 @@ use mendlog_ledger::MAX_ITEMS;
 use mendlog_replica::{Overload, Rejection};
 use parking_lot::Mutex;
 
-use super::offload_thread::BULKY_BYTES;
-use super::quota::{FREE_BYTES, Reservation};
-use super::{CallerContext, MAX_MESSAGE, encode};
+use super::{CallerContext, encode};
+use crate::config::{FREE_BYTES, MAX_JSON_OBJECTS, MAX_JSON_VALUES, MAX_MESSAGE, OFFLOAD_BYTES};
+use crate::quota::Reservation;
 
 /// A bank's JSON request is charged at this multiple of its size, because it is also held in
 /// decoded form.
@@ -34,35 +34,29 @@ const CHUNK_OVERHEAD: usize = 64;
 /// enough for a third.
 const MESSAGES_HELD: usize = 3;
 
-/// The most objects and arrays in one JSON message. Three bytes, `{},`, decode to a transfer of
-/// about 200 bytes. No valid request comes near this limit.
-const MAX_JSON_OBJECTS: usize = 2 * MAX_ITEMS;
-/// The most values in one JSON message. No valid request comes near this limit.
-const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
-
 /// The length of the message prefix in gRPC and in Connect's streams: a flags byte and a four-byte
 /// length.
 const PREFIX: usize = 5;
 
 /// The memory charged for one request body. It is released when the last clone is dropped.
 #[derive(Clone)]
-pub struct BodyAccount(Arc<Mutex<Reading>>);
+pub struct BodyAccount(Arc<Mutex<BodyState>>);
 
-struct Reading {
+struct BodyState {
     charge: Reservation,
     cost: usize,
-    outline: Outline,
+    scanner: MessageScanner,
     /// The bytes that have arrived, plus [`CHUNK_OVERHEAD`] for each chunk.
     arrived: usize,
     largest_chunk: usize,
     is_stream: bool,
-    bulky: bool,
+    large: bool,
     failure: Option<ConnectError>,
 }
 
 /// Tracks the message boundaries in a body, and counts the values in JSON messages.
 #[derive(Default)]
-struct Outline {
+struct MessageScanner {
     is_json: bool,
     prefix: Vec<u8>,
     /// The bytes left of the current message. A body without prefixes is treated as one endless
@@ -82,9 +76,9 @@ struct Message {
 }
 
 /// A request body that is charged to a [`BodyAccount`] as the RPC library reads it.
-pub struct Upload<B> {
+pub struct ChargedRequestBody<B> {
     body: B,
-    meter: BodyAccount,
+    account: BodyAccount,
     is_bank: bool,
 }
 
@@ -95,31 +89,35 @@ impl BodyAccount {
         let media_type = content_type.trim_ascii_start();
         let has_prefixes = media_type.starts_with(b"application/grpc")
             || media_type.starts_with(b"application/connect+");
-        Self(Arc::new(Mutex::new(Reading {
+        Self(Arc::new(Mutex::new(BodyState {
             charge: caller_context.quota.overdraw(0),
             cost: match (caller_context.is_bank(), is_json) {
                 (false, _) => 1,
                 (true, true) => JSON_COST,
                 (true, false) => PROTOBUF_COST,
             },
-            outline: Outline {
+            scanner: MessageScanner {
                 is_json,
                 remaining: if has_prefixes { 0 } else { usize::MAX },
-                ..Outline::default()
+                ..MessageScanner::default()
             },
             arrived: 0,
             largest_chunk: 0,
             is_stream: false,
-            bulky: false,
+            large: false,
             failure: None,
         })))
     }
 
     /// Wraps `body`, so that reading it charges this account.
-    pub(super) fn watch<B>(&self, body: B, caller_context: &CallerContext) -> Upload<B> {
-        Upload {
+    pub(super) fn watch<B>(
+        &self,
+        body: B,
+        caller_context: &CallerContext,
+    ) -> ChargedRequestBody<B> {
+        ChargedRequestBody {
             body,
-            meter: self.clone(),
+            account: self.clone(),
             is_bank: caller_context.is_bank(),
         }
     }
@@ -130,13 +128,13 @@ impl BodyAccount {
     }
 
     /// Whether the request or its response is large enough for the offload thread.
-    pub fn is_bulky(&self) -> bool {
-        self.0.lock().bulky
+    pub fn is_large(&self) -> bool {
+        self.0.lock().large
     }
 
     /// Marks a small request whose response will be large.
-    pub fn expect_bulk(&self) {
-        self.0.lock().bulky = true;
+    pub fn expect_large_response(&self) {
+        self.0.lock().large = true;
     }
 
     /// Marks a streaming call. Its messages are freed one by one, so only the last few are charged.
@@ -145,26 +143,26 @@ impl BodyAccount {
     }
 
     /// Marks the call as large if enough of its body has arrived. Returns true only the first time.
-    fn turns_bulky(&self) -> bool {
-        let mut reading = self.0.lock();
-        let has_become_large = !reading.bulky && reading.arrived > BULKY_BYTES;
-        reading.bulky |= has_become_large;
+    fn mark_if_large(&self) -> bool {
+        let mut state = self.0.lock();
+        let has_become_large = !state.large && state.arrived > OFFLOAD_BYTES;
+        state.large |= has_become_large;
         has_become_large
     }
 
     fn count(&self, chunk: &[u8]) -> io::Result<()> {
-        let mut reading = self.0.lock();
-        reading.count(chunk).map_err(|failure| {
-            reading.failure = Some(failure);
+        let mut state = self.0.lock();
+        state.count(chunk).map_err(|failure| {
+            state.failure = Some(failure);
             io::ErrorKind::OutOfMemory.into()
         })
     }
 }
 
-impl Reading {
+impl BodyState {
     fn count(&mut self, chunk: &[u8]) -> Result<(), ConnectError> {
-        self.outline.follow(chunk)?;
-        if self.outline.largest_message > MAX_MESSAGE {
+        self.scanner.follow(chunk)?;
+        if self.scanner.largest_message > MAX_MESSAGE {
             self.charge.metrics().refused("message_too_large");
             let why = format!("a message may have {MAX_MESSAGE} bytes; send fewer items in each");
             return Err(ConnectError::resource_exhausted(why));
@@ -173,7 +171,7 @@ impl Reading {
         self.largest_chunk = self.largest_chunk.max(chunk.len());
         let held = if self.is_stream {
             self.arrived
-                .min(MESSAGES_HELD * self.outline.largest_message + self.largest_chunk)
+                .min(MESSAGES_HELD * self.scanner.largest_message + self.largest_chunk)
         } else {
             self.arrived * self.cost
         };
@@ -186,7 +184,7 @@ impl Reading {
     }
 }
 
-impl Outline {
+impl MessageScanner {
     fn follow(&mut self, mut bytes: &[u8]) -> Result<(), ConnectError> {
         while !bytes.is_empty() {
             let wanted = if self.remaining == 0 {
@@ -241,7 +239,7 @@ impl Message {
     }
 }
 
-impl<B> Body for Upload<B>
+impl<B> Body for ChargedRequestBody<B>
 where
     B: Body<Data = Bytes, Error: std::error::Error + Send + Sync + 'static> + Unpin,
 {
@@ -252,7 +250,7 @@ where
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        if self.meter.turns_bulky() {
+        if self.account.mark_if_large() {
             // Yield once, so that the call can move to the offload thread. It can move only while
             // it is pending, and its whole body may have arrived already.
             context.waker().wake_by_ref();
@@ -264,7 +262,7 @@ where
                 .map_err(io::Error::other)?
                 .into_data()
                 .unwrap_or_default();
-            self.meter.count(&chunk)?;
+            self.account.count(&chunk)?;
             // Copy a bank's chunk. Otherwise a one-byte chunk could keep a whole read buffer
             // allocated.
             Ok(Frame::data(if self.is_bank {
@@ -302,10 +300,11 @@ mod tests {
         let caller_context = CallerContext::alone(Caller::Operator);
         let large = Bytes::from(vec![0; MAX_MESSAGE - CHUNK_OVERHEAD]);
         let upload = |body: Bytes| {
-            let meter = BodyAccount::new(&caller_context, b"application/proto");
-            let arrived = block_on(meter.watch(Full::new(body), &caller_context).collect()).is_ok();
-            assert_eq!(meter.failure().is_some(), !arrived);
-            arrived.then_some(meter)
+            let account = BodyAccount::new(&caller_context, b"application/proto");
+            let arrived =
+                block_on(account.watch(Full::new(body), &caller_context).collect()).is_ok();
+            assert_eq!(account.failure().is_some(), !arrived);
+            arrived.then_some(account)
         };
 
         let mut held: Vec<_> = (0..100).map_while(|_| upload(large.clone())).collect();
@@ -319,11 +318,11 @@ mod tests {
     #[test]
     fn a_stream_is_charged_for_its_largest_messages_and_not_for_its_length() {
         let caller_context = CallerContext::alone(Caller::Bank(BankId(1)));
-        let meter = BodyAccount::new(&caller_context, b"application/connect+proto");
-        meter.expect_stream();
+        let account = BodyAccount::new(&caller_context, b"application/connect+proto");
+        account.expect_stream();
         let message = prefixed(&vec![0; 1 << 20]);
         for chunk in (0..100).flat_map(|_| message.chunks(1000)) {
-            meter.count(chunk).unwrap();
+            account.count(chunk).unwrap();
         }
 
         assert_eq!(caller_context.quota.used(), (3 << 20) + 1000);
@@ -332,14 +331,14 @@ mod tests {
     #[test]
     fn json_is_cut_short_for_its_number_of_values_and_not_for_what_is_in_its_strings() {
         let outcome = |content_type: &str, body: &[u8]| {
-            let meter = BodyAccount::new(
+            let account = BodyAccount::new(
                 &CallerContext::alone(Caller::Bank(BankId(1))),
                 content_type.as_bytes(),
             );
             body.chunks(999)
-                .try_for_each(|chunk| meter.count(chunk))
+                .try_for_each(|chunk| account.count(chunk))
                 .ok();
-            meter.failure().map(|failure| failure.code)
+            account.failure().map(|failure| failure.code)
         };
         let (bomb, invalid) = (
             "{},".repeat(100_000).into_bytes(),

@@ -9,7 +9,6 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use mendlog_base::Position;
 use mendlog_ledger::BankId;
@@ -17,39 +16,25 @@ use mendlog_state::feed::WINDOW_POSITIONS;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::observe::QueueMeter;
-
-/// The fewest banks that a catching-up feed waits for. Fewer would share few blocks. Banks are
-/// counted, not feeds, so one bank cannot delay another by opening many.
-const CROWD_BANKS: usize = 8;
-
-/// A catching-up feed does not wait for banks that are more windows behind than this. It is half a
-/// minute of the log at peak load.
-const MAX_LEAD_WINDOWS: u64 = 64;
-
-/// The longest that one page of a catching-up feed is delayed for other banks.
-const MAX_WAIT: Duration = Duration::from_secs(1);
-
-/// How often a delayed feed checks whether the banks behind it have caught up. They need several
-/// times this long per window.
-const POLL_PERIOD: Duration = Duration::from_millis(10);
+use crate::config::{SCAN_MAX_LEAD_WINDOWS, SCAN_MAX_WAIT, SCAN_MIN_GROUP_BANKS, SCAN_POLL_PERIOD};
+use crate::metrics::QueueMeter;
 
 /// The reads of old feed pages that are in progress. A slow consumer rarely has one in progress, so
 /// it delays nobody.
 #[derive(Default)]
-pub struct Convoy {
+pub struct SharedScan {
     /// The number of reads in progress, by window of the log and by bank.
     reads: Mutex<BTreeMap<(u64, BankId), usize>>,
     meter: Arc<QueueMeter>,
 }
 
 /// A guard that counts a read as being in progress.
-pub struct ConvoyRead<'a> {
-    convoy: &'a Convoy,
+pub struct ScanRead<'a> {
+    shared_scan: &'a SharedScan,
     key: (u64, BankId),
 }
 
-impl Convoy {
+impl SharedScan {
     /// Creates a scan that reports the number of delayed feeds to `meter`.
     pub fn new(meter: Arc<QueueMeter>) -> Self {
         Self {
@@ -60,31 +45,34 @@ impl Convoy {
 
     /// Waits, if a group of banks is slightly behind, until `bank` should read the page that
     /// follows position `after`.
-    pub async fn begin_read(&self, bank: BankId, after: Position) -> ConvoyRead<'_> {
+    pub async fn begin_read(&self, bank: BankId, after: Position) -> ScanRead<'_> {
         let window = after.0.saturating_add(1) / WINDOW_POSITIONS;
-        let deadline = Instant::now() + MAX_WAIT;
+        let deadline = Instant::now() + SCAN_MAX_WAIT;
         let _waiting = self.meter.wait();
-        while self.has_crowd_behind(window) && Instant::now() < deadline {
-            sleep(POLL_PERIOD).await;
+        while self.has_group_behind(window) && Instant::now() < deadline {
+            sleep(SCAN_POLL_PERIOD).await;
         }
         let key = (window, bank);
         *self.reads.lock().entry(key).or_default() += 1;
-        ConvoyRead { convoy: self, key }
+        ScanRead {
+            shared_scan: self,
+            key,
+        }
     }
 
-    fn has_crowd_behind(&self, window: u64) -> bool {
-        let behind = (window.saturating_sub(MAX_LEAD_WINDOWS), BankId(0))..(window, BankId(0));
+    fn has_group_behind(&self, window: u64) -> bool {
+        let behind = (window.saturating_sub(SCAN_MAX_LEAD_WINDOWS), BankId(0))..(window, BankId(0));
         let mut banks = HashSet::new();
         self.reads.lock().range(behind).any(|(&(_, bank), _)| {
             banks.insert(bank);
-            banks.len() >= CROWD_BANKS
+            banks.len() >= SCAN_MIN_GROUP_BANKS
         })
     }
 }
 
-impl Drop for ConvoyRead<'_> {
+impl Drop for ScanRead<'_> {
     fn drop(&mut self) {
-        let mut reads = self.convoy.reads.lock();
+        let mut reads = self.shared_scan.reads.lock();
         let count = reads
             .get_mut(&self.key)
             .expect("it was counted when it began");
@@ -97,45 +85,47 @@ impl Drop for ConvoyRead<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::future::join_all;
 
     use super::*;
 
     async fn reads_at(
-        convoy: &Convoy,
+        shared_scan: &SharedScan,
         reads: impl Iterator<Item = (u32, u64)>,
-    ) -> Vec<ConvoyRead<'_>> {
+    ) -> Vec<ScanRead<'_>> {
         join_all(reads.map(|(bank, window)| {
-            convoy.begin_read(BankId(bank), Position(window * WINDOW_POSITIONS))
+            shared_scan.begin_read(BankId(bank), Position(window * WINDOW_POSITIONS))
         }))
         .await
     }
 
-    async fn wait_at(convoy: &Convoy, window: u64) -> Duration {
+    async fn wait_at(shared_scan: &SharedScan, window: u64) -> Duration {
         let began = Instant::now();
-        reads_at(convoy, [(900, window)].into_iter()).await;
+        reads_at(shared_scan, [(900, window)].into_iter()).await;
         began.elapsed()
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_bank_that_is_a_little_ahead_of_a_crowd_waits_and_not_for_long() {
-        let convoy = Convoy::default();
-        let crowd = reads_at(&convoy, (1..=8).map(|bank| (bank, 10))).await;
+    async fn only_a_bank_that_is_a_little_ahead_of_a_group_waits_and_not_for_long() {
+        let shared_scan = SharedScan::default();
+        let group = reads_at(&shared_scan, (1..=8).map(|bank| (bank, 10))).await;
 
-        assert_eq!(wait_at(&convoy, 11).await, MAX_WAIT);
-        for window in [9, 10, 11 + MAX_LEAD_WINDOWS] {
-            assert_eq!(wait_at(&convoy, window).await, Duration::ZERO);
+        assert_eq!(wait_at(&shared_scan, 11).await, SCAN_MAX_WAIT);
+        for window in [9, 10, 11 + SCAN_MAX_LEAD_WINDOWS] {
+            assert_eq!(wait_at(&shared_scan, window).await, Duration::ZERO);
         }
-        drop(crowd);
-        assert_eq!(wait_at(&convoy, 11).await, Duration::ZERO);
-        assert!(convoy.reads.lock().is_empty());
+        drop(group);
+        assert_eq!(wait_at(&shared_scan, 11).await, Duration::ZERO);
+        assert!(shared_scan.reads.lock().is_empty());
     }
 
     #[tokio::test(start_paused = true)]
-    async fn one_bank_with_many_feeds_is_not_a_crowd() {
-        let convoy = Convoy::default();
-        let _reads = reads_at(&convoy, (0..32).map(|window| (1, window))).await;
+    async fn one_bank_with_many_feeds_is_not_a_group() {
+        let shared_scan = SharedScan::default();
+        let _reads = reads_at(&shared_scan, (0..32).map(|window| (1, window))).await;
 
-        assert_eq!(wait_at(&convoy, 32).await, Duration::ZERO);
+        assert_eq!(wait_at(&shared_scan, 32).await, Duration::ZERO);
     }
 }

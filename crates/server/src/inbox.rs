@@ -4,13 +4,18 @@
 //! a limit per connection, and job results by the number of jobs that the replica has started.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use mendlog_base::ReplicaId;
+use mendlog_ledger::RequestId;
 use mendlog_replica::{Call, Done, Message, Status};
+use mendlog_replica::{Rejection, Reply};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot};
 
-use crate::rpc::Waiter;
+use crate::metrics::CallKind;
+use crate::quota::Reservation;
 
 /// An input for the replica, other than a client's call.
 #[allow(
@@ -110,12 +115,12 @@ impl Handle {
     }
 
     /// Whether there is input to collect. Calls are ignored if `defers_calls` is set.
-    pub(super) fn is_ready(&self, defers_calls: bool) -> bool {
+    pub(crate) fn is_ready(&self, defers_calls: bool) -> bool {
         self.0.queue.lock().is_ready(defers_calls)
     }
 
     /// Waits until the inbox [is ready](Self::is_ready).
-    pub(super) async fn arrival(&self, defers_calls: bool) {
+    pub(crate) async fn arrival(&self, defers_calls: bool) {
         loop {
             {
                 let mut queue = self.0.queue.lock();
@@ -133,10 +138,47 @@ impl Handle {
     }
 
     /// Takes the queued inputs and calls, by swapping them with these empty vectors.
-    pub(super) fn collect(&self, inputs: &mut Vec<Input>, calls: &mut Vec<(Call, Waiter)>) {
+    pub(crate) fn collect(&self, inputs: &mut Vec<Input>, calls: &mut Vec<(Call, Waiter)>) {
         let mut queue = self.0.queue.lock();
         queue.sleep = Sleep::Awake;
         std::mem::swap(&mut queue.inputs, inputs);
         std::mem::swap(&mut queue.calls, calls);
+    }
+}
+
+/// A reply, which stays charged to its caller until the connection's task has taken it.
+pub struct Answered {
+    /// The replica's reply.
+    pub reply: Result<Reply, Rejection>,
+    /// The reservation that was made for the call.
+    pub charge: Reservation,
+}
+
+/// Where the reply to a call is delivered.
+pub enum ReplyTo {
+    /// To the task of a unary call.
+    Call(oneshot::Sender<Answered>),
+    /// To a `StreamTransfers` stream, tagged with the request's ID.
+    Stream(RequestId, mpsc::UnboundedSender<(RequestId, Answered)>),
+}
+
+/// What the driver keeps for a call until the replica replies.
+pub struct Waiter {
+    /// The index of the dispatcher that made the call.
+    pub thread: usize,
+    /// Where the reply goes.
+    pub to: ReplyTo,
+    /// The call's label in the metrics.
+    pub kind: CallKind,
+    /// When the call was accepted.
+    pub since: Instant,
+    /// The memory reserved for the call and its reply.
+    pub charge: Reservation,
+}
+
+impl Waiter {
+    /// Whether this is a unary call that its caller has cancelled or disconnected from.
+    pub fn is_abandoned(&self) -> bool {
+        matches!(&self.to, ReplyTo::Call(call) if call.is_closed())
     }
 }

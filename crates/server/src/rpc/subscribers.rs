@@ -9,7 +9,6 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller, Restores};
@@ -22,35 +21,27 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::CallerContext;
-use super::connections::BankLimits;
-use super::convoy::Convoy;
+use crate::config::{
+    FEED_HEALTH_CHECK_PERIOD, FEED_TICK, MAX_BANK_SUBSCRIPTIONS, OPERATOR_POOL_BYTES,
+    TAIL_RETRY_PAUSE,
+};
+
 use super::dispatch::Dispatcher;
-use super::quota::{MemoryPool, OPERATOR_POOL_BYTES};
-use super::wake_queue::{TICK, WakeQueue};
-use crate::observe::{Monitor, QueueName};
-
-/// The most `ReadLog` calls with `follow` that one bank may have open. Each costs a client thread
-/// one write per page.
-pub const MAX_FOLLOWERS_PER_BANK: usize = 32;
-
-/// How often the replica proves, for its feeds, that it can reach a quorum. An idle feed is sent
-/// its position after every second check, which is sooner than the 500 ms after which clients
-/// suspect a silent replica.
-const HEALTH_CHECK_PERIOD: Duration = Duration::from_millis(200);
-
-/// How long to wait after a failed read of the log's tail. Feeds read the stored log meanwhile.
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+use super::shared_scan::SharedScan;
+use super::wake_queue::WakeQueue;
+use crate::metrics::{Metrics, QueueName};
+use crate::quota::MemoryPool;
 
 /// A feed with no new entries is woken once the tail has advanced this far. Otherwise its position
 /// would fall out of the tail.
 const MAX_UNSEEN_POSITIONS: u64 = Tail::CAPACITY as u64 / 2;
 
 /// The shared state of all subscribers on one replica.
-pub struct Followers {
+pub struct Subscribers {
     /// Where feeds are counted.
-    pub monitor: Arc<Monitor>,
+    pub metrics: Arc<Metrics>,
     /// Synchronizes the feeds that are reading the stored log to catch up.
-    pub convoy: Convoy,
+    pub shared_scan: SharedScan,
     /// What cursors are checked against. A running cluster never logs a restore, so one read of it
     /// lasts.
     pub restores: OnceLock<Arc<Restores>>,
@@ -81,33 +72,33 @@ struct FollowedFeed {
 
 /// One subscriber's access to the tail and to its feed's wake-ups.
 pub struct Subscription {
-    followers: Arc<Followers>,
+    subscribers: Arc<Subscribers>,
     signal: watch::Receiver<Option<Rejection>>,
     _permit: Option<OwnedSemaphorePermit>,
 }
 
-impl Followers {
+impl Subscribers {
     /// Starts the task that reads the tail on `runtime`, to which `dispatcher` must belong.
     pub fn start(
-        monitor: Arc<Monitor>,
+        metrics: Arc<Metrics>,
         dispatcher: Arc<Dispatcher>,
         runtime: &runtime::Handle,
     ) -> Arc<Self> {
-        let meter = |name| monitor.queues.meter(QueueName::Local(name));
+        let meter = |name| metrics.queues.meter(QueueName::Local(name));
         let feeds = Feeds {
             queue: WakeQueue::new(meter("feed_wakes")),
             ..Feeds::default()
         };
-        let followers = Arc::new(Self {
-            convoy: Convoy::new(meter("feed_catch_up")),
-            monitor,
+        let subscribers = Arc::new(Self {
+            shared_scan: SharedScan::new(meter("feed_catch_up")),
+            metrics,
             tail: RwLock::default(),
             restores: OnceLock::new(),
             feeds: Mutex::new(feeds),
             subscribed: Notify::new(),
         });
-        runtime.spawn(followers.clone().run(dispatcher));
-        followers
+        runtime.spawn(subscribers.clone().run(dispatcher));
+        subscribers
     }
 
     /// Subscribes `caller` to `feed`. `None` if the caller has too many subscriptions.
@@ -119,7 +110,7 @@ impl Followers {
                 let permits = feeds
                     .permits
                     .entry(bank)
-                    .or_insert_with(|| Semaphore::new(MAX_FOLLOWERS_PER_BANK).into());
+                    .or_insert_with(|| Semaphore::new(MAX_BANK_SUBSCRIPTIONS).into());
                 Some(permits.clone().try_acquire_owned().ok()?)
             }
         };
@@ -135,9 +126,9 @@ impl Followers {
             .signal
             .subscribe();
         self.subscribed.notify_one();
-        self.monitor.feeds.followers.inc();
+        self.metrics.feeds.subscribers.inc();
         Some(Subscription {
-            followers: self.clone(),
+            subscribers: self.clone(),
             signal,
             _permit: permit,
         })
@@ -146,8 +137,8 @@ impl Followers {
     async fn run(self: Arc<Self>, dispatcher: Arc<Dispatcher>) {
         // Use a separate memory pool, so that no caller's use of memory can stop the tail.
         let quota =
-            MemoryPool::new(OPERATOR_POOL_BYTES).quota(self.monitor.callers.of(Caller::Operator));
-        let limits = Arc::new(BankLimits::new(std::time::Instant::now()));
+            MemoryPool::new(OPERATOR_POOL_BYTES).quota(self.metrics.callers.of(Caller::Operator));
+        let limits = Arc::default();
         let caller_context = CallerContext {
             caller: Caller::Operator,
             quota,
@@ -162,7 +153,7 @@ impl Followers {
                 () = self.read_tail(&dispatcher, &caller_context) => {}
             }
             self.tail.write().clear();
-            self.monitor.feeds.tail_bytes.set(0);
+            self.metrics.feeds.tail_bytes.set(0);
         }
     }
 
@@ -177,15 +168,15 @@ impl Followers {
                 Ok(Reply::Tail(Some(chunk))) => {
                     let reaches_end = chunk.reaches_end();
                     self.add(chunk);
-                    reaches_end.then_some(TICK)
+                    reaches_end.then_some(FEED_TICK)
                 }
                 Ok(_) => None,
                 Err(_) => {
                     self.tail.write().clear();
-                    Some(RETRY_PAUSE)
+                    Some(TAIL_RETRY_PAUSE)
                 }
             };
-            self.monitor
+            self.metrics
                 .feeds
                 .tail_bytes
                 .set(self.tail.read().bytes() as i64);
@@ -200,7 +191,7 @@ impl Followers {
     async fn keep_waking<T>(&self, other: impl Future<Output = T>) -> T {
         let mut other = pin!(other);
         while !self.feeds.lock().queue.is_empty() {
-            match timeout(TICK, &mut other).await {
+            match timeout(FEED_TICK, &mut other).await {
                 Ok(output) => return output,
                 Err(_) => self.feeds.lock().wake_due(),
             }
@@ -240,7 +231,7 @@ impl Followers {
     /// have been told to leave.
     async fn check_health(&self, dispatcher: &Dispatcher, caller_context: &CallerContext) {
         loop {
-            sleep(HEALTH_CHECK_PERIOD).await;
+            sleep(FEED_HEALTH_CHECK_PERIOD).await;
             let nothing = Query::Log {
                 after: Position(0),
                 limit: 0,
@@ -309,12 +300,12 @@ impl Subscription {
 
     /// The cursor's next page, if the tail has it.
     pub fn read(&self, cursor: &mut Cursor) -> Option<Page> {
-        cursor.read_tail(&self.followers.tail.read())
+        cursor.read_tail(&self.subscribers.tail.read())
     }
 }
 
 impl Drop for Subscription {
     fn drop(&mut self) {
-        self.followers.monitor.feeds.followers.dec();
+        self.subscribers.metrics.feeds.subscribers.dec();
     }
 }

@@ -15,14 +15,8 @@ use mendlog_ledger::{Caller, Outcome};
 use mendlog_replica::Reply;
 use parking_lot::Mutex;
 
+use crate::config::{MAX_LABELLED_BANKS, REFUSAL_LOG_INTERVAL};
 use crate::log_rate_limiter::LogRateLimiter;
-
-/// The most banks that get their own `bank` label. Further banks share the label `other`, which
-/// bounds the size of a scrape however many certificates exist.
-const MAX_LABELLED_BANKS: usize = 2048;
-
-/// Each caller gets at most one `Refused` log line per reason in this interval.
-const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A limit on `Refused` lines over all callers: 20 per reason, and then one a second. During an
 /// outage every bank is refused for the same reason.
@@ -98,7 +92,7 @@ impl Callers {
     }
 
     /// The metrics of every authenticated caller, in no particular order.
-    pub(super) fn all(&self) -> Vec<Arc<CallerMetrics>> {
+    pub fn all(&self) -> Vec<Arc<CallerMetrics>> {
         let mut all: Vec<_> = self.known.lock().values().cloned().collect();
         if all.len() >= MAX_LABELLED_BANKS {
             all.push(self.other.clone());
@@ -152,7 +146,7 @@ impl CallerMetrics {
         refusals.count += 1;
         if refusals
             .last_line
-            .is_some_and(|last| now < last + LOG_INTERVAL)
+            .is_some_and(|last| now < last + REFUSAL_LOG_INTERVAL)
         {
             return None;
         }
@@ -188,7 +182,10 @@ mod tests {
             [1]
         );
         assert_eq!(bank.count_refusal("rare", now), Some(1));
-        assert_eq!(bank.count_refusal("flood", now + LOG_INTERVAL), Some(100));
+        assert_eq!(
+            bank.count_refusal("flood", now + REFUSAL_LOG_INTERVAL),
+            Some(100)
+        );
         assert_eq!(bank.refusals(), [("flood", 101), ("rare", 1)]);
     }
 

@@ -1,7 +1,7 @@
 //! Time slicing: shares a thread equally among banks, however many connections and calls each has.
 //!
 //! Tokio is fair among tasks, but a bank can have thousands of tasks. So all of a bank's tasks on
-//! one thread run through one [`TimeSlicer`]. When they have together run for [`TURN`], they all
+//! one thread run through one [`TimeSlicer`]. When they have together run for [`TIME_SLICE`], they all
 //! yield to the thread's other tasks. Nothing is refused, and a bank that is alone on a thread
 //! still gets all of it.
 
@@ -13,22 +13,19 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::Mutex as FifoMutex;
 
-use crate::observe::CallerMetrics;
-
-/// How long a bank's tasks may run on a client thread before they yield. Each busy bank delays
-/// another's call by about this much at each of the call's few steps.
-pub const TURN: Duration = Duration::from_micros(200);
+use crate::config::TIME_SLICE;
+use crate::metrics::CallerMetrics;
 
 /// Accounts for one bank's time on one thread.
-pub struct Turns {
-    /// The time that the bank's tasks have run, minus one [`TURN`] for each time that they have
+pub struct TimeSlicer {
+    /// The time that the bank's tasks have run, minus one [`TIME_SLICE`] for each time that they have
     /// yielded.
     used: FifoMutex<Duration>,
     longest_step: Duration,
     metrics: Arc<CallerMetrics>,
 }
 
-impl Turns {
+impl TimeSlicer {
     /// A poll that takes more than `longest_step` is charged as only that long. The thread was
     /// probably preempted, which is not the bank's fault.
     pub fn new(longest_step: Duration, metrics: Arc<CallerMetrics>) -> Arc<Self> {
@@ -47,9 +44,9 @@ impl Turns {
     ) -> Task::Output {
         loop {
             let mut used = self.used.lock().await;
-            while *used >= TURN {
+            while *used >= TIME_SLICE {
                 tokio::task::yield_now().await;
-                *used -= TURN;
+                *used -= TIME_SLICE;
             }
             let began = Instant::now();
             let poll = futures::poll!(&mut task);
@@ -77,12 +74,12 @@ mod tests {
 
     #[tokio::test]
     async fn a_bank_with_a_thousand_busy_tasks_delays_another_by_only_a_few() {
-        let [greedy, modest] = [(); 2].map(|()| Turns::new(TURN, Arc::default()));
+        let [greedy, modest] = [(); 2].map(|()| TimeSlicer::new(TIME_SLICE, Arc::default()));
         let done = Arc::new(AtomicUsize::new(0));
         for _ in 0..1000 {
             let (greedy, done) = (greedy.clone(), done.clone());
             let work = async move {
-                std::thread::sleep(TURN);
+                std::thread::sleep(TIME_SLICE);
                 done.fetch_add(1, Relaxed);
             };
             tokio::spawn(async move { greedy.run(pin!(work), || ()).await });

@@ -17,9 +17,11 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 
-use super::console_sample::{lag, role_name};
-use super::{CallerMetrics, Monitor, QueueName, readiness};
+use super::Monitor;
+use super::console_sample::role_name;
+use crate::metrics::{CallerMetrics, QueueName};
 use crate::rpc::Usage;
+use crate::status::{lag, readiness};
 
 /// The content type of the metrics page.
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -134,8 +136,8 @@ pub fn scrape(monitor: &Monitor, status: &Status) -> String {
     connections(&mut page, monitor);
     callers(&mut page, monitor);
     holds_by_bank(&mut page, status);
-    monitor.calls.register(&mut page.0);
-    monitor.feeds.register(&mut page.0);
+    monitor.metrics.calls.register(&mut page.0);
+    monitor.metrics.feeds.register(&mut page.0);
 
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &page.0)
@@ -349,7 +351,7 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
         "The free space below which the disk counts as full",
         monitor.config.tuning.reserve_bytes,
     );
-    if let Some(left) = monitor.disk_seconds_left(status) {
+    if let Some(left) = monitor.metrics.disk_seconds_left(status, &monitor.config) {
         page.gauge(
             "disk_left_seconds",
             "Time until the disk is full, at about the last hour's rate of growth",
@@ -481,7 +483,7 @@ fn queues(page: &mut Page, monitor: &Monitor, status: &Status) {
     ];
     let mut outboxes = Vec::new();
     let dropped = Family::<Labels<2>, Counter>::default();
-    for (name, meter) in monitor.queues.all() {
+    for (name, meter) in monitor.metrics.queues.all() {
         match name {
             QueueName::Local(name) => local.push((name, meter.status())),
             QueueName::Outbox(peer, link) => {
@@ -583,7 +585,7 @@ fn memory(page: &mut Page, monitor: &Monitor, status: &Status) {
         ("holds", status.memory.holds),
         ("id_index", status.memory.id_index),
         ("block_caches", status.memory.block_caches),
-        ("feed_tail", monitor.feeds.tail_bytes.get() as u64),
+        ("feed_tail", monitor.metrics.feeds.tail_bytes.get() as u64),
         (
             "callers",
             monitor
@@ -599,7 +601,7 @@ fn memory(page: &mut Page, monitor: &Monitor, status: &Status) {
 }
 
 fn connections(page: &mut Page, monitor: &Monitor) {
-    let refused = monitor.refused_connections.load(Relaxed);
+    let refused = monitor.metrics.refused_connections.load(Relaxed);
     page.level(
         "client_connections",
         "Open connections of clients",
@@ -661,7 +663,7 @@ fn callers(page: &mut Page, monitor: &Monitor) {
         |it| it.memory,
     );
 
-    let callers = monitor.callers.all();
+    let callers = monitor.metrics.callers.all();
     let mut counter =
         |name: &str, help: &str, unit: f64, value: fn(&CallerMetrics) -> &AtomicU64| {
             let family = Family::<Labels<1>, Counter<f64>>::default();
@@ -711,7 +713,7 @@ fn callers(page: &mut Page, monitor: &Monitor) {
     );
 
     let refusals = Family::<Labels<2>, Counter>::default();
-    for caller in callers.iter().chain([&monitor.callers.anonymous]) {
+    for caller in callers.iter().chain([&monitor.metrics.callers.anonymous]) {
         for (reason, count) in caller.refusals() {
             refusals
                 .get_or_create(&[("bank", caller.label.clone()), ("reason", reason.into())])

@@ -34,7 +34,7 @@ impl Queues {
     }
 
     /// Every meter, in order of name.
-    pub(super) fn all(&self) -> Vec<(QueueName, Arc<QueueMeter>)> {
+    pub fn all(&self) -> Vec<(QueueName, Arc<QueueMeter>)> {
         self.0
             .lock()
             .iter()

@@ -13,40 +13,10 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use crate::observe::CallerMetrics;
-
-/// The memory pool of all banks together. Three connections and a feed for each of 900 banks use
-/// about half of it.
-pub const BANKS_POOL_BYTES: usize = 512 << 20;
-
-/// The memory pool of all the operator's connections together.
-pub const OPERATOR_POOL_BYTES: usize = 256 << 20;
-
-/// A caller's memory quota while the pool has room. It holds about 100,000 single transfers in
-/// flight.
-const FULL_QUOTA: usize = 64 << 20;
-
-/// A caller's memory quota once five eighths of the pool are in use. It holds the largest request.
-const REDUCED_QUOTA: usize = 12 << 20;
-
-/// A caller's memory quota once seven eighths of the pool are in use. It holds a few connections
-/// and a thousand single transfers.
-const MINIMUM_QUOTA: usize = 1 << 20;
-
-/// A bank that holds no more memory than this is never disconnected because other banks have filled
-/// the pool.
-pub const NEVER_RECLAIMED: usize = 4 << 20;
-
-/// A bank that holds more memory than this is disconnected. A bank that reads its responses stays
-/// well below it.
-const OVERDRAFT_LIMIT: usize = FULL_QUOTA / 2 * 3;
-
-/// Only reservations up to this size may use the last quarter of a memory quota, so that large
-/// calls cannot starve small ones.
-const SMALL: usize = 16 << 10;
-
-/// The part of a request body that the call's fixed memory charge covers.
-pub const FREE_BYTES: usize = 4 << 10;
+use crate::config::{
+    FULL_QUOTA, MINIMUM_QUOTA, NEVER_RECLAIMED, OVERDRAFT_LIMIT, REDUCED_QUOTA, SMALL_RESERVATION,
+};
+use crate::metrics::CallerMetrics;
 
 /// The memory that a group of callers shares.
 pub struct MemoryPool {
@@ -150,7 +120,7 @@ impl MemoryQuota {
         // Unread request data is mostly left out, because only reading it can free it. The last
         // condition slows streams down before the pool's last eighth, where they would be refused.
         used.saturating_sub(self.unread.load(Relaxed)) < quota / 2
-            && used + SMALL < quota
+            && used + SMALL_RESERVATION < quota
             && pool_used < self.pool.size / 16 * 13
     }
 
@@ -190,7 +160,13 @@ impl Reservation {
     /// Adds `bytes` to the reservation if they fit. Otherwise counts a refusal and returns false.
     pub fn grow(&mut self, bytes: usize) -> bool {
         let (quota, total) = (&self.quota, self.bytes + bytes);
-        let usable = |limit: usize| if total <= SMALL { limit } else { limit / 4 * 3 };
+        let usable = |limit: usize| {
+            if total <= SMALL_RESERVATION {
+                limit
+            } else {
+                limit / 4 * 3
+            }
+        };
         // Two threads may pass this check together, which overdraws the quota by at most one charge
         // each.
         let used = quota.used() + bytes;
@@ -232,13 +208,15 @@ impl Drop for Reservation {
 impl MemoryQuota {
     /// A quota with a pool of its own, for tests.
     pub fn alone() -> Arc<Self> {
-        MemoryPool::new(BANKS_POOL_BYTES).quota(Arc::default())
+        MemoryPool::new(crate::config::BANKS_POOL_BYTES).quota(Arc::default())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::config::BANKS_POOL_BYTES;
+    use crate::config::OPERATOR_POOL_BYTES;
 
     const HUGE: usize = 1 << 20;
 
@@ -252,13 +230,13 @@ mod tests {
         let (greedy, caller) = (pool.quota(Arc::default()), || pool.quota(Arc::default()));
         let mut charges = exhaust(&greedy, HUGE);
         assert_eq!(greedy.metrics().refusals(), [("memory_quota", 1)]);
-        assert!(greedy.charge(SMALL).is_some());
+        assert!(greedy.charge(SMALL_RESERVATION).is_some());
         assert!(caller().charge(HUGE).is_some());
 
         charges.extend((0..100).flat_map(|_| exhaust(&caller(), HUGE)));
         let late = caller();
         assert!(late.charge(HUGE).is_none());
-        assert!(late.charge(SMALL).is_some());
+        assert!(late.charge(SMALL_RESERVATION).is_some());
         assert_eq!(late.metrics().refusals(), [("memory_pool", 1)]);
 
         drop(charges);
@@ -270,11 +248,11 @@ mod tests {
         const REQUEST: usize = 700;
         let pool = MemoryPool::new(OPERATOR_POOL_BYTES);
         let backlog = |quota: Arc<MemoryQuota>| {
-            let mut under_way = vec![quota.charge(REQUEST).unwrap()];
-            while under_way.len() < 1000 && quota.has_room() {
-                under_way.push(quota.charge(REQUEST).unwrap());
+            let mut in_flight = vec![quota.charge(REQUEST).unwrap()];
+            while in_flight.len() < 1000 && quota.has_room() {
+                in_flight.push(quota.charge(REQUEST).unwrap());
             }
-            under_way
+            in_flight
         };
 
         let held: Vec<_> = (0..2700)
@@ -299,7 +277,7 @@ mod tests {
     fn a_dozen_banks_that_take_all_they_can_leave_room_for_the_largest_request() {
         let pool = MemoryPool::new(BANKS_POOL_BYTES);
         let _held: Vec<_> = (0..12)
-            .flat_map(|_| exhaust(&pool.quota(Arc::default()), SMALL))
+            .flat_map(|_| exhaust(&pool.quota(Arc::default()), SMALL_RESERVATION))
             .collect();
 
         assert!(pool.quota(Arc::default()).charge(8 << 20).is_some());

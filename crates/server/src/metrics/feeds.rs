@@ -13,7 +13,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
-use crate::log_rate_limiter::LogRateLimiter;
+use crate::log_rate_limiter::{LogPermit, LogRateLimiter};
 
 /// The bucket bounds of the feed lag histogram, in seconds.
 const LAG_BUCKETS: [f64; 10] = [0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.1, 0.2, 0.5, 1.0];
@@ -32,7 +32,7 @@ pub enum PageSource {
 /// The metrics of all of a replica's feeds.
 pub struct FeedMetrics {
     /// The number of open `ReadLog` calls with `follow` set.
-    pub followers: Gauge,
+    pub subscribers: Gauge,
     /// The bytes that the shared in-memory tail of the log uses.
     pub tail_bytes: Gauge,
     lag: Histogram,
@@ -66,7 +66,7 @@ impl Default for FeedMetrics {
             )
         });
         Self {
-            followers: Gauge::default(),
+            subscribers: Gauge::default(),
             tail_bytes: Gauge::default(),
             lag: Histogram::new(LAG_BUCKETS),
             fallbacks: Counter::default(),
@@ -104,7 +104,7 @@ impl FeedMetrics {
     pub fn cut_off(&self, caller: Caller, refusal: Rejection) {
         let reason = refusal.reason();
         self.cut_offs.get_or_create(&[("reason", reason)]).inc();
-        if let Some(skipped) = self.log_limiter.lock().admit(reason, Instant::now()) {
+        if let Some(LogPermit { skipped }) = self.log_limiter.lock().admit(reason, Instant::now()) {
             let bank = if let Caller::Bank(bank) = caller {
                 Some(bank.0)
             } else {
@@ -121,11 +121,11 @@ impl FeedMetrics {
     }
 
     /// Adds these metrics to `registry`.
-    pub(super) fn register(&self, registry: &mut Registry) {
+    pub fn register(&self, registry: &mut Registry) {
         registry.register(
             "feed_followers",
             "Open ReadLog calls that follow the log",
-            self.followers.clone(),
+            self.subscribers.clone(),
         );
         registry.register(
             "feed_lag_seconds",

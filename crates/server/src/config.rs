@@ -1,0 +1,486 @@
+//! The server's timeouts and limits, each with its reason.
+//!
+//! These apply outside the deterministic core, and none is configurable. The core's own, including
+//! everything that follows from `--timeout`, are in the replica crate's `config.rs`. Byte layouts,
+//! and estimates of what a library allocates, stay with the code that they describe.
+//! `docs/security.md` lists the limits that a bank can meet.
+
+use std::time::Duration;
+
+use mendlog_base::Rate;
+use mendlog_ledger::MAX_ITEMS;
+use mendlog_replica::Message;
+
+// -------------------------------------------------------------------------------------------------
+// Accepting connections, before the caller is known
+// -------------------------------------------------------------------------------------------------
+
+/// How long a new connection has to authenticate before it is closed.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Handshakes may use their thread's processor time divided by this.
+pub const HANDSHAKE_TIME_DIVISOR: u32 = 2;
+
+/// The processor time that handshakes may use, in microseconds. A second's worth can accumulate,
+/// which lets all the banks of a failed replica connect at full speed.
+pub const HANDSHAKE_TIME: Rate = Rate::per_second(
+    1_000_000 / HANDSHAKE_TIME_DIVISOR as u64,
+    1_000_000 / HANDSHAKE_TIME_DIVISOR as u64,
+);
+
+/// The most source addresses that are remembered as having authenticated. It exceeds all the banks'
+/// machines together. When it is reached, the set is cleared and learned again.
+pub const MAX_KNOWN_SOURCES: usize = 1 << 16;
+
+/// When a full handshake queue picks a group to evict from, group sizes are rounded down to a
+/// multiple of this. A few concurrent handshakes from one address are normal.
+pub const USUAL_SOURCE_HANDSHAKES: usize = 4;
+
+/// The same rounding for a source address that has authenticated before.
+pub const USUAL_KNOWN_SOURCE_HANDSHAKES: usize = 16;
+
+/// The kernel's backlog of unaccepted connections. It is enough for every bank to reconnect at once
+/// after a replica fails.
+pub const LISTEN_BACKLOG: u32 = 4096;
+
+/// The TCP maximum segment size on the client port. With a very large MTU, as on loopback and in
+/// tunnels, a new connection's window can be smaller than one segment, and a sender with a backlog
+/// then stalls for 200 ms (`journal/packets.md`).
+pub const CLIENT_MAX_SEGMENT: u32 = 16 << 10;
+
+/// The size of the client port's handshake queue. It is enough for every bank to reconnect at once
+/// after a replica fails.
+pub const CLIENT_HANDSHAKE_QUEUE: usize = 2048;
+
+/// The size of the peer port's handshake queue. Each peer needs two entries. The rest absorbs a
+/// flood, so that peers are not evicted before they authenticate.
+pub const PEER_HANDSHAKE_QUEUE: usize = 512;
+
+// -------------------------------------------------------------------------------------------------
+// TLS
+// -------------------------------------------------------------------------------------------------
+
+/// How often the TLS files and the deny list are reread.
+pub const TLS_RELOAD_PERIOD: Duration = Duration::from_secs(1);
+
+/// The most certificates in a chain. A chain is kept for the life of its connection, and each
+/// certificate can cost a signature check.
+pub const MAX_CHAIN_CERTIFICATES: usize = 6;
+
+/// The most bytes in a certificate chain.
+pub const MAX_CHAIN_BYTES: usize = 12 << 10;
+
+/// The read buffer under TLS on a peer's or the operator's connection. Without one, rustls makes a
+/// system call for every 4 KiB.
+pub const TLS_READ_BUFFER: usize = 64 << 10;
+
+/// The read buffer under TLS on a bank's connection. It is smaller because it counts against the
+/// bank's memory quota.
+pub const BANK_READ_BUFFER: usize = 24 << 10;
+
+/// The most unsent bytes that the kernel buffers for a bank's connection (`TCP_NOTSENT_LOWAT`).
+pub const BANK_UNSENT_BYTES: u32 = 128 << 10;
+
+/// How long a refused connection is kept open, so that the other end can read the TLS alert.
+pub const REFUSAL_LINGER: Duration = Duration::from_millis(500);
+
+// -------------------------------------------------------------------------------------------------
+// Links between replicas
+// -------------------------------------------------------------------------------------------------
+
+/// A connection to a peer is closed when sent bytes stay unacknowledged for this long. TCP's own
+/// back-off would otherwise keep it silent for minutes after a partition has healed.
+pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How many lists of outgoing messages, one from each poll of the replica, may wait to be encoded.
+/// Further ones are dropped.
+pub const PEER_ENCODE_QUEUE: usize = 4096;
+
+/// The initial delay before redialing a peer. It doubles after each failure.
+pub const PEER_FIRST_BACKOFF: Duration = Duration::from_millis(10);
+
+/// The longest delay before redialing a peer.
+pub const PEER_MAX_BACKOFF: Duration = Duration::from_millis(320);
+
+/// The timeout for connecting to each of a peer's addresses. TCP would retransmit its SYN after
+/// this long anyway.
+pub const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long a peer must be unreachable before a warning is logged. Peers start and restart at
+/// different moments, which is not worth a warning.
+pub const PEER_WARN_AFTER: Duration = Duration::from_secs(3);
+
+/// The size of the write buffer on a link to a peer. Smaller frames are combined into one write.
+pub const PEER_WRITE_BUFFER: usize = 32 << 10;
+
+/// The initial size of the read buffer on a connection from a peer.
+pub const PEER_READ_BUFFER: usize = 128 << 10;
+
+/// The most bytes from one peer connection that may wait for the driver. Beyond that the socket is
+/// not read, so TCP slows the sender.
+pub const PEER_INBOX_BYTES: usize = 2 * Message::MAX_SIZE;
+
+/// The most incoming connections that stay open for one peer and class. A replica of a separately
+/// formatted cluster with the same name passes the hello, and only the core can tell it from the
+/// real peer. So a new connection must not displace the old one.
+pub const CONNECTIONS_PER_LINK: usize = 3;
+
+/// The most bytes that may wait in the outbox of one link to a peer.
+pub const PEER_OUTBOX_BYTES: usize = 4 * Message::MAX_SIZE;
+
+/// A frame that has waited this long in an outbox is dropped. By then the protocol has
+/// retransmitted it, or it is out of date.
+pub const PEER_OUTBOX_AGE: Duration = Duration::from_secs(1);
+
+// -------------------------------------------------------------------------------------------------
+// Clients' connections and calls
+// -------------------------------------------------------------------------------------------------
+
+/// The most client connections, over all callers.
+pub const MAX_CONNECTIONS: u64 = 16_384;
+
+/// The most connections of one bank. One connection can carry a bank's whole traffic, so this
+/// allows 64 of its machines per replica.
+pub const MAX_BANK_CONNECTIONS: usize = 64;
+
+/// The rate at which a bank may connect: four times its connection limit in a burst, and then 50 a
+/// second.
+pub const BANK_CONNECTION_RATE: Rate = Rate::per_second(50, 4 * MAX_BANK_CONNECTIONS as u64);
+
+/// The most open calls over all of a bank's connections. A stream is one call, however many
+/// requests it carries.
+pub const MAX_BANK_CALLS: usize = 2048;
+
+/// The rate of HTTP/2 control frames (pings, resets, window updates and so on) over all of a bank's
+/// connections. gRPC clients send up to two per round trip. Beyond this rate, reading from the bank
+/// pauses.
+pub const BANK_CONTROL_FRAME_RATE: Rate = Rate::per_second(20_000, 2 * MAX_BANK_CALLS as u64);
+
+/// A refused call counts as this many control frames, so that a bank which keeps being refused is
+/// read more slowly.
+pub const REFUSED_CALL_FRAMES: u32 = 10;
+
+/// Each of a call's headers beyond this number counts as a control frame. One byte can encode a
+/// whole header, which takes as long to decode as a ping.
+pub const USUAL_HEADERS: usize = 32;
+
+/// How long a client connection may be silent. An HTTP/2 connection is then pinged and has as long
+/// again to answer. An HTTP/1 connection is closed.
+pub const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The largest request message. A request of 10,000 transfers has 1.6 MB, or about twice that as
+/// JSON.
+pub const MAX_MESSAGE: usize = 4 << 20;
+
+/// The most memory that a message's repeated fields may use once decoded. This needs its own limit,
+/// because two encoded bytes decode to a whole empty transfer.
+pub const MAX_DECODED_BYTES: usize = 2 * MAX_ITEMS * size_of::<mendlog_api::TransferView>();
+
+/// The most header bytes in a bank's call, counting 32 extra bytes per header. This is gRPC's usual
+/// limit.
+pub const MAX_HEADER_BYTES: usize = 8 << 10;
+
+/// The most bytes that one call's encoded headers may have: twice the limit on decoded headers.
+pub const MAX_HEADER_BLOCK: usize = 2 * MAX_HEADER_BYTES;
+
+/// The most objects and arrays in one JSON message. Three bytes, `{},`, decode to a transfer of
+/// about 200 bytes. No valid request comes near this limit.
+pub const MAX_JSON_OBJECTS: usize = 2 * MAX_ITEMS;
+
+/// The most values in one JSON message. No valid request comes near this limit.
+pub const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
+
+/// The size of an HTTP/1 connection's buffer in each direction. A request's head must fit in it.
+pub const HTTP1_BUFFER: usize = 4 * MAX_HEADER_BYTES;
+
+/// The HTTP/2 receive window of a stream. The largest request fits in it, and so needs one round
+/// trip.
+pub const STREAM_WINDOW: u32 = 2 << 20;
+
+/// The HTTP/2 receive window of a connection.
+pub const CONNECTION_WINDOW: u32 = 8 << 20;
+
+/// The largest HTTP/2 frame from a bank. The library buffers whole frames, so this is the
+/// protocol's minimum, which is also the size of a TLS record.
+pub const BANK_MAX_FRAME: u32 = 16 << 10;
+
+/// The largest HTTP/2 frame from the operator.
+pub const OPERATOR_MAX_FRAME: u32 = 256 << 10;
+
+/// The most concurrent calls on one connection of a bank. gRPC clients queue further calls
+/// themselves.
+pub const BANK_MAX_STREAMS: u32 = 256;
+
+/// The most concurrent calls on one connection of the operator.
+pub const OPERATOR_MAX_STREAMS: u32 = 1024;
+
+/// How long a bank's socket may accept no bytes while the bank is short of memory. This outlasts a
+/// garbage collection pause or a few TCP retransmissions.
+pub const WRITE_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(5);
+
+/// How long a bank's socket may accept no bytes in any case. The keep-alive closes a silent
+/// connection no later than this.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How often a stalled connection checks the two write timeouts.
+pub const STALL_CHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// The most that one `StreamTransfers` call may have in flight, in bytes of memory quota. It is
+/// about 15,000 single transfers, or 16 full requests.
+pub const STREAM_MAX_IN_FLIGHT: usize = 8 << 20;
+
+/// After an error, how long a stream's other requests have to be answered before the stream ends.
+pub const STREAM_GRACE: Duration = Duration::from_millis(100);
+
+/// The same grace period when the error is overload.
+pub const STREAM_OVERLOAD_GRACE: Duration = Duration::from_secs(2);
+
+/// How often open reads are checked for having been cancelled. It is small compared with any
+/// client's timeout.
+pub const ABANDONED_READ_CHECK_PERIOD: Duration = Duration::from_millis(20);
+
+// -------------------------------------------------------------------------------------------------
+// The memory quota
+// -------------------------------------------------------------------------------------------------
+
+/// The memory pool of all banks together. Three connections and a feed for each of 900 banks use
+/// about half of it.
+pub const BANKS_POOL_BYTES: usize = 512 << 20;
+
+/// The memory pool of all the operator's connections together.
+pub const OPERATOR_POOL_BYTES: usize = 256 << 20;
+
+/// A caller's memory quota while the pool has room. It holds about 100,000 single transfers in
+/// flight.
+pub const FULL_QUOTA: usize = 64 << 20;
+
+/// A caller's memory quota once five eighths of the pool are in use. It holds the largest request.
+pub const REDUCED_QUOTA: usize = 12 << 20;
+
+/// A caller's memory quota once seven eighths of the pool are in use. It holds a few connections
+/// and a thousand single transfers.
+pub const MINIMUM_QUOTA: usize = 1 << 20;
+
+/// A bank that holds no more memory than this is never disconnected because other banks have filled
+/// the pool.
+pub const NEVER_RECLAIMED: usize = 4 << 20;
+
+/// A bank that holds more memory than this is disconnected. A bank that reads its responses stays
+/// well below it.
+pub const OVERDRAFT_LIMIT: usize = FULL_QUOTA / 2 * 3;
+
+/// Only reservations up to this size may use the last quarter of a memory quota, so that large
+/// calls cannot starve small ones.
+pub const SMALL_RESERVATION: usize = 16 << 10;
+
+/// The part of a request body that the call's fixed memory charge covers.
+pub const FREE_BYTES: usize = 4 << 10;
+
+/// How many of a bank's connections are charged for their typical buffers rather than their
+/// largest, so that all banks fit in the pool.
+pub const USUAL_CONNECTIONS: usize = 6;
+
+/// How long a bank cannot connect after it has been disconnected for using too much memory. Without
+/// a delay it would refill its quota at once.
+pub const RECONNECT_DELAY: Duration = Duration::from_secs(2);
+
+/// How often the banks' memory pool is checked for being nearly full.
+pub const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
+
+// -------------------------------------------------------------------------------------------------
+// Sharing the client threads
+// -------------------------------------------------------------------------------------------------
+
+/// How long a bank's tasks may run on a client thread before they yield. Each busy bank delays
+/// another's call by about this much at each of the call's few steps.
+pub const TIME_SLICE: Duration = Duration::from_micros(200);
+
+/// The longest that one poll of a task takes on a client thread. A longer poll is put down to
+/// preemption, and only this much is charged to the bank's time slice.
+pub const CLIENT_LONGEST_POLL: Duration = Duration::from_millis(2);
+
+/// The longest that one poll of a task takes on an offload thread, which is about the time to
+/// decode the largest message.
+pub const OFFLOAD_LONGEST_POLL: Duration = Duration::from_millis(30);
+
+/// A request with more bytes than this is decoded on the offload thread.
+pub const OFFLOAD_BYTES: usize = 16 << 10;
+
+/// A response with more items than this is encoded on the offload thread.
+pub const OFFLOAD_ITEMS: usize = 256;
+
+/// A `StreamTransfers` call yields to its thread's other connections after taking this many bytes
+/// of requests.
+pub const STREAM_YIELD_BYTES: usize = 128 << 10;
+
+/// The least time between two polls of a busy client thread's sockets. A request is delayed by less
+/// than half of it on average.
+pub const COALESCE_GAP: Duration = Duration::from_micros(250);
+
+/// The period over which a client thread measures its rate of calls, to decide whether to coalesce.
+pub const COALESCE_PERIOD: Duration = Duration::from_millis(10);
+
+/// The fewest calls per period for which a client thread coalesces. With fewer, a pause would
+/// seldom collect two requests, and would only add a wake-up.
+pub const COALESCE_MIN_CALLS: usize = 50;
+
+// -------------------------------------------------------------------------------------------------
+// Feeds
+// -------------------------------------------------------------------------------------------------
+
+/// The most `ReadLog` calls with `follow` that one bank may have open. Each costs a client thread
+/// one write per page.
+pub const MAX_BANK_SUBSCRIPTIONS: usize = 32;
+
+/// How often the replica proves, for its feeds, that it can reach a quorum. An idle feed is sent
+/// its position after every second check, which is sooner than the 500 ms after which clients
+/// suspect a silent replica.
+pub const FEED_HEALTH_CHECK_PERIOD: Duration = Duration::from_millis(200);
+
+/// How long to wait after a failed read of the log's tail. Feeds read the stored log meanwhile.
+pub const TAIL_RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// How long a feed waits before retrying a page that was rejected for overload.
+pub const FEED_OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
+
+/// A feed whose page has been rejected for overload for this long is ended, so that its consumer
+/// can try another replica. Ending it sooner would only add reconnections to a brief overload.
+pub const FEED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// The least time between two reads of the log's tail, and so between two rounds of waking feeds.
+/// Timer granularity adds up to a millisecond.
+pub const FEED_TICK: Duration = Duration::from_millis(3);
+
+/// How many feeds are woken per tick. That is about 6,000 pages a second, which takes a tenth of a
+/// core.
+pub const WAKES_PER_TICK: usize = 24;
+
+/// A feed that has waited this long is woken at the next tick, however many are due. With the
+/// commit and two ticks, this stays well within the 50 ms in which an entry should reach its bank.
+pub const FEED_MAX_WAKE_DELAY: Duration = Duration::from_millis(20);
+
+/// The fewest banks that a catching-up feed waits for. Fewer would share few blocks. Banks are
+/// counted, not feeds, so one bank cannot delay another by opening many.
+pub const SCAN_MIN_GROUP_BANKS: usize = 8;
+
+/// A catching-up feed does not wait for banks that are more windows behind than this. It is half a
+/// minute of the log at peak load.
+pub const SCAN_MAX_LEAD_WINDOWS: u64 = 64;
+
+/// The longest that one page of a catching-up feed is delayed for other banks.
+pub const SCAN_MAX_WAIT: Duration = Duration::from_secs(1);
+
+/// How often a delayed feed checks whether the banks behind it have caught up. They need several
+/// times this long per window.
+pub const SCAN_POLL_PERIOD: Duration = Duration::from_millis(10);
+
+// -------------------------------------------------------------------------------------------------
+// The driver, and shutting down
+// -------------------------------------------------------------------------------------------------
+
+/// A new call does not wake the driver if the driver will wake within this time anyway. A replica
+/// that has just forwarded writes to the primary would only hold the next ones until then.
+pub const MAX_CALL_DELAY: Duration = Duration::from_micros(500);
+
+/// The period over which the driver's processor utilization is measured. It spans many batches, and
+/// is short enough to react to a burst before a backlog forms.
+pub const INLINE_LOAD_PERIOD: Duration = Duration::from_millis(10);
+
+/// Jobs are not run inline while the driver uses more than this share of a core. Messages would
+/// then wait longer for the driver than it takes to wake a pool thread.
+pub const INLINE_MAX_UTILIZATION: f64 = 0.7;
+
+/// The most jobs that skip the inline attempt after a failed one. If every attempt fails, 3% of the
+/// work is done twice.
+pub const INLINE_MAX_SKIPS: u32 = 31;
+
+/// The least time between two status requests from one thread to the driver.
+pub const STATUS_MIN_INTERVAL: Duration = Duration::from_millis(1);
+
+/// How long a replica that is shutting down waits for another to become the primary.
+pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// How long a replica that is shutting down waits for its last replies and messages to reach their
+/// sockets.
+pub const SHUTDOWN_LINGER: Duration = Duration::from_millis(20);
+
+/// How often the process checks whether the replica has stopped itself. A stopped replica is inert,
+/// so this need not be quick.
+pub const STOP_CHECK_PERIOD: Duration = Duration::from_millis(500);
+
+// -------------------------------------------------------------------------------------------------
+// The disk
+// -------------------------------------------------------------------------------------------------
+
+/// The most data files that are kept open. A full disk has tens of thousands, of which a few dozen
+/// are in active use. Each takes up to two descriptors.
+pub const MAX_OPEN_DATA_FILES: usize = 256;
+
+/// How often the ballast is refilled, and recycled files are checked against the free space.
+pub const SPACE_CHECK_PERIOD: Duration = Duration::from_millis(250);
+
+/// How long a start waits for the previous process's io_uring writes to end. They take milliseconds
+/// unless the disk is stalled.
+pub const ASYNC_WRITES_WAIT: Duration = Duration::from_secs(30);
+
+/// How often a start checks whether the previous process's io_uring writes have ended.
+pub const ASYNC_WRITES_POLL: Duration = Duration::from_millis(2);
+
+/// The ballast is the reserve divided by this. With the default reserve, that is twice the most log
+/// that can be uncommitted.
+pub const BALLAST_DIVISOR: u64 = 16;
+
+/// Recycled files may take up the free space above the reserve divided by this.
+pub const RECYCLED_SPACE_DIVISOR: u64 = 8;
+
+// -------------------------------------------------------------------------------------------------
+// Metrics, probes and the console
+// -------------------------------------------------------------------------------------------------
+
+/// A backup that has more unapplied entries than this is not ready. A restarted replica follows the
+/// primary at once, but its reads wait until it has replayed its log. This exceeds the entries that
+/// are ever in flight, and takes a fraction of a second to replay.
+pub const READY_MAX_LAG: u64 = 250_000;
+
+/// How often a gRPC health `Watch` call checks for a change.
+pub const HEALTH_WATCH_PERIOD: Duration = Duration::from_millis(100);
+
+/// The most open connections on the `--http` port. A health probe needs one. The rest absorbs a
+/// flood, so that probes are not evicted before they are answered.
+pub const HTTP_MAX_CONNECTIONS: usize = 1024;
+
+/// The most bytes in the head of a request on the `--http` port.
+pub const HTTP_MAX_HEAD: usize = 16 << 10;
+
+/// A metrics page larger than this is cached and shared between scrapes. With hundreds of banks it
+/// is nearly a megabyte, and scrapers that do not read could otherwise each hold a copy.
+pub const LARGE_METRICS: usize = 64 << 10;
+
+/// How long a large metrics page is cached.
+pub const LARGE_METRICS_KEPT: Duration = Duration::from_secs(1);
+
+/// How long `/livez` and the other pages wait for the driver's status. The driver never blocks, so
+/// one that takes this long is stuck.
+pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The largest console sample that is accepted from a peer. Real ones have a few thousand bytes.
+pub const MAX_CONSOLE_SAMPLE: usize = 64 << 10;
+
+/// The most banks that get their own `bank` label. Further banks share the label `other`, which
+/// bounds the size of a scrape however many certificates exist.
+pub const MAX_LABELLED_BANKS: usize = 2048;
+
+/// Each caller gets at most one `Refused` log line per reason in this interval.
+pub const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+// The relations between these values that the code relies on.
+const _: () = {
+    assert!(MINIMUM_QUOTA < NEVER_RECLAIMED && NEVER_RECLAIMED < REDUCED_QUOTA);
+    assert!(REDUCED_QUOTA < FULL_QUOTA && FULL_QUOTA < OVERDRAFT_LIMIT);
+    // A large reservation may use three quarters of a quota, and a request is charged twice over.
+    assert!(2 * MAX_MESSAGE <= REDUCED_QUOTA / 4 * 3);
+    assert!(STREAM_MAX_IN_FLIGHT < FULL_QUOTA / 2);
+    assert!(MAX_HEADER_BLOCK <= HTTP1_BUFFER);
+    assert!(WRITE_TIMEOUT_UNDER_PRESSURE.as_millis() < WRITE_TIMEOUT.as_millis());
+    assert!(STALL_CHECK_PERIOD.as_millis() < WRITE_TIMEOUT_UNDER_PRESSURE.as_millis());
+};
