@@ -10,8 +10,7 @@ use mendlog_state::feed::TailChunk;
 use mendlog_state::{Answer, Query, Receipt};
 use mendlog_store::{Address, Damage, FileName};
 
-use crate::Reason;
-use crate::{ArchiveLoss, Founding, Job, Message};
+use crate::{Founding, Reason};
 
 /// Both clocks, read together. The wall clock may jump either way; the other only goes forward.
 #[derive(Clone, Copy, Debug, Default)]
@@ -205,20 +204,6 @@ impl Rejection {
             Self::LogFull => "log_full",
         }
     }
-}
-
-#[derive(Debug)]
-pub enum Effect {
-    /// It may be lost, delayed, repeated or overtaken.
-    Send(ReplicaId, Message),
-    /// The same message for several peers, so that it can be encoded once.
-    Broadcast(mendlog_base::ReplicaSet, Message),
-    Reply(CallToken, Result<Reply, Rejection>),
-    /// Run it, on any thread and in any order with others, and hand back what it gives.
-    Run(Job),
-    /// Make it durable, and hand back what [`Write::finish`](crate::Write::finish) gives.
-    Write(crate::Write),
-    Event(Event),
 }
 
 /// Something that an operator would want in a log, and a test may want to have seen.
@@ -430,5 +415,46 @@ impl Event {
                 | EpochSealed { .. }
                 | EpochReadBack { .. }
         )
+    }
+}
+
+/// Some entries of an archived epoch have no intact copy on any replica in reach or in any bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "some archived entries between positions {first} and {last} (epoch {epoch}; first missing: {block})"
+)]
+pub struct ArchiveLoss {
+    /// The epoch's number, from 0.
+    pub epoch: u32,
+    /// Its first position.
+    pub first: Position,
+    /// Its last position.
+    pub last: Position,
+    /// The first block that was found to be missing.
+    pub block: Address,
+}
+
+/// Why a replica raised its floor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PruneReason {
+    /// The epochs are older than `--keep`.
+    #[error("it is older than --keep")]
+    Age,
+    /// The disk is short of room.
+    #[error("the disk is short of room")]
+    Room,
+    /// It had yet to fetch them, and no peer has them any more.
+    #[error("the peers have pruned it too")]
+    Peers,
+}
+
+impl PruneReason {
+    /// One word, for log lines.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Age => "age",
+            Self::Room => "room",
+            Self::Peers => "peers",
+        }
     }
 }

@@ -4,23 +4,17 @@
 //! The two writes of a commit are not jobs but [`Write`]s, which say what is to be written and
 //! leave open how.
 
+use std::any::Any;
 use std::{fmt, io};
 
-use mendlog_base::{Hash, Position, View};
+use mendlog_base::{Hash, View};
 use mendlog_ledger::Transfer;
 use mendlog_state::feed::TailChunk;
-use mendlog_state::{Manifest, StateMachine};
 use mendlog_store::superblock::{Reading, Writer};
 use mendlog_store::{BlockRef, Damage, DurableWrite, FileName};
 
 use crate::CallToken;
-use crate::apply::{Manifests, Progress, Stepped, Unread};
-use crate::archive::ArchiveJob;
-use crate::cluster::divergence::Comparison;
-use crate::log::{Served, Walked};
-use crate::repair::{Examined, FetchedFromArchive, StepId, Swept};
-use crate::replica::Attempt;
-use crate::request::LookupResult;
+use crate::walk::Walked;
 
 /// Jobs of one lane should never have to wait for a thread behind jobs of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -177,7 +171,7 @@ pub(crate) struct Generation(pub u64);
 pub(crate) enum Finished {
     Nothing,
     FreeSpace(io::Result<u64>),
-    Recovered(Box<Attempt>),
+    Recovered(Payload),
     SuperblockWritten(Writer, io::Result<()>),
     SuperblockChecked(Writer, Reading),
 
@@ -185,28 +179,37 @@ pub(crate) enum Finished {
     Appended(io::Result<Vec<Hash>>),
     TailChecked(Walked<Hash>),
     Fetched(BlockRef, Walked<mendlog_store::Block>),
-    Served(Served),
-    HashLookedUp(Comparison, Option<BlockRef>),
+    Served(Payload),
+    HashLookedUp(Payload, Option<BlockRef>),
 
-    Examined(Examined),
+    Examined(Payload),
     Mended(Vec<BlockRef>, io::Result<()>),
-    Swept(StepId, Swept),
-    FetchedFromArchive(FetchedFromArchive),
-    Archive(ArchiveJob),
+    Swept(Payload),
+    FetchedFromArchive(Payload),
+    Archive(Payload),
 
-    LookupResult(Generation, LookupResult),
+    LookupResult(Generation, Payload),
     TailRead(Generation, CallToken, Result<TailChunk, Damage>),
     Expiries(View, Vec<Transfer>),
     Listed(io::Result<Vec<FileName>>),
     Removed,
-    StateMachine(Generation, StateMachineFinished),
+    StateMachine(Generation, Payload),
 }
 
-pub(crate) enum StateMachineFinished {
-    LogChecked(Walked<Hash>),
-    Manifests(Result<Box<Manifests>, Box<Unread>>),
-    Opening(Stepped<StateMachine>),
-    ApplyPipeline(Progress),
-    MaintenanceTask(u64, Stepped<Option<Manifest>>),
-    Hashing(Stepped<(Position, Hash)>),
+/// A job's result whose type belongs to the module that started the job.
+///
+/// Every module uses this one to start jobs, so this one cannot import their types without an
+/// import cycle. Each variant of [`Finished`] is always built from the same type, and
+/// `Replica::finish` unpacks it as that type.
+pub(crate) struct Payload(Box<dyn Any + Send>);
+
+impl Payload {
+    pub fn new(result: impl Any + Send) -> Self {
+        Self(Box::new(result))
+    }
+
+    /// Returns the result. It panics if that was of another type.
+    pub fn unpack<T: Any>(self) -> T {
+        *self.0.downcast().expect("a job's result keeps its type")
+    }
 }

@@ -28,8 +28,12 @@ mod budget;
 mod cluster;
 mod config;
 mod context;
+mod effect;
+mod founding;
 mod histogram;
 mod job;
+#[cfg(test)]
+mod layering;
 mod log;
 mod message;
 mod offline;
@@ -38,18 +42,18 @@ mod repair;
 mod replica;
 mod request;
 pub mod restore;
+mod scrub;
 mod status;
 mod superblock;
+mod walk;
 
 pub use api::{
-    Call, CallToken, Effect, Event, Now, Overload, Rejection, Reply, ScrubReport, StopReason,
-    Unavailability,
+    ArchiveLoss, Call, CallToken, Event, Now, Overload, PruneReason, Rejection, Reply, ScrubReport,
+    StopReason, Unavailability,
 };
-pub use archive::{
-    ArchiveLoss, ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, PruneReason,
-};
-pub use cluster::founding::Founding;
 pub use config::{ArchiveConfig, Cluster, Config, InvalidTuning, Tuning};
+pub use effect::Effect;
+pub use founding::Founding;
 pub use histogram::DurationHistogram;
 pub use job::{Done, Job, Lane, Write};
 pub use mendlog_vsr::{Reason, ReasonCounts};
@@ -58,7 +62,7 @@ pub use offline::{Finding, Place, Verification, format, inspect, verify};
 pub use replica::Replica;
 pub use request::PeakDelay;
 pub use status::{
-    CatchUp, ClockBounds, Counters, FlowStatus, MemoryStatus, PeerClockStatus, PeerStatus,
-    QueueStatus, Role, Status,
+    ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, CatchUp, ClockBounds, Counters,
+    FlowStatus, MemoryStatus, PeerClockStatus, PeerStatus, QueueStatus, Role, Status,
 };
 pub use superblock::{OpenError, RecordedLog};

@@ -13,10 +13,9 @@ use mendlog_store::{
     Address, BLOCK_SIZE, BlockRef, Disk, FileName, Flaw, LogBlock, RepairOverlay, Store, find_entry,
 };
 
-use crate::apply::tables_of;
-use crate::log::{last_block, walk_back};
-use crate::repair::ScanRange;
+use crate::apply::{ScanRange, tables_of};
 use crate::superblock::{State, Superblock, first_error, read_own_superblock, resolve};
+use crate::walk::{last_block, walk_back};
 use crate::{Cluster, Founding, OpenError};
 
 const STRIDE: u64 = 1024;

@@ -7,7 +7,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, View};
 
-use crate::ReadId;
+/// Shared by the reads that arrive between two questions. Later reads get higher ones.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct ReadId(pub(crate) u64);
 
 /// Drawn at random by each start of a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,16 +2,10 @@
 //! says how much must have been applied first. One answer serves every read that came before the
 //! question.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, Instant, View};
 
+use crate::ReadId;
 use crate::common::Common;
-
-/// Shared by the reads that arrive between two questions. Later reads get higher ones.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
-pub struct ReadId(u64);
 
 #[derive(Default)]
 pub(crate) struct ReadIndexRequests {

@@ -8,17 +8,20 @@ use mendlog_state::{Manifest, StateMachine};
 use mendlog_store::{Address, BlockRef, FileName, Floor, TableName};
 
 use super::file_gc::FileGc;
+use super::log_check::Check;
 use super::maintenance::MaintenanceRunner;
 use super::pipeline::{ApplyPipeline, Need};
 use super::state_sync::StateSync;
 use super::stepper::Stepper;
-use super::{Applied, CheckpointSet, Manifests, RecoveryAction, segments_in};
+use super::{
+    Applied, CheckpointSet, Manifests, RecoveryAction, StateMachineFinished, Swept, segments_in,
+};
 use crate::budget::Budget;
 use crate::config::SHORT_REPLAY_ENTRIES;
 use crate::context::Context;
-use crate::job::{Finished, Generation, StateMachineFinished};
-use crate::log::{Check, Log};
-use crate::repair::{Cause, Repairer, StepId, Swept};
+use crate::job::{Finished, Generation};
+use crate::log::Log;
+use crate::repair::{Cause, Repairer, StepId};
 use crate::superblock::Critical;
 use crate::{CallToken, CatchUp, Effect, Event, Lane, Reply};
 
@@ -180,12 +183,10 @@ impl Applier {
                 let (current, previous) = (checkpoints.current, checkpoints.previous);
                 self.stage = Stage::Reading;
                 cx.run(Lane::Background, "read manifest", move |store| {
-                    Finished::StateMachine(
-                        generation,
-                        StateMachineFinished::Manifests(
-                            Manifests::read(store, current, previous).map(Box::new),
-                        ),
+                    StateMachineFinished::Manifests(
+                        Manifests::read(store, current, previous).map(Box::new),
                     )
+                    .into_finished(generation)
                 });
             }
             // Replay may write a file anew that is being removed.

@@ -8,10 +8,10 @@ use mendlog_store::BLOCK_SIZE;
 
 use super::pipeline::MOST_BACKLOG;
 use super::stepper::Stepper;
-use super::{CheckpointSet, Stepped};
+use super::{CheckpointSet, StateMachineFinished, Stepped};
 use crate::budget::Budget;
 use crate::context::Context;
-use crate::job::{Generation, StateMachineFinished};
+use crate::job::Generation;
 use crate::repair::Repairer;
 
 /// About what one step reads or writes, unless whole segments are smaller.

@@ -7,15 +7,17 @@
 
 mod applier;
 mod file_gc;
+mod log_check;
 mod maintenance;
 mod pipeline;
 mod recovery_action;
 mod state_sync;
 mod stepper;
+mod sweep;
 
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, Position};
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
 use mendlog_store::{Address, Damage, Floor, Store, Table, TableKind, TableName};
 
@@ -23,50 +25,14 @@ pub(crate) use applier::Applier;
 pub(crate) use pipeline::{Applied, Need, Progress};
 pub(crate) use recovery_action::{RecoveryAction, RecoveryActions, Situation};
 pub(crate) use stepper::Stepped;
+pub(crate) use sweep::{ScanRange, Sweep, Swept};
 
 use crate::context::Context;
+use crate::job::{Finished, Generation, Payload};
 use crate::log::Log;
-use crate::repair::{Cause, Repairer, ScanRange};
-use crate::superblock::Critical;
-
-/// What a replica that took a peer's checkpoint has yet to fetch. It is never called damaged, nor
-/// absent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Gap {
-    /// The checkpoint's own manifest, snapshot, runs and account tables.
-    pub checkpoint: bool,
-    /// Segments `from..until`, and their log.
-    pub from: u32,
-    pub until: u32,
-    /// Log blocks after the checkpoint and before this one, if it has gone back past a gap to
-    /// recompute.
-    pub tail: u64,
-}
-
-impl Gap {
-    /// The gap of a replica that may lack any part of a checkpoint and of its history above the
-    /// floor.
-    pub fn all_of(checkpoint: Checkpoint, floor: Floor) -> Self {
-        Self {
-            checkpoint: true,
-            from: floor.segments,
-            until: checkpoint.manifest.name.end,
-            tail: 0,
-        }
-    }
-
-    /// Leaves out the history that is pruned.
-    pub fn above(self, floor: Floor) -> Self {
-        Self {
-            from: self.from.max(floor.segments).min(self.until),
-            ..self
-        }
-    }
-
-    pub fn has_segment(&self, segment: &SegmentIndex) -> bool {
-        (self.from..self.until).contains(&segment.table.name.first)
-    }
-}
+use crate::repair::{Cause, Repairer};
+use crate::superblock::{Critical, Gap};
+use crate::walk::Walked;
 
 #[derive(Default)]
 pub(crate) struct Manifests {
@@ -443,4 +409,21 @@ fn tail_piece(log: &Log, indexes: Range<u64>) -> ScanRange {
     let indexes = indexes.start.max(log.tail().base())
         ..indexes.end.min(log.commit().min(log.flushed()).blocks);
     ScanRange::Tail(log.tail().known(indexes).collect())
+}
+
+/// The result of a job that the [`Applier`] started.
+pub(crate) enum StateMachineFinished {
+    LogChecked(Walked<Hash>),
+    Manifests(Result<Box<Manifests>, Box<Unread>>),
+    Opening(Stepped<StateMachine>),
+    ApplyPipeline(Progress),
+    MaintenanceTask(u64, Stepped<Option<Manifest>>),
+    Hashing(Stepped<(Position, Hash)>),
+}
+
+impl StateMachineFinished {
+    /// Wraps it as the result of a job that was started for this generation of the state machine.
+    fn into_finished(self, generation: Generation) -> Finished {
+        Finished::StateMachine(generation, Payload::new(self))
+    }
 }

@@ -11,9 +11,9 @@ use mendlog_base::{Hash, Head, Position};
 use mendlog_state::{RequestResult, Resolved, StateMachine};
 use mendlog_store::{Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
-use super::CheckpointSet;
+use super::{CheckpointSet, StateMachineFinished};
 use crate::context::Context;
-use crate::job::{Finished, Generation, StateMachineFinished};
+use crate::job::{Finished, Generation};
 use crate::log::Log;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
@@ -371,8 +371,5 @@ fn applied(resolved: &Resolved, verdicts: Vec<RequestResult>, wants_verdicts: bo
 }
 
 fn finished(generation: Generation, step: Step, damage: Option<Damage>) -> Finished {
-    Finished::StateMachine(
-        generation,
-        StateMachineFinished::ApplyPipeline(Progress(step, damage)),
-    )
+    StateMachineFinished::ApplyPipeline(Progress(step, damage)).into_finished(generation)
 }

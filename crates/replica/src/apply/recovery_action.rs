@@ -20,12 +20,14 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_state::Checkpoint;
 use mendlog_store::{Address, BlockRef, Floor, TableKind, TableName};
 
-use super::{Applier, CheckpointSet, Gap, lists, segments_in};
+use super::{CheckpointSet, lists, segments_in};
 use crate::Event;
-use crate::cluster::gossip::{Gossip, Peers};
+use crate::cluster::gossip::Peers;
 use crate::context::Context;
 use crate::log::Log;
+use crate::message::Gossip;
 use crate::repair::Repairer;
+use crate::superblock::Gap;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecoveryAction {
@@ -130,8 +132,8 @@ pub(crate) struct RecoveryActions {
     adopted_for: Option<(BlockRef, u32)>,
     /// The account table that was last written again, and when.
     rewrote: Option<(TableName, Instant)>,
-    /// The archived base checkpoints, from the first, once a table has been lost. If one turns out not to be in the
-    /// archive, no manifest is left to name the one before it.
+    /// The archived base checkpoints, from the first, once a table has been lost. If one turns out
+    /// not to be in the archive, no manifest is left to name the one before it.
     bases: Vec<Checkpoint>,
 }
 
@@ -139,6 +141,8 @@ pub(crate) struct RecoveryActions {
 pub(crate) struct Situation {
     pub primary: ReplicaId,
     pub has_open_state_machine: bool,
+    /// Whether this replica is already replaying the log to recompute a table.
+    pub is_recomputing: bool,
     /// How much of the log is both committed and flushed here. No checkpoint beyond it can be taken
     /// yet.
     pub held: Head,
@@ -235,15 +239,15 @@ impl RecoveryActions {
         &mut self,
         cx: &Context,
         peers: &Peers,
-        applier: &Applier,
+        checkpoints: &CheckpointSet,
         repairer: &Repairer,
         Situation {
             primary,
             has_open_state_machine,
+            is_recomputing,
             held,
         }: Situation,
     ) -> Option<RecoveryAction> {
-        let checkpoints = &applier.checkpoints;
         if peers
             .gossip(cx)
             .any(|(_, gossip)| gossip.alarms.recomputing)
@@ -264,7 +268,7 @@ impl RecoveryActions {
             archive_may_have_it: !repairer.is_lost_everywhere(&block),
             has_open_state_machine,
         };
-        if applier.is_recomputing() {
+        if is_recomputing {
             // The others are waiting for us, and a newer checkpoint would only bring the first loss
             // back.
             return self.recompute(checkpoints, name, risk);
@@ -312,9 +316,10 @@ impl RecoveryActions {
 
     /// A replay that makes a lost table again, unless that must wait for the archive.
     ///
-    /// It begins at one of our own checkpoints if it can, and otherwise at the start of the log. Once that is pruned,
-    /// it begins at an archived base checkpoint. A bucket that is not answering may well have the table, and such a
-    /// replay would wait for that bucket too, so it must not cost a working state machine or lower the floor.
+    /// It begins at one of our own checkpoints if it can, and otherwise at the start of the log.
+    /// Once that is pruned, it begins at an archived base checkpoint. A bucket that is not
+    /// answering may well have the table, and such a replay would wait for that bucket too, so it
+    /// must not cost a working state machine or lower the floor.
     fn recompute(
         &mut self,
         checkpoints: &CheckpointSet,
@@ -328,7 +333,8 @@ impl RecoveryActions {
         if own.is_some() || checkpoints.floor == Floor::default() {
             return Some(RecoveryAction::Recompute(own));
         }
-        // An account table's name does not say when it was made, so each try goes back an epoch further.
+        // An account table's name does not say when it was made, so each try goes back an epoch
+        // further.
         let made_at = if name.kind == TableKind::AccountTable {
             u32::MAX
         } else {

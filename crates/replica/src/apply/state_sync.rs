@@ -4,11 +4,12 @@ use mendlog_base::Instant;
 use mendlog_state::Manifest;
 use mendlog_store::{Floor, Table, TableKind};
 
-use super::{CheckpointSet, Gap, tables_of};
+use super::{CheckpointSet, ScanRange, Sweep, Swept, tables_of};
 use crate::budget::TokenBudget;
 use crate::config::MAX_STATE_SYNC_JOBS;
 use crate::context::Context;
-use crate::repair::{Repairer, ScanRange, StepId, Sweep, Swept};
+use crate::repair::{Repairer, StepId};
+use crate::superblock::Gap;
 use crate::{CatchUp, Event};
 
 #[derive(Default)]

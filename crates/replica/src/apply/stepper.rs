@@ -4,9 +4,9 @@ use mendlog_base::Instant;
 use mendlog_state::BoxedWork;
 use mendlog_store::{BlockRef, Fault};
 
-use super::CheckpointSet;
+use super::{CheckpointSet, StateMachineFinished};
 use crate::context::Context;
-use crate::job::{Finished, Generation, StateMachineFinished};
+use crate::job::Generation;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
 
@@ -51,7 +51,7 @@ impl<T: 'static> Stepper<T> {
                 Ok(Some(output)) => Stepped::Done(output),
                 other => Stepped::Unfinished(work, other.err()),
             };
-            Finished::StateMachine(generation, wrap(stepped))
+            wrap(stepped).into_finished(generation)
         });
         cx.effects.push(Effect::Run(job));
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Timestamp};
 
-use super::log_upload::LogEnd;
+use crate::message::LogEnd;
 
 /// The most samples that are kept. Beyond this, neighbors are merged, which can only overstate a
 /// wait.

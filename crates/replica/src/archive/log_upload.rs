@@ -8,9 +8,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Archive;
-use mendlog_base::{Head, Instant, Position, ReplicaSet, Timestamp};
+use mendlog_base::{Instant, ReplicaSet};
 use mendlog_state::SegmentIndex;
 use mendlog_store::{BlockRef, LogBlock, Store};
 
@@ -19,6 +18,7 @@ use super::task::Failure;
 use super::turns::Team;
 use super::{Pacer, Surroundings};
 use crate::context::Context;
+use crate::message::LogEnd;
 
 /// How long a committed block waits for others to share its object. With three replicas failing in
 /// a row, the fourth still starts within 1.3 s, which leaves time to keep the archive within 2 s of
@@ -32,29 +32,6 @@ const TURN: Duration = Duration::from_secs(15);
 /// Objects in flight to one bucket. At 100 ms each, this moves 120 MB a second, four times the
 /// log's highest rate.
 const MAX_PUTS: usize = 3;
-
-/// How far a bucket's log goes without a hole.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct LogEnd {
-    /// The index of the first block that it lacks.
-    pub blocks: u64,
-    /// The last entry that it has. This and the time are only for the status, and may be
-    /// understated.
-    pub position: Position,
-    /// No entry that it lacks is older than this.
-    pub time: Timestamp,
-}
-
-impl LogEnd {
-    /// A log that goes up to this head.
-    pub fn at(head: Head) -> Self {
-        Self {
-            blocks: head.blocks,
-            position: head.position,
-            time: head.time,
-        }
-    }
-}
 
 /// The state of one bucket's log, and this replica's uploads to it.
 #[derive(Default)]

@@ -26,7 +26,6 @@ mod pass;
 mod passes;
 mod prune;
 mod seals;
-mod status;
 mod target;
 mod task;
 mod turns;
@@ -41,17 +40,15 @@ use mendlog_state::{ArchiveMarks, Epoch};
 use mendlog_store::{Address, Damage, Store};
 
 use backlog::Backlog;
-pub use prune::PruneReason;
 pub(crate) use prune::{Conditions, Pruner, removable};
-pub use status::{ArchiveLoss, ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
 use target::{Outcome, Target};
-pub(crate) use turns::ArchiveGossip;
 
 use crate::apply::CheckpointSet;
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
 use crate::log::Log;
-use crate::{ArchiveConfig, Cluster, Event, Founding};
+use crate::message::ArchiveGossip;
+use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event, Founding};
 
 /// How often the archive's work is reconsidered when no job has finished. It is short beside the
 /// upload period, and keeps this module off the path of each commit.

@@ -15,9 +15,9 @@ use super::pass::{Obstacle, Pass};
 use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Task, list_log};
 use super::turns::Team;
-use super::{ArchiveLoss, Pacer, Surroundings, draw};
-use crate::Event;
+use super::{Pacer, Surroundings, draw};
 use crate::context::Context;
+use crate::{ArchiveLoss, Event};
 
 /// Steps in flight for sealing, and as many for reading back. The scrub has one.
 const WIDTH: usize = 3;

@@ -20,6 +20,7 @@ use mendlog_base::{Instant, Timestamp};
 use mendlog_state::Epoch;
 use mendlog_store::{BLOCK_SIZE, Floor};
 
+use crate::PruneReason;
 use crate::apply::{Applier, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
@@ -28,31 +29,6 @@ use crate::context::Context;
 /// about one and a half times its log, and its largest merge a third more, so pruning stays an
 /// epoch ahead of a full disk.
 const SPARE_EPOCH_LOGS: u64 = 4;
-
-/// Why a replica raised its floor.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PruneReason {
-    /// The epochs are older than `--keep`.
-    #[error("it is older than --keep")]
-    Age,
-    /// The disk is short of room.
-    #[error("the disk is short of room")]
-    Room,
-    /// It had yet to fetch them, and no peer has them any more.
-    #[error("the peers have pruned it too")]
-    Peers,
-}
-
-impl PruneReason {
-    /// One word, for log lines.
-    pub fn label(self) -> &'static str {
-        match self {
-            Self::Age => "age",
-            Self::Room => "room",
-            Self::Peers => "peers",
-        }
-    }
-}
 
 /// What pruning depends on, apart from the checkpoints and the peers.
 #[derive(Clone, Copy)]

@@ -16,18 +16,16 @@ use mendlog_base::{Head, Instant, ReplicaSet};
 use mendlog_store::{Address, Damage, Flaw, LogBlock, Store, Table};
 
 use super::backlog::Backlog;
-use super::log_upload::{LogEnd, LogUpload};
+use super::log_upload::LogUpload;
 use super::passes::{Passes, Prospect, Step};
 use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Tools, Work};
-use super::turns::{BucketGossip, Team};
-use super::{
-    ArchiveJob, BucketCounters, BucketHealth, BucketStatus, Discovery, Pacer, Sources,
-    Surroundings, draw, pruned_epochs,
-};
+use super::turns::Team;
+use super::{ArchiveJob, Discovery, Pacer, Sources, Surroundings, draw, pruned_epochs};
 use crate::context::Context;
-use crate::job::Finished;
-use crate::{Event, Lane};
+use crate::job::{Finished, Payload};
+use crate::message::{BucketGossip, LogEnd};
+use crate::{BucketCounters, BucketHealth, BucketStatus, Event, Lane};
 
 /// How often a bucket is probed. This bounds how long a superseded cluster runs on. Each probe is
 /// three requests.
@@ -420,10 +418,10 @@ impl Target {
     ) {
         let (target, archive) = (self.nth, self.archive.clone());
         cx.run(Lane::Archive, name, move |store| {
-            Finished::Archive(ArchiveJob {
+            Finished::Archive(Payload::new(ArchiveJob {
                 target,
                 outcome: work(store, &archive),
-            })
+            }))
         });
     }
 

@@ -5,45 +5,12 @@
 //! differently, since they hear different peers. That causes only a delay or a duplicate upload, so
 //! nothing that is safe depends on this gossip.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::BucketId;
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_store::Address;
 
 use super::Surroundings;
-use super::log_upload::LogEnd;
-use crate::ArchiveConfig;
 use crate::context::Context;
-
-/// What a replica tells its peers about the archive.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ArchiveGossip {
-    /// How many buckets it has been given.
-    pub(super) configured: u8,
-    /// Those whose identity it knows.
-    pub(super) buckets: [Option<BucketGossip>; ArchiveConfig::MAX_BUCKETS],
-    /// How many epochs it sees as read back in all of them.
-    pub(super) verified_epochs: u32,
-    /// A block that it has deleted and cannot find in any bucket, with its epoch.
-    pub(super) missing: Option<(u32, Address)>,
-}
-
-/// What a replica says about one bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct BucketGossip {
-    pub id: BucketId,
-    /// How far it knows the bucket's log to go.
-    pub log_end: LogEnd,
-    /// Whether it can take its turn: it has the data, and its calls to the bucket succeed promptly.
-    pub is_fit: bool,
-    /// The seal that it is making progress towards writing, by its number of epochs.
-    pub sealing: Option<u32>,
-    /// Likewise the seal that it is reading back.
-    pub reading: Option<u32>,
-    /// How many seals and read-back statements it has written. A change tells its peers to list
-    /// them again.
-    pub markers: u32,
-}
+use crate::message::BucketGossip;
 
 /// The other replicas that use one bucket, and this replica's place among them.
 pub(super) struct Team {

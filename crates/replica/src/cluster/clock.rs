@@ -11,12 +11,11 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
-use mendlog_vsr::BootId;
 
 use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_UNCERTAINTY};
 use crate::context::Context;
+use crate::message::{ClockSample, Ping};
 use crate::{ClockBounds, Now, PeerClockStatus};
 
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
@@ -27,22 +26,6 @@ pub(crate) struct Time {
     pub earliest: Timestamp,
     /// It is no later than this. `None` while that is in doubt.
     pub latest: Option<Timestamp>,
-}
-
-/// What a replica says of its clock, in its gossip.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ClockSample {
-    ping: Ping,
-    wall: Timestamp,
-    /// The last ping from each peer, and the time by this clock when it came.
-    echoes: [Option<(Ping, Timestamp)>; REPLICAS],
-}
-
-/// A moment on its sender's monotonic clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Ping {
-    boot: BootId,
-    sent: u64,
 }
 
 pub(crate) struct Clocks {

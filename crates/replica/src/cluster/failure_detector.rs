@@ -25,24 +25,13 @@
 
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, View};
 
 use crate::config::{FALSE_ALARMS_TO_BACK_OFF, STALLS_FOR_EXTRA_TIMEOUT, VIEW_CHANGE_ROUND_TRIPS};
 use crate::context::Context;
+use crate::message::WantedTimeouts;
 
 const PEERS: usize = ReplicaId::LIMIT as usize;
-
-/// The waits that one replica asks for in its gossip, in microseconds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct WantedTimeouts {
-    /// From the silences of its peers. It is honoured once a majority cannot be had without those
-    /// that ask.
-    as_observer: u64,
-    /// From what only a primary can measure: how quickly a majority answers. One replica is enough
-    /// to ask.
-    as_primary: u64,
-}
 
 /// Measures silences, and works out the suspicion timeout and the slack.
 #[derive(Default)]

@@ -2,78 +2,12 @@
 //! depends on it being true or fresh; it decides whom to ask, and when to refuse or to step aside.
 //! What they say of their clocks travels with it, and is weighed in `clocks`.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, Instant, Position, ReplicaId, ReplicaSet, View};
-use mendlog_state::Checkpoint;
-use mendlog_vsr::{BootId, TrustLevel};
+use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 
-use crate::archive::ArchiveGossip;
-use crate::cluster::clock::ClockSample;
-use crate::cluster::failure_detector::{FailureDetector, WantedTimeouts, is_recent};
+use crate::PeerStatus;
+use crate::cluster::failure_detector::{FailureDetector, is_recent};
 use crate::context::Context;
-use crate::message::Body;
-use crate::{PeerStatus, Role};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Gossip {
-    pub boot: BootId,
-    pub view: View,
-    pub role: Role,
-    pub trust_level: TrustLevel,
-    pub alarms: Alarms,
-    /// The peers that it is in touch with.
-    pub hears: ReplicaSet,
-    /// The peers whose committed log it has found to differ from its own.
-    pub diverged: ReplicaSet,
-    pub commit: Head,
-    /// Its log view, and the blocks in its log, by which a view change would rank it.
-    pub rank: (View, u64),
-    /// Whether a view has shown that its committed log has not forked.
-    pub may_be_copied: bool,
-    pub applied: Position,
-    /// The checkpoints that it holds whole, newest first, and how much must be read to load the
-    /// newest.
-    pub checkpoints: [Option<Checkpoint>; 2],
-    pub load_blocks: u64,
-    /// How many epochs it has pruned.
-    pub pruned_epochs: u32,
-    pub damaged_blocks: u64,
-    pub missing_blocks: u64,
-    pub clock_sample: ClockSample,
-    /// From a primary, the longest that a batch has lately taken to be answered.
-    pub latency_micros: u64,
-    /// How long it would wait for a silent peer.
-    pub timeouts: WantedTimeouts,
-    pub archive: ArchiveGossip,
-}
-
-/// The news that is sent at once when it changes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Alarms {
-    /// It can get no intact copy of a committed entry.
-    pub lost: bool,
-    /// No replica that it can reach has a committed entry, and it is waiting for the archive to
-    /// answer.
-    pub awaiting_archive: bool,
-    /// It has found archived entries to be lost, and the operator has not accepted that.
-    pub archive_lost: bool,
-    pub full: bool,
-    /// It is replaying the log to make a block that nobody has.
-    pub recomputing: bool,
-    /// The segments in the checkpoint that it is fetching, which peers should keep until it has.
-    pub fetching: Option<u32>,
-    /// It would make a poor primary.
-    pub unfit_to_lead: bool,
-    /// It is loading its state machine after a start, and will not stand for a view until it has.
-    pub loading: bool,
-}
-
-impl Alarms {
-    /// Whether it needs an entry that none of the replicas in its reach has.
-    pub fn lacks_entries(&self) -> bool {
-        self.lost || self.awaiting_archive
-    }
-}
+use crate::message::{Alarms, Body, Gossip};
 
 #[derive(Default)]
 pub(crate) struct Peers {

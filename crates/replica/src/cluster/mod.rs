@@ -2,10 +2,9 @@
 //! alive and healthy, and what time it is.
 
 pub(crate) mod clock;
-pub(crate) mod divergence;
 pub(crate) mod failure_detector;
 pub(crate) mod fitness;
-pub(crate) mod founding;
+pub(crate) mod founder;
 pub(crate) mod gossip;
 pub(crate) mod health;
 mod pull_rate;

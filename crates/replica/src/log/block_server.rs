@@ -6,18 +6,18 @@ use std::ops::Range;
 
 use mendlog_base::{ReplicaId, View};
 use mendlog_state::SegmentIndex;
-use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, Store};
+use mendlog_store::{Address, Batch, BlockRef, Damage, Floor, MAX_BATCH_BLOCKS, Store};
 
-use super::{Log, walk_back};
+use super::Log;
 use crate::Lane;
-use crate::apply::CheckpointSet;
 use crate::config::{
     MAX_DAMAGED_COPIES_PER_RESPONSE, MAX_QUEUED_BLOCK_REQUESTS, MAX_RESPONSE_BLOCKS,
     MAX_SERVE_JOBS, URGENT_REQUEST_BLOCKS,
 };
 use crate::context::Context;
-use crate::job::Finished;
+use crate::job::{Finished, Payload};
 use crate::message::{Blocks, Body, RequestBlocks};
+use crate::walk::walk_back;
 
 #[derive(Default)]
 pub(crate) struct BlockServer {
@@ -53,6 +53,10 @@ impl BlockServer {
     /// matched, if we follow it too, or else what is committed; but not if we have seen a later
     /// view, whose commits the asker would take for its own primary's. Nor do we give a log that
     /// could have forked (rule 17).
+    #[allow(
+        clippy::too_many_arguments,
+        reason = "three are the request, and the rest describe this replica"
+    )]
     pub fn on_pull(
         &mut self,
         to: ReplicaId,
@@ -60,19 +64,19 @@ impl BlockServer {
         from: u64,
         ours: View,
         log: &Log,
-        checkpoints: &CheckpointSet,
+        segments: &[SegmentIndex],
+        floor: Floor,
     ) {
         let end = match log.matched() {
             _ if !log.may_be_copied() => 0,
             // The asker must get pruned history from another peer, or skip it by taking a
             // checkpoint.
-            _ if from < checkpoints.floor.blocks => 0,
+            _ if from < floor.blocks => 0,
             Some(matched) if matched.view == view => matched.head.blocks,
             _ if ours <= view => log.commit().blocks,
             _ => 0,
         };
         let range = from..end.min(from.saturating_add(MAX_BATCH_BLOCKS as u64));
-        let segments = checkpoints.history();
         let later = &segments[segments.partition_point(|segment| segment.end.blocks <= from)..];
         let history = later
             .iter()
@@ -103,7 +107,7 @@ impl BlockServer {
                 Lane::Background
             };
             cx.run(lane, "serve", move |store| {
-                Finished::Served(request.serve(store, to))
+                Finished::Served(Payload::new(request.serve(store, to)))
             });
         }
     }

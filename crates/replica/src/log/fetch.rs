@@ -8,13 +8,12 @@ use std::time::Duration;
 use mendlog_base::{Head, Instant};
 use mendlog_store::{Address, Batch, Block, BlockRef, Damage};
 
-use super::walk::ReadAhead;
-use super::{Walked, last_block, walk_back};
 use crate::Lane;
 use crate::cluster::failure_detector::FailureDetector;
 use crate::context::Context;
 use crate::job::Finished;
 use crate::repair::{Cause, Repairer};
+use crate::walk::{ReadAhead, Walked, last_block, walk_back};
 
 pub(crate) struct Fetch {
     head: Head,

@@ -11,12 +11,10 @@
 //! from a peer or fetched for a view change. That is the only place where anything is overwritten.
 
 mod block_server;
-mod check;
 mod fetch;
 mod puller;
 mod relay;
 mod tail;
-mod walk;
 
 use std::collections::VecDeque;
 use std::io;
@@ -27,19 +25,17 @@ use mendlog_base::{Hash, Head, Instant, View};
 use mendlog_store::{Batch, BlockRef, Damage};
 use mendlog_vsr::Matched;
 
-pub(crate) use block_server::{BlockServer, Served};
-pub(crate) use check::Check;
+pub(crate) use block_server::BlockServer;
 pub(crate) use fetch::Fetch;
 pub(crate) use puller::LogPuller;
 pub(crate) use relay::{Audience, RelayPicker, pass_on};
 pub(crate) use tail::Tail;
-use walk::walk_durably;
-pub(crate) use walk::{Walked, last_block, walk_back};
 
 use crate::config::{LARGE_BATCH_BLOCKS, MAX_WRITE_BLOCKS};
 use crate::context::Context;
 use crate::job::{Finished, Purpose};
-use crate::superblock::State;
+use crate::superblock::{LogActivity, State};
+use crate::walk::{Walked, last_block, walk_durably};
 use crate::{Event, Lane};
 
 /// The time that a write takes is averaged over about this many, so that one slow write changes it
@@ -233,10 +229,12 @@ impl Log {
         self.write_time.unwrap_or_default()
     }
 
-    /// Whether a start that had to find this head from the log alone could meet bad or stray blocks
-    /// beyond it.
-    pub fn has_debris_beyond(&self, head: Head) -> bool {
-        head.blocks < self.debris_end
+    /// What the superblock writer must know before it starts a write.
+    pub fn activity(&self) -> LogActivity {
+        LogActivity {
+            is_writing: self.writing,
+            debris_end: self.debris_end,
+        }
     }
 
     pub fn is_checked(&self) -> bool {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, BlockRef};
 
-use super::{Walked, last_block};
+use crate::walk::{Walked, last_block};
 
 const PAGE: u64 = 512;
 

@@ -13,18 +13,16 @@
 use std::io;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head, ReplicaId};
+use mendlog_base::{Hash, ReplicaId};
 use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
-use mendlog_store::{Address, BLOCK_SIZE, BlockRef, Disk, FileName, Store};
+use mendlog_store::{Address, BlockRef, Disk, FileName, Store};
 use mendlog_vsr::HardState;
 
 use super::plan::Step;
-use super::survey::Metadata;
+use super::survey::Backup;
 use super::{Assignment, Plan, RecoveryError, Survey};
-use crate::apply::Gap;
-use crate::cluster::founding::Membership;
-use crate::superblock::{Critical, State, Superblock, read_own_superblock};
+use crate::founding::Membership;
+use crate::superblock::{Critical, Gap, State, Superblock, read_own_superblock};
 
 /// What [`Plan::apply`] did to a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,51 +31,6 @@ pub enum Applied {
     Now,
     /// An earlier run had done it.
     Already,
-}
-
-/// The first block of a [`FileName::Recovery`]. Block `1 + n` of that file is a copy of log block
-/// `first_copy + n`, if the plan dropped that.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Backup {
-    first_copy: u64,
-    /// The head that the plan gave this disk.
-    head: Head,
-    pub original: Metadata,
-}
-
-impl Backup {
-    /// The backup of the plan that wrote this record, if the replica has installed no view and
-    /// added nothing since.
-    pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<Self>> {
-        let Some(founding) = state.critical.membership.founding() else {
-            return Ok(None);
-        };
-        if founding.incarnation == 0 || state.critical.hard_state.log_view != founding.first_view()
-        {
-            return Ok(None);
-        }
-        let backup = Self::read(disk, FileName::Recovery(founding.incarnation))?;
-        Ok(backup.filter(|backup| backup.head == state.head))
-    }
-
-    /// `None` if it is absent or damaged. A power cut may have left its sector unreadable.
-    pub fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
-        disk.check_access(file)?;
-        let block = disk
-            .read(file, 0, 1)
-            .or_else(|_| disk.read(file, 0, 1))
-            .unwrap_or_default();
-        let intact = block
-            .split_first_chunk()
-            .filter(|&(&hash, body)| Hash(hash) == Hash::of(body));
-        Ok(intact.and_then(|(_, mut body)| Self::deserialize(&mut body).ok()))
-    }
-
-    fn write(&self, disk: &dyn Disk, file: FileName) -> io::Result<()> {
-        let mut body = borsh::to_vec(self)?;
-        body.resize(BLOCK_SIZE - Hash::SIZE, 0);
-        disk.write(file, 0, &[[&Hash::of(&body).0[..], &body].concat().into()])
-    }
 }
 
 impl Plan {

@@ -18,19 +18,17 @@
 
 mod apply;
 mod chain;
-mod origin;
 mod plan;
 mod report;
 mod survey;
 
 use std::io;
 
-pub use apply::Applied;
 use mendlog_base::{Position, ReplicaId};
-pub(crate) use origin::LogOrigin;
+
+pub use apply::Applied;
 pub use plan::{Plan, Token};
 pub use report::{DiskReport, Dropped, Report, SuperblockStatus, Verdict};
-pub(crate) use survey::checkpoints_on_disk;
 pub use survey::{Assignment, Survey};
 
 use crate::{Cluster, OpenError};

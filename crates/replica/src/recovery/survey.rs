@@ -14,17 +14,17 @@ use mendlog_base::{Hash, Head, Position, ReplicaId, View};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::superblock::Reading;
 use mendlog_store::{
-    Address, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Floor, LedgerId, LogBlock,
-    RepairOverlay, Store, TableKind,
+    Address, BLOCK_SIZE, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Floor, LedgerId, LogBlock,
+    RepairOverlay, Store,
 };
 
-use super::apply::Backup;
-use super::{LogOrigin, RecoveryError, SuperblockStatus};
-use crate::cluster::founding::Membership;
-use crate::log::{last_block, walk_back};
+use super::{RecoveryError, SuperblockStatus};
+use crate::founding::Membership;
 use crate::superblock::{
-    Recovered, State, Superblock, first_error, floor_on_disk, read_own_superblock, resolve,
+    LogOrigin, Recovered, State, Superblock, checkpoints_on_disk, first_error, floor_on_disk,
+    read_own_superblock, resolve,
 };
+use crate::walk::{last_block, walk_back};
 use crate::{Cluster, Founding, OpenError};
 
 /// Begins a survey's bytes.
@@ -360,17 +360,6 @@ fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> 
     Ok(false)
 }
 
-/// The checkpoints whose manifests are intact, newest first.
-pub(crate) fn checkpoints_on_disk(
-    store: &Store,
-    files: &[FileName],
-) -> impl Iterator<Item = Checkpoint> {
-    files.iter().rev().filter_map(|file| match *file {
-        FileName::Table(name) if name.kind == TableKind::Manifest => Manifest::find(store, name),
-        _ => None,
-    })
-}
-
 impl Evidence {
     /// Reads the log from the checkpoint on, as far as there are files.
     fn scan(store: &Store, files: &[FileName], metadata: Metadata) -> io::Result<Self> {
@@ -510,5 +499,50 @@ impl Link {
 
     pub fn index(&self) -> u64 {
         self.head.blocks.saturating_sub(1)
+    }
+}
+
+/// The first block of a [`FileName::Recovery`]. Block `1 + n` of that file is a copy of log block
+/// `first_copy + n`, if the plan dropped that.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Backup {
+    pub first_copy: u64,
+    /// The head that the plan gave this disk.
+    pub head: Head,
+    pub original: Metadata,
+}
+
+impl Backup {
+    /// The backup of the plan that wrote this record, if the replica has installed no view and
+    /// added nothing since.
+    pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<Self>> {
+        let Some(founding) = state.critical.membership.founding() else {
+            return Ok(None);
+        };
+        if founding.incarnation == 0 || state.critical.hard_state.log_view != founding.first_view()
+        {
+            return Ok(None);
+        }
+        let backup = Self::read(disk, FileName::Recovery(founding.incarnation))?;
+        Ok(backup.filter(|backup| backup.head == state.head))
+    }
+
+    /// `None` if it is absent or damaged. A power cut may have left its sector unreadable.
+    pub fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
+        disk.check_access(file)?;
+        let block = disk
+            .read(file, 0, 1)
+            .or_else(|_| disk.read(file, 0, 1))
+            .unwrap_or_default();
+        let intact = block
+            .split_first_chunk()
+            .filter(|&(&hash, body)| Hash(hash) == Hash::of(body));
+        Ok(intact.and_then(|(_, mut body)| Self::deserialize(&mut body).ok()))
+    }
+
+    pub fn write(&self, disk: &dyn Disk, file: FileName) -> io::Result<()> {
+        let mut body = borsh::to_vec(self)?;
+        body.resize(BLOCK_SIZE - Hash::SIZE, 0);
+        disk.write(file, 0, &[[&Hash::of(&body).0[..], &body].concat().into()])
     }
 }

@@ -5,9 +5,8 @@ use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LogBlock, Store};
 use mendlog_vsr::BootId;
 
-use super::from_archive::ArchiveSearch;
+use super::from_archive::{ArchiveSearch, BucketSource};
 use crate::Event;
-use crate::archive::Archiver;
 use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS};
 use crate::context::Context;
 
@@ -167,7 +166,7 @@ impl BlockRepair {
         block: BlockRef,
         in_touch: ReplicaSet,
         tardy: ReplicaSet,
-        archiver: &Archiver,
+        buckets: &[BucketSource],
     ) {
         if !matches!(self.stage, Stage::ToExamine | Stage::Examining) {
             self.unhindered_at = cx.now;
@@ -186,7 +185,7 @@ impl BlockRepair {
         match self.stage {
             Stage::ToAsk(_) if !in_touch.minus(self.tried).is_empty() => {}
             Stage::ToAsk(RepairPhase::Intact) => {
-                self.archive.begin_round(cx.now, archiver);
+                self.archive.begin_round(cx.now, buckets);
                 self.stage = Stage::AwaitingArchive;
             }
             Stage::ToAsk(RepairPhase::DamagedCopies) => match self.further_reach() {

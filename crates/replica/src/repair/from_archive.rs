@@ -14,9 +14,8 @@ use mendlog_base::Instant;
 use mendlog_store::{Address, Block, BlockRef};
 
 use super::block_repair::BlockRepair;
-use crate::archive::Archiver;
 use crate::context::Context;
-use crate::job::Finished;
+use crate::job::{Finished, Payload};
 use crate::{ArchiveConfig, Lane};
 
 /// The most blocks in one job.
@@ -70,10 +69,10 @@ impl ArchiveSearch {
     };
 
     /// Asks the buckets again, unless that was done lately.
-    pub fn begin_round(&mut self, now: Instant, archiver: &Archiver) {
+    pub fn begin_round(&mut self, now: Instant, buckets: &[BucketSource]) {
         let mut configured = PerBucket::default();
         let is_due = self.asked_at.is_none_or(|at| now - at >= ASK_PERIOD);
-        for (nth, (_, is_healthy)) in archiver.buckets().enumerate() {
+        for (nth, &BucketSource { is_healthy, .. }) in buckets.iter().enumerate() {
             configured[nth] = true;
             self.to_ask[nth] |= is_due;
             self.awaited[nth] = is_due && is_healthy && self.undecided[nth];
@@ -108,10 +107,10 @@ impl ArchiveFetcher {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        archiver: &Archiver,
+        buckets: &[BucketSource],
         wants: &mut BTreeMap<BlockRef, BlockRepair>,
     ) {
-        for (bucket, (archive, _)) in archiver.buckets().enumerate() {
+        for (bucket, &BucketSource { archive, .. }) in buckets.iter().enumerate() {
             if self.running[bucket] {
                 continue;
             }
@@ -127,10 +126,10 @@ impl ArchiveFetcher {
                 self.running[bucket] = true;
                 let archive = archive.clone();
                 cx.run(Lane::Archive, "fetch from archive", move |_| {
-                    Finished::FetchedFromArchive(FetchedFromArchive {
+                    Finished::FetchedFromArchive(Payload::new(FetchedFromArchive {
                         bucket,
                         results: fetch(&archive, &asked),
-                    })
+                    }))
                 });
             }
         }
@@ -193,4 +192,12 @@ fn with_ancestors(archive: &Archive, block: Block, count: u16) -> Vec<Block> {
         }
     }
     chain
+}
+
+/// One of the archive's buckets, as a source of blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct BucketSource<'a> {
+    pub archive: &'a Archive,
+    /// Whether its calls are succeeding, so that a repair should wait for its answer.
+    pub is_healthy: bool,
 }

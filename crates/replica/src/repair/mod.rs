@@ -17,33 +17,28 @@
 mod block_repair;
 mod from_archive;
 mod requests;
-mod scrub;
-mod sweep;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use block_repair::{BlockRepair, Stage};
-use from_archive::{ArchiveFetcher, ArchiveSearch};
 use mendlog_base::{Hash, Instant, Position, ReplicaId};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
+
+use block_repair::{BlockRepair, Stage};
+pub(crate) use block_repair::{Cause, Examined};
+use from_archive::{ArchiveFetcher, ArchiveSearch};
+pub(crate) use from_archive::{BucketSource, FetchedFromArchive};
 use requests::{BlockRequests, RepairPeers};
 
-use crate::archive::Archiver;
 use crate::cluster::failure_detector::FailureDetector;
 use crate::cluster::gossip::Peers;
 use crate::config::{MAX_LOCAL_REREAD_JOBS, MAX_SEARCHES_FOR_PEERS, RECENT_REPAIRS};
 use crate::context::Context;
-use crate::job::Finished;
+use crate::job::{Finished, Payload};
 use crate::message::{Blocks, Body};
 use crate::superblock::Loss;
 use crate::{Event, Lane};
-
-pub(crate) use block_repair::{Cause, Examined};
-pub(crate) use from_archive::FetchedFromArchive;
-pub(crate) use scrub::Scrubber;
-pub(crate) use sweep::{ScanRange, StepId, Sweep, Swept};
 
 #[derive(Default)]
 pub(crate) struct Repairer {
@@ -63,6 +58,19 @@ pub(crate) struct Repairer {
     pub hits: Vec<Address>,
     /// Each with the last step of a sweep that had begun by then.
     just_mended: VecDeque<(BlockRef, StepId)>,
+}
+
+/// A step's number among all that this replica has made.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct StepId(u64);
+
+impl StepId {
+    /// Numbers a job that is about to read the disk, so that what it finds can be put in order with
+    /// repairs.
+    pub fn next(cx: &mut Context) -> Self {
+        cx.steps += 1;
+        Self(cx.steps)
+    }
 }
 
 /// How things stood at the last review.
@@ -275,18 +283,19 @@ impl Repairer {
         self.summarize();
     }
 
-    pub fn poll(
+    pub fn poll<'a>(
         &mut self,
         cx: &mut Context,
         peers: &mut Peers,
         primary: Option<ReplicaId>,
-        archiver: &Archiver,
+        buckets: impl Iterator<Item = BucketSource<'a>>,
     ) {
         if self.wants.is_empty() || !cx.due(self.review_at) {
             return;
         }
         self.review_at = cx.now + cx.tuning.heartbeat;
         cx.due(self.review_at);
+        let buckets: Vec<_> = buckets.collect();
         // A report may be set aside if nobody gives its block, so a candidate leaves nobody out on
         // a mere hint.
         let is_standing = self
@@ -308,17 +317,17 @@ impl Repairer {
                 .any(|(_, gossip)| gossip.alarms.lacks_entries());
         let tardy = peers.detector.slow_for(cx, cx.tuning.table_loss_timeout());
         for (&block, want) in &mut self.wants {
-            want.advance(cx, block, in_touch, tardy, archiver);
+            want.advance(cx, block, in_touch, tardy, &buckets);
             if matches!(want.stage, Stage::ToExamine) && self.examining < MAX_LOCAL_REREAD_JOBS {
                 want.stage = Stage::Examining;
                 self.examining += 1;
                 let reach = want.reach;
                 cx.run(Lane::Read, "examine", move |store| {
-                    Finished::Examined(Examined::look(store, block, reach))
+                    Finished::Examined(Payload::new(Examined::look(store, block, reach)))
                 });
             }
         }
-        self.archive.poll(cx, archiver, &mut self.wants);
+        self.archive.poll(cx, &buckets, &mut self.wants);
         if self.asks.send(
             cx,
             &mut self.wants,

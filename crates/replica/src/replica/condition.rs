@@ -11,7 +11,7 @@ use super::Replica;
 use crate::apply::{RecoveryAction, RecoveryActions, Situation};
 use crate::archive::Conditions;
 use crate::cluster::fitness::Condition;
-use crate::cluster::gossip::{Alarms, Gossip};
+use crate::message::{Alarms, Gossip};
 use crate::{Event, FlowStatus, MemoryStatus, Rejection, Role, Status};
 
 impl Replica {
@@ -253,6 +253,7 @@ impl Replica {
         let situation = Situation {
             primary,
             has_open_state_machine,
+            is_recomputing: self.applier.is_recomputing(),
             held,
         };
         let recovery_action = RecoveryActions::for_divergence(cx, &self.peers, checkpoints)
@@ -260,7 +261,7 @@ impl Replica {
                 self.recovery_actions.for_loss(
                     cx,
                     &self.peers,
-                    &self.applier,
+                    checkpoints,
                     &self.repairer,
                     situation,
                 )

@@ -8,12 +8,13 @@ use mendlog_store::Address;
 use mendlog_vsr::{BootId, RoleInfo};
 
 use super::Replica;
+use crate::apply::Swept;
 use crate::archive::{Discovery, removable};
 use crate::config::MAX_BLOCK_INDEX;
 use crate::job::Finished;
 use crate::log::pass_on;
-use crate::message::{Body, RequestBlocks};
-use crate::request::CallId;
+use crate::message::{Body, CallId, RequestBlocks};
+use crate::repair::StepId;
 use crate::{Call, CallToken, Done, Message, Now, Reply, StopReason};
 
 impl Replica {
@@ -40,8 +41,9 @@ impl Replica {
                     .checkpoints
                     .state_machine()
                     .filter(|_| self.node.is_confirmed());
-                self.frontend
-                    .write(cx, token, request, state_machine, &mut self.queries);
+                if let Some(retry) = self.frontend.write(cx, token, request, state_machine) {
+                    self.queries.send_on(cx, retry);
+                }
             }
             Call::Read(caller, query) => {
                 self.frontend.read(cx, token, caller, query, &mut self.node)
@@ -73,7 +75,7 @@ impl Replica {
         match done.0 {
             Finished::Nothing => {}
             Finished::FreeSpace(free) => self.health.on_measured(cx, free),
-            Finished::Recovered(attempt) => self.on_recovered(now, *attempt),
+            Finished::Recovered(attempt) => self.on_recovered(now, attempt.unpack()),
             Finished::SuperblockWritten(writer, result) => {
                 self.superblock_writer.on_written(cx, writer, result)
             }
@@ -88,22 +90,25 @@ impl Replica {
                 }
             }
             Finished::Served(served) => {
-                if let Some(damage) = self.block_server.on_served(cx, served) {
+                if let Some(damage) = self.block_server.on_served(cx, served.unpack()) {
                     applier.checkpoints.report(cx, repairer, damage);
                 }
             }
             Finished::HashLookedUp(comparison, ours) => {
-                self.divergence.on_looked_up(cx, comparison, ours)
+                self.divergence.on_looked_up(cx, comparison.unpack(), ours)
             }
-            Finished::Examined(examined) => repairer.on_examined(cx, examined),
-            Finished::FetchedFromArchive(fetched) => repairer.on_fetched_from_archive(cx, fetched),
-            Finished::Archive(job) => match self.archiver.on_finished(cx, job) {
+            Finished::Examined(examined) => repairer.on_examined(cx, examined.unpack()),
+            Finished::FetchedFromArchive(fetched) => {
+                repairer.on_fetched_from_archive(cx, fetched.unpack())
+            }
+            Finished::Archive(job) => match self.archiver.on_finished(cx, job.unpack()) {
                 Some(Discovery::Damage(damage)) => applier.checkpoints.report(cx, repairer, damage),
                 Some(Discovery::Superseded(by)) => self.stop(StopReason::Superseded(by)),
                 _ => {}
             },
             Finished::Mended(blocks, result) => repairer.on_written(cx, &blocks, result),
-            Finished::Swept(id, swept) => {
+            Finished::Swept(step) => {
+                let (id, swept): (StepId, Swept) = step.unpack();
                 applier.on_swept(cx, id, &swept, repairer);
                 self.scrubber
                     .on_swept(cx, id, &swept, repairer, &applier.checkpoints);
@@ -111,9 +116,13 @@ impl Replica {
             Finished::LookupResult(generation, looked) => {
                 let checkpoints =
                     (generation == applier.generation()).then_some(&applier.checkpoints);
-                let missing =
-                    self.queries
-                        .on_looked(cx, looked, checkpoints, repairer, &mut self.frontend);
+                let missing = self.queries.on_looked(
+                    cx,
+                    looked.unpack(),
+                    checkpoints,
+                    repairer,
+                    &mut self.frontend,
+                );
                 if let Some(block) = missing.first() {
                     self.archiver.suspect(&applier.checkpoints, block.address);
                 }
@@ -151,7 +160,7 @@ impl Replica {
             Finished::Removed => applier.on_removed(),
             Finished::StateMachine(generation, _) if generation != applier.generation() => {}
             Finished::StateMachine(_, finished) => {
-                let applied = applier.on_finished(cx, finished, &mut self.log, repairer);
+                let applied = applier.on_finished(cx, finished.unpack(), &mut self.log, repairer);
                 if self.node.is_confirmed() {
                     self.frontend.on_applied(cx, &applied);
                 }
@@ -262,7 +271,8 @@ impl Replica {
                     start,
                     self.node.hard_state().view,
                     &self.log,
-                    &self.applier.checkpoints,
+                    self.applier.checkpoints.history(),
+                    self.applier.checkpoints.floor,
                 );
             }
             Body::Pulled {

@@ -2,6 +2,7 @@
 //! turn.
 
 mod condition;
+mod divergence;
 mod inputs;
 mod invariants;
 mod standby;
@@ -18,32 +19,32 @@ use mendlog_ledger::IdWindow;
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
+
+use divergence::{Agreement, Divergence, OwnLog};
 use unreadable::Unreadable;
 
 use crate::apply::{Applier, Need, RecoveryAction, RecoveryActions};
 use crate::archive::{Archiver, Pruner, Surroundings, removable};
 use crate::budget::Budget;
 use crate::cluster::clock::Clocks;
-use crate::cluster::divergence::{Agreement, Divergence, OwnLog};
 use crate::cluster::fitness::Fitness;
-use crate::cluster::founding::Founder;
-use crate::cluster::gossip::{Alarms, Gossip, Peers};
+use crate::cluster::founder::Founder;
+use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
 use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, RelayPicker};
-use crate::message::Body;
-use crate::repair::{Cause, Repairer, Scrubber};
+use crate::message::{Alarms, Body, Gossip};
+use crate::repair::{BucketSource, Cause, Repairer};
 use crate::request::{
     Capacity, DiskActivity, Frontend, PrimaryState, QueryScheduler, Sequencer, TailReader,
 };
+use crate::scrub::Scrubber;
 use crate::superblock::{Critical, Hints, Recovered, State, Superblock, SuperblockWriter, recover};
 use crate::{
     Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, Rejection, StopReason,
     Unavailability,
 };
-
-pub(crate) use unreadable::Attempt;
 
 pub struct Replica {
     cx: Context,
@@ -322,8 +323,14 @@ impl Replica {
     fn poll_mending(&mut self) {
         let cx = &mut self.cx;
         let primary = self.node.active_view().map(|view| cx.quorums.owner(view));
-        self.repairer
-            .poll(cx, &mut self.peers, primary, &self.archiver);
+        let buckets = self
+            .archiver
+            .buckets()
+            .map(|(archive, is_healthy)| BucketSource {
+                archive,
+                is_healthy,
+            });
+        self.repairer.poll(cx, &mut self.peers, primary, buckets);
         self.applier.poll_check(cx, &self.repairer);
         self.block_server.poll(cx);
     }
@@ -566,8 +573,9 @@ impl Replica {
             self.applier.checkpoints.state_machine().zip(applied),
             self.applier.generation(),
         );
-        self.frontend
-            .release_reads(&mut self.cx, &self.node, applied, &mut self.queries);
+        while let Some(read) = self.frontend.next_ready_read(&self.node, applied) {
+            self.queries.send_on(&self.cx, read);
+        }
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
             let capacity = Capacity {
                 scan_jobs: self.budget.scan_jobs(),
@@ -731,7 +739,8 @@ impl Replica {
         // The superblock and the log take turns. The superblock goes first, as acknowledgments are
         // waiting for it.
         let wanted = self.wanted_superblock();
-        self.superblock_writer.poll(&mut self.cx, wanted, &self.log);
+        self.superblock_writer
+            .poll(&mut self.cx, wanted, self.log.activity());
         let recorded = self
             .superblock_writer
             .critical()

@@ -8,8 +8,9 @@
 use mendlog_base::ReplicaId;
 
 use super::Replica;
-use crate::cluster::divergence::OwnLog;
-use crate::cluster::founding::{Decision, Membership};
+use super::divergence::OwnLog;
+use crate::cluster::founder::Decision;
+use crate::founding::Membership;
 use crate::message::Body;
 use crate::{
     Call, CallToken, Effect, Event, Founding, Message, Rejection, StopReason, Unavailability,
@@ -41,8 +42,6 @@ impl Replica {
             .expire(&mut self.cx, None, Unavailability::Standby, stopped);
         self.tail_reader
             .poll(&mut self.cx, None, self.applier.generation());
-        self.frontend
-            .release_reads(&mut self.cx, &self.node, None, &mut self.queries);
         while let Some((_, token, _)) = self
             .deferred
             .pop_front_if(|call| stopped || self.cx.due(call.0))
@@ -141,7 +140,8 @@ impl Replica {
         // A member writes nothing on standby, and nor does a replica that has agreed to nothing.
         if recorded.founding().is_none() && self.founder.membership() != Membership::None {
             let wanted = self.wanted_superblock();
-            self.superblock_writer.poll(&mut self.cx, wanted, &self.log);
+            self.superblock_writer
+                .poll(&mut self.cx, wanted, self.log.activity());
         }
     }
 

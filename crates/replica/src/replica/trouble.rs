@@ -6,7 +6,7 @@ use mendlog_store::{BLOCK_SIZE, BlockRef};
 
 use super::Replica;
 use crate::Rejection;
-use crate::cluster::gossip::Alarms;
+use crate::message::Alarms;
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";

@@ -23,7 +23,7 @@ use super::Replica;
 use crate::cluster::failure_detector::is_recent;
 use crate::config::{UNREADABLE_MAX_ATTEMPT, UNREADABLE_RETRY_PERIOD, UNREADABLE_TIMEOUT};
 use crate::context::Context;
-use crate::job::Finished;
+use crate::job::{Finished, Payload};
 use crate::message::Body;
 use crate::superblock::{Recovered, recover};
 use crate::{Config, Event, Lane, Message, Now, OpenError, StopReason};
@@ -82,7 +82,7 @@ impl Unreadable {
         let is_out_of_patience = self.bad_for >= UNREADABLE_TIMEOUT;
         cx.run(Lane::Superblock, "recover", move |_| {
             let is_final = is_out_of_patience && superblock::probe(&*disk).is_ok();
-            Finished::Recovered(Box::new(Attempt {
+            Finished::Recovered(Payload::new(Attempt {
                 found: recover(&disk, &cluster, me),
                 is_final,
             }))

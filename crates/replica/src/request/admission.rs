@@ -21,8 +21,8 @@ use std::time::Duration;
 use mendlog_base::Instant;
 use mendlog_ledger::Request;
 
-use super::CallId;
 use super::fair_queue::{PeakDelay, Size, Tenant};
+use crate::message::CallId;
 use crate::{QueueStatus, Tuning};
 
 /// A bank may have this many times the free room in flight. Alone, it gets four fifths of the

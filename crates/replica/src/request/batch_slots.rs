@@ -9,11 +9,8 @@ use std::collections::VecDeque;
 use mendlog_base::Head;
 use mendlog_state::{Receipt, RequestResult};
 
-use super::CallId;
 use crate::config::MAX_TRACKED_BATCHES;
-
-/// For some of a batch's requests: which it is, and the call that waits for it.
-pub(crate) type SlotList = Vec<(u32, CallId)>;
+use crate::message::{CallId, SlotList};
 
 #[derive(Default)]
 pub(super) struct BatchSlots(VecDeque<(Head, SlotList)>);

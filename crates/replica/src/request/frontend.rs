@@ -10,12 +10,12 @@ use mendlog_state::{Query, StateMachine, weight};
 use mendlog_vsr::{Node, ReadId};
 
 use super::admission::{Admission, Admitted};
-use super::batch_slots::{BatchSlots, SlotList};
-use super::{CallId, Lookup, Origin, QueryScheduler};
+use super::batch_slots::BatchSlots;
+use super::{Lookup, Origin};
 use crate::apply::Applied;
 use crate::config::MAX_FORWARD_BYTES;
 use crate::context::Context;
-use crate::message::Body;
+use crate::message::{Body, CallId, SlotList};
 use crate::{CallToken, Effect, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
 #[derive(Default)]
@@ -75,24 +75,17 @@ impl Frontend {
         token: CallToken,
         request: Request,
         state_machine: Option<&StateMachine>,
-        queries: &mut QueryScheduler,
-    ) {
-        if state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
-            let call = self.open(cx, token, None);
-            queries.send_on(
-                cx,
-                Lookup::Retry(
-                    Origin {
-                        replica: cx.me,
-                        frontend: cx.boot,
-                        call,
-                    },
-                    request,
-                ),
-            );
-        } else {
+    ) -> Option<Lookup> {
+        if !state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
             self.open(cx, token, Some(request));
+            return None;
         }
+        let origin = Origin {
+            replica: cx.me,
+            frontend: cx.boot,
+            call: self.open(cx, token, None),
+        };
+        Some(Lookup::Retry(origin, request))
     }
 
     pub fn read(
@@ -226,13 +219,7 @@ impl Frontend {
     }
 
     /// `applied` is `None` while this replica may not answer from its own state.
-    pub fn release_reads(
-        &mut self,
-        cx: &mut Context,
-        node: &Node,
-        applied: Option<Head>,
-        queries: &mut QueryScheduler,
-    ) {
+    pub fn next_ready_read(&mut self, node: &Node, applied: Option<Head>) -> Option<Lookup> {
         while let Some(point) = self
             .ungranted
             .front()
@@ -245,10 +232,8 @@ impl Frontend {
             );
         }
         let reached = |point: Head| applied.is_some_and(|applied| applied.blocks >= point.blocks);
-        while let Some((_, _, lookup)) = self.unapplied.pop_front_if(|(point, ..)| reached(*point))
-        {
-            queries.send_on(cx, lookup);
-        }
+        let (_, _, lookup) = self.unapplied.pop_front_if(|(point, ..)| reached(*point))?;
+        Some(lookup)
     }
 
     /// The number of the next call.

@@ -18,26 +18,21 @@ mod sequencer;
 mod tail;
 mod window;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::ReplicaId;
-use mendlog_state::Receipt;
+use mendlog_ledger::{Caller, Request};
+use mendlog_state::{Query, Receipt};
 use mendlog_vsr::BootId;
 
-pub(crate) use batch_slots::SlotList;
 pub(crate) use batch_timer::DiskActivity;
 pub use fair_queue::PeakDelay;
 pub(crate) use frontend::Frontend;
-pub(crate) use queries::{Capacity, Lookup, LookupResult, QueryScheduler};
+pub(crate) use queries::{Capacity, QueryScheduler};
 pub(crate) use sequencer::{PrimaryState, Sequencer};
 pub(crate) use tail::TailReader;
 
 use crate::Rejection;
 use crate::context::Context;
-use crate::message::Body;
-
-/// A call's number at its frontend.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CallId(u64);
+use crate::message::{Body, CallId};
 
 /// Where a write is waiting for its answer.
 #[derive(Clone, Copy, Debug)]
@@ -45,6 +40,13 @@ pub(crate) struct Origin {
     replica: ReplicaId,
     frontend: BootId,
     call: CallId,
+}
+
+pub(crate) enum Lookup {
+    Query(CallId, Caller, Query),
+    Retry(Origin, Request),
+    /// A `Retry` that gets this refusal if the request has never run.
+    OverLimit(Origin, Request, Rejection),
 }
 
 /// Things on their way back, gathered so that each frontend gets one message.

@@ -11,15 +11,14 @@
 //! else. They write nothing to the disk.
 
 use mendlog_base::Instant;
-use mendlog_ledger::{Caller, Request};
 use mendlog_state::{Answer, Query, RetryLookup, StateMachine};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
 
 use super::fair_queue::{FairQueue, Size, Tenant};
-use super::{Answers, CallId, Frontend, Origin};
+use super::{Answers, Frontend, Lookup};
 use crate::apply::CheckpointSet;
 use crate::context::Context;
-use crate::job::{Finished, Generation};
+use crate::job::{Finished, Generation, Payload};
 use crate::repair::{Repairer, StepId};
 use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
@@ -43,13 +42,6 @@ pub(crate) struct Capacity {
     /// A store that reads through to the archive. `None` if there is no archive, or none of its
     /// buckets is answering.
     pub archive: Option<Store>,
-}
-
-pub(crate) enum Lookup {
-    Query(CallId, Caller, Query),
-    Retry(Origin, Request),
-    /// A `Retry` that gets this refusal if the request has never run.
-    OverLimit(Origin, Request, Rejection),
 }
 
 /// Which queue a read waits in.
@@ -301,12 +293,12 @@ impl QueryScheduler {
                     let results = errands.into_iter().map(run).collect();
                     Finished::LookupResult(
                         generation,
-                        LookupResult {
+                        Payload::new(LookupResult {
                             kind,
                             size,
                             began,
                             results,
-                        },
+                        }),
                     )
                 });
             }
@@ -354,8 +346,8 @@ impl QueryScheduler {
                         );
                         continue;
                     }
-                    // One answer from a bucket does not establish a loss. The archiver looks into it,
-                    // and the operator has the last word.
+                    // One answer from a bucket does not establish a loss. The archiver looks into
+                    // it, and the operator has the last word.
                     let is_missing = damage.flaw != Flaw::Unreachable;
                     let rejection =
                         if is_missing && checkpoints.is_loss_accepted(damage.block.address) {

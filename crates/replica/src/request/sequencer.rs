@@ -20,12 +20,12 @@ use super::fair_queue::{FairQueue, Tenant};
 use super::inflight_dedup::InflightDedup;
 use super::rate_limits::RateLimits;
 use super::window::{Limits, ReplicationWindow};
-use super::{Answers, ByFrontend, CallId, Lookup, Origin, QueryScheduler};
+use super::{Answers, ByFrontend, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
 use crate::cluster::clock::Time;
 use crate::context::Context;
 use crate::job::Finished;
-use crate::message::Body;
+use crate::message::{Body, CallId};
 use crate::{Event, Lane, Overload, QueueStatus, Rejection, Unavailability};
 
 /// A batch of this many transfers wastes little on padding, so it does not wait to grow.

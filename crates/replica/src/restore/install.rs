@@ -21,8 +21,8 @@ use mendlog_vsr::HardState;
 use super::chain::Run;
 use super::extent::{Extent, Needed};
 use super::source::{Source, Sources};
-use super::{Host, Plan, RestoreError, Stage, map_in_waves};
-use crate::cluster::founding::Membership;
+use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
+use crate::founding::Membership;
 use crate::superblock::{State, Superblock, read_own_superblock};
 
 /// Begins a marker, and is its flag too.
@@ -41,25 +41,6 @@ pub struct Destination {
     pub replica: ReplicaId,
     /// Fresh randomness, which gives the directory its ID.
     pub seed: u64,
-}
-
-/// How much of the history before the base checkpoint is copied to the disks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum History {
-    /// Only what a running replica could not yet have deleted. The rest is read from the archive.
-    Recent,
-    /// All of it.
-    All,
-}
-
-impl History {
-    /// The first epoch to copy.
-    pub(super) fn first_epoch(self, manifest: &Manifest) -> usize {
-        match self {
-            Self::Recent => (manifest.archive.archived_epochs as usize).min(manifest.epochs.len()),
-            Self::All => 0,
-        }
-    }
 }
 
 /// What [`Plan::install`] did.

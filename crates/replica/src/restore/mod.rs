@@ -29,10 +29,10 @@ use std::io;
 use mendlog_archive::{MetadataError, Outage};
 use mendlog_base::{Position, ReplicaId};
 use mendlog_store::Address;
-use parking_lot::Mutex;
 
 pub use chain::Target;
-pub use install::{Destination, History, Installed};
+pub use install::{Destination, Installed};
+use parking_lot::Mutex;
 pub use plan::{Plan, Settings};
 pub use replay::{Replay, Replayed};
 pub use salvage::SalvageReport;
@@ -40,6 +40,7 @@ pub use source::Sources;
 pub use verify::{ArchiveCheck, Checked, MissingBlocks};
 
 use crate::recovery::RecoveryError;
+use mendlog_state::Manifest;
 
 /// How many parts of the log or of tables are in flight at once. That is 64 MiB, and enough to
 /// hide the latency of a distant store.
@@ -176,4 +177,23 @@ fn map_in_waves<T: Sync, R: Send>(
         host.progress(stage, done, total);
     }
     Ok(results)
+}
+
+/// How much of the history before the base checkpoint is copied to the disks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum History {
+    /// Only what a running replica could not yet have deleted. The rest is read from the archive.
+    Recent,
+    /// All of it.
+    All,
+}
+
+impl History {
+    /// The first epoch to copy.
+    pub(super) fn first_epoch(self, manifest: &Manifest) -> usize {
+        match self {
+            Self::Recent => (manifest.archive.archived_epochs as usize).min(manifest.epochs.len()),
+            Self::All => 0,
+        }
+    }
 }

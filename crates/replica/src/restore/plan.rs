@@ -9,10 +9,9 @@ use mendlog_store::{Batch, LogBlock};
 
 use super::chain::{Chain, Run, Target};
 use super::extent::{Extent, Needed};
-use super::install::History;
 use super::salvage::{self, SalvageReport};
 use super::source::{Contents, Source, Sources};
-use super::{Host, RestoreError, Stage, map_in_waves};
+use super::{History, Host, RestoreError, Stage, map_in_waves};
 use crate::recovery::Report;
 use crate::{Cluster, Founding};
 

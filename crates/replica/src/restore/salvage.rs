@@ -15,9 +15,8 @@ use super::extent::parts;
 use super::source::Source;
 use super::{Host, RestoreError, Stage};
 use crate::Cluster;
-use crate::recovery::{
-    self, Assignment, RecoveryError, Report, Survey, Verdict, checkpoints_on_disk,
-};
+use crate::recovery::{self, Assignment, RecoveryError, Report, Survey, Verdict};
+use crate::superblock::checkpoints_on_disk;
 
 /// What the surviving disks added to a plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

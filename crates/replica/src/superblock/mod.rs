@@ -4,6 +4,7 @@
 //! acknowledged. So a bad block beyond the superblock's head was never acknowledged and is simply
 //! absent, while a bad block within it is damage, and is still reported.
 
+mod origin;
 mod pruned;
 mod recovery;
 mod writer;
@@ -13,18 +14,18 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, ReplicaId, View};
 use mendlog_ledger::IdWindow;
-use mendlog_state::Checkpoint;
+use mendlog_state::{Checkpoint, SegmentIndex};
 use mendlog_store::superblock::{self, Change, Reading, Writer};
 use mendlog_store::{BlockRef, Disk, FORMAT_VERSION, Floor};
 use mendlog_vsr::HardState;
 
+use crate::founding::Membership;
+use crate::{Cluster, InvalidTuning};
+
+pub(crate) use origin::{LogOrigin, checkpoints_on_disk};
 pub(crate) use pruned::floor_on_disk;
 pub(crate) use recovery::{Recovered, first_error, read_own_superblock, recover, resolve};
-pub(crate) use writer::SuperblockWriter;
-
-use crate::apply::Gap;
-use crate::cluster::founding::Membership;
-use crate::{Cluster, InvalidTuning};
+pub(crate) use writer::{LogActivity, SuperblockWriter};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Superblock {
@@ -56,6 +57,45 @@ pub(crate) struct Critical {
     pub membership: Membership,
     /// The ID window that `format` was given. Only the one in the log decides anything.
     pub id_window: Option<IdWindow>,
+}
+
+/// What a replica that took a peer's checkpoint has yet to fetch. It is never called damaged, nor
+/// absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gap {
+    /// The checkpoint's own manifest, snapshot, runs and account tables.
+    pub checkpoint: bool,
+    /// Segments `from..until`, and their log.
+    pub from: u32,
+    pub until: u32,
+    /// Log blocks after the checkpoint and before this one, if it has gone back past a gap to
+    /// recompute.
+    pub tail: u64,
+}
+
+impl Gap {
+    /// The gap of a replica that may lack any part of a checkpoint and of its history above the
+    /// floor.
+    pub fn all_of(checkpoint: Checkpoint, floor: Floor) -> Self {
+        Self {
+            checkpoint: true,
+            from: floor.segments,
+            until: checkpoint.manifest.name.end,
+            tail: 0,
+        }
+    }
+
+    /// Leaves out the history that is pruned.
+    pub fn above(self, floor: Floor) -> Self {
+        Self {
+            from: self.from.max(floor.segments).min(self.until),
+            ..self
+        }
+    }
+
+    pub fn has_segment(&self, segment: &SegmentIndex) -> bool {
+        (self.from..self.until).contains(&segment.table.name.first)
+    }
 }
 
 /// What only saves work, and can be written at leisure.

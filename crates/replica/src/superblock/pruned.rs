@@ -2,17 +2,15 @@
 //!
 //! The floor is recorded before any file is removed, so this matters only if the superblock has
 //! been lost or put back to an older copy. Without it the missing files would look like damage, and
-//! the log would seem to end where the old superblock says, because the blocks that lead on from there
-//! are gone.
+//! the log would seem to end where the old superblock says, because the blocks that lead on from
+//! there are gone.
 
 use std::io;
 
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{FileName, Floor, Store, TableName};
 
-use super::State;
-use crate::apply::Gap;
-use crate::recovery::checkpoints_on_disk;
+use super::{Gap, State, checkpoints_on_disk};
 
 /// The end of the last epoch that a checkpoint calls archived, and whose files are gone. `files` is
 /// in order.
@@ -34,9 +32,10 @@ pub(crate) fn floor_on_disk(store: &Store, files: &[FileName], checkpoint: Check
         .map_or(Floor::default(), Epoch::floor_after)
 }
 
-/// Raises the floor of a recorded state to where the files show it to be. If the recorded checkpoint has gone too, the
-/// state moves on to the newest checkpoint on the disk, as it would to a peer's. A replica with all its history can
-/// replay that instead, so nothing is changed for one that has never pruned.
+/// Raises the floor of a recorded state to where the files show it to be. If the recorded
+/// checkpoint has gone too, the state moves on to the newest checkpoint on the disk, as it would to
+/// a peer's. A replica with all its history can replay that instead, so nothing is changed for one
+/// that has never pruned.
 pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Result<()> {
     let critical = &mut state.critical;
     let files = store.disk().list()?;

@@ -16,12 +16,11 @@ use mendlog_store::{
 };
 use mendlog_vsr::HardState;
 
+use super::origin::ledgers_in_log;
 use super::pruned::account_for_pruning;
-use super::{OpenError, State, Superblock};
-use crate::cluster::founding::ledgers_in_log;
+use super::{LogOrigin, OpenError, State, Superblock, checkpoints_on_disk};
 use crate::config::{FLUSH_ATTEMPTS, MAX_WRITE_BLOCKS};
-use crate::log::last_block;
-use crate::recovery::{LogOrigin, checkpoints_on_disk};
+use crate::walk::last_block;
 use crate::{Cluster, Founding};
 
 /// The most that a crash can leave beyond a certain head: one write, and this is the largest.

@@ -14,8 +14,16 @@ use super::{Critical, State, Superblock};
 use crate::config::SUPERBLOCK_CHECK_PERIOD;
 use crate::context::Context;
 use crate::job::{Finished, Purpose};
-use crate::log::Log;
 use crate::{Event, Lane, ScrubReport};
+
+/// What the writer must know about the log before it starts a write.
+#[derive(Clone, Copy)]
+pub(crate) struct LogActivity {
+    /// Whether a write to the log is in flight.
+    pub is_writing: bool,
+    /// Up to this block index, the log's files may hold damaged or leftover blocks beyond its head.
+    pub debris_end: u64,
+}
 
 /// Keeps the superblock on the disk up with the one that the replica would like to have.
 pub(crate) struct SuperblockWriter {
@@ -98,7 +106,7 @@ impl SuperblockWriter {
     /// If a power cut destroys a superblock in flight, the next start takes the head from the log,
     /// and that is exact only if the log ends cleanly. So no superblock is written while the log
     /// is, and one whose head has debris beyond it goes to the spares as well.
-    pub fn poll(&mut self, cx: &mut Context, wanted: State, log: &Log) {
+    pub fn poll(&mut self, cx: &mut Context, wanted: State, log: LogActivity) {
         if self.busy || !cx.due(self.not_before) {
             return;
         }
@@ -112,7 +120,7 @@ impl SuperblockWriter {
                 Finished::SuperblockChecked(writer, reading)
             });
         }
-        if log.is_writing() {
+        if log.is_writing {
             return;
         }
         let Some((state, change)) = self
@@ -121,7 +129,7 @@ impl SuperblockWriter {
         else {
             return;
         };
-        let change = if log.has_debris_beyond(state.head) {
+        let change = if state.head.blocks < log.debris_end {
             Change::Other
         } else {
             change

@@ -10,12 +10,12 @@ use std::sync::Arc;
 use mendlog_state::SegmentIndex;
 use mendlog_store::{BLOCK_SIZE, BlockRef, Damage, Store, Table, TableKind};
 
-use super::{Cause, Repairer};
-use crate::apply::CheckpointSet;
+use super::CheckpointSet;
 use crate::budget::TokenBudget;
 use crate::config::THROTTLED_STRIDE_BLOCKS;
 use crate::context::Context;
-use crate::job::Finished;
+use crate::job::{Finished, Payload};
+use crate::repair::{Cause, Repairer, StepId};
 use crate::{Lane, ScrubReport};
 
 /// Blocks whose hashes one thing vouches for.
@@ -83,19 +83,6 @@ impl ScanRange {
 }
 
 pub(crate) type Swept = Result<Vec<Damage>, Damage>;
-
-/// A step's number among all that this replica has made.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct StepId(pub(super) u64);
-
-impl StepId {
-    /// Numbers a job that is about to read the disk, so that what it finds can be put in order with
-    /// repairs.
-    pub fn next(cx: &mut Context) -> Self {
-        cx.steps += 1;
-        Self(cx.steps)
-    }
-}
 
 #[derive(Default)]
 pub(crate) struct Sweep {
@@ -232,7 +219,7 @@ impl Sweep {
                 ScanRange::check
             };
             cx.run(Lane::Background, "sweep", move |store| {
-                Finished::Swept(id, check(&piece, store, stride))
+                Finished::Swept(Payload::new((id, check(&piece, store, stride))))
             });
         }
     }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use mendlog_archive::Outage;
 use mendlog_base::Position;
-use mendlog_store::Address;
+
+use crate::ArchiveLoss;
 
 /// The state of the archive, as one replica sees it.
 #[derive(Clone, Debug, Default)]
@@ -23,22 +24,6 @@ pub struct ArchiveStatus {
     pub loss: Option<ArchiveLoss>,
     /// One for each configured bucket, in order.
     pub buckets: Vec<BucketStatus>,
-}
-
-/// Some entries of an archived epoch have no intact copy on any replica in reach or in any bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "some archived entries between positions {first} and {last} (epoch {epoch}; first missing: {block})"
-)]
-pub struct ArchiveLoss {
-    /// The epoch's number, from 0.
-    pub epoch: u32,
-    /// Its first position.
-    pub first: Position,
-    /// Its last position.
-    pub last: Position,
-    /// The first block that was found to be missing.
-    pub block: Address,
 }
 
 /// The state of one bucket.

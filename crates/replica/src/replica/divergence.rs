@@ -11,29 +11,18 @@
 //!
 //! This takes a moment, so safety does not rest on it alone: see `Ancestry` in [`log`](crate::log).
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head, Instant, ReplicaId, ReplicaSet};
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BlockRef, Store};
 use mendlog_vsr::BootId;
 
 use crate::apply::CheckpointSet;
 use crate::cluster::failure_detector::is_recent;
-use crate::cluster::gossip::Gossip;
 use crate::context::Context;
-use crate::job::Finished;
-use crate::log::{Log, last_block};
-use crate::message::Body;
+use crate::job::{Finished, Payload};
+use crate::log::Log;
+use crate::message::{Body, CommitHash, Gossip};
+use crate::walk::last_block;
 use crate::{Event, Lane, StopReason};
-
-/// The hash of one block of the sender's committed log, at the index where the receiver's commit
-/// point was.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct CommitHash {
-    boot: BootId,
-    index: u64,
-    /// `None` if the part of its history that has the hash is damaged, or has yet to be fetched.
-    hash: Option<Hash>,
-}
 
 /// One block of a peer's committed log, to be compared with ours.
 #[derive(Clone, Copy)]
@@ -274,7 +263,7 @@ impl Divergence {
             cx.run(Lane::Read, "look up hash", move |store| {
                 let names = segment.log_blocks(store, index..index + 1);
                 Finished::HashLookedUp(
-                    comparison,
+                    Payload::new(comparison),
                     names.ok().and_then(|names| names.first().copied()),
                 )
             });
@@ -310,10 +299,10 @@ impl Divergence {
                 segment.log_blocks(&archive, index..index + 1).ok()?.pop()
             };
             Finished::HashLookedUp(
-                Comparison {
+                Payload::new(Comparison {
                     is_pruned: true,
                     ..comparison
-                },
+                }),
                 look_up(),
             )
         });

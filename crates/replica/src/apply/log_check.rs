@@ -7,14 +7,14 @@
 use mendlog_base::{Hash, Head};
 use mendlog_store::BlockRef;
 
-use super::walk::ReadAhead;
-use super::{Tail, Walked, last_block, walk_back};
+use super::{CheckpointSet, StateMachineFinished};
 use crate::Lane;
-use crate::apply::CheckpointSet;
 use crate::config::MIN_STARTUP_CHECK_BLOCKS;
 use crate::context::Context;
-use crate::job::{Finished, Generation, StateMachineFinished};
+use crate::job::Generation;
+use crate::log::Tail;
 use crate::repair::{Cause, Repairer};
+use crate::walk::{ReadAhead, Walked, last_block, walk_back};
 
 pub(crate) struct Check {
     next: BlockRef,
@@ -70,12 +70,8 @@ impl Check {
         self.running = true;
         let (next, count) = (self.next, self.left.min(cx.tuning.window_blocks));
         cx.run(Lane::Background, "check log", move |store| {
-            Finished::StateMachine(
-                generation,
-                StateMachineFinished::LogChecked(walk_back(store, next, count, |block| {
-                    block.hash()
-                })),
-            )
+            StateMachineFinished::LogChecked(walk_back(store, next, count, |block| block.hash()))
+                .into_finished(generation)
         });
     }
 

@@ -8,10 +8,17 @@ use std::io;
 
 use bytes::Bytes;
 use mendlog_base::View;
-use mendlog_store::{BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock};
+use mendlog_state::{Checkpoint, Manifest};
+use mendlog_store::{
+    BLOCK_SIZE, Block, Disk, FileName, Geometry, LedgerId, LogBlock, Store, TableKind,
+};
 
 use crate::Founding;
-use crate::cluster::founding::ledgers_in_log;
+
+/// How many log files, and how many blocks of each, are read to learn whose log a disk without a
+/// superblock holds. One block would not do, as it could be a misdirected one.
+const SAMPLED_FILES: usize = 8;
+const SAMPLED_BLOCKS: u64 = 8;
 
 /// Log blocks in one read, which is a megabyte.
 const STRIDE: usize = 256;
@@ -119,4 +126,42 @@ impl LogOrigin {
         let was_left_out = self.marked_generation.max(logged_generation) < founding.generation();
         !self.ledgers.is_empty() && (!self.ledgers.contains(&founding.ledger) || was_left_out)
     }
+}
+
+/// The ledgers whose blocks are in a sample of a disk's log. It is for a disk whose superblock is
+/// lost, which must not be overwritten by another founding just because it cannot say which it
+/// belongs to.
+///
+/// If it finds none, and some reads failed, it also names one of those.
+pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<(Vec<LedgerId>, Option<String>)> {
+    let mut ledgers = Vec::new();
+    let mut failure = None;
+    let files = disk
+        .list()?
+        .into_iter()
+        .filter(|file| matches!(file, FileName::LogFile(_)));
+    for file in files.take(SAMPLED_FILES) {
+        for index in 0..SAMPLED_BLOCKS {
+            match disk.read(file, index, 1) {
+                Ok(bytes) => ledgers.extend(Block::verify(bytes).map(|block| block.ledger())),
+                Err(error) => {
+                    disk.check_access(file)?;
+                    failure = Some(format!("cannot read {file}: {error}"));
+                }
+            }
+        }
+    }
+    let failure = failure.filter(|_| ledgers.is_empty());
+    Ok((ledgers, failure))
+}
+
+/// The checkpoints whose manifests are intact, newest first.
+pub(crate) fn checkpoints_on_disk(
+    store: &Store,
+    files: &[FileName],
+) -> impl Iterator<Item = Checkpoint> {
+    files.iter().rev().filter_map(|file| match *file {
+        FileName::Table(name) if name.kind == TableKind::Manifest => Manifest::find(store, name),
+        _ => None,
+    })
 }

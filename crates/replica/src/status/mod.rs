@@ -1,12 +1,16 @@
 //! A replica's own account of its condition.
 
+mod archive;
+
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
 use mendlog_state::HoldCounts;
 
-use crate::{ArchiveStatus, DurationHistogram, Founding, ReasonCounts, StopReason};
+pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
+
+use crate::{DurationHistogram, Founding, ReasonCounts, StopReason};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {

@@ -3,12 +3,12 @@
 use mendlog_base::Instant;
 use mendlog_store::{Address, BLOCK_SIZE};
 
-use super::{Repairer, ScanRange, StepId, Sweep, Swept};
-use crate::apply::CheckpointSet;
+use crate::apply::{CheckpointSet, ScanRange, Sweep, Swept};
 use crate::budget::{Budget, TokenBudget};
 use crate::config::{MAX_NEARBY_SCRUB_BLOCKS, MAX_SCRUB_JOBS};
 use crate::context::Context;
 use crate::log::Log;
+use crate::repair::{Repairer, StepId};
 use crate::superblock::SuperblockWriter;
 use crate::{CallToken, Effect, Reply, ScrubReport};
 

@@ -1,20 +1,22 @@
 //! What replicas send one another, and the one place where a peer's bytes become a message.
 
+mod gossip;
+
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::Request;
 use mendlog_state::Receipt;
 use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::BootId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::cluster::divergence::CommitHash;
-use crate::cluster::founding::Announcement;
-use crate::cluster::gossip::Gossip;
-use crate::request::{CallId, SlotList};
+pub(crate) use gossip::{
+    Alarms, ArchiveGossip, BucketGossip, ClockSample, Gossip, LogEnd, Ping, WantedTimeouts,
+};
+
 use crate::{Founding, Rejection};
 
 /// What one replica sends another.
@@ -123,6 +125,46 @@ pub(crate) struct Blocks {
     /// For each block that is not intact here, what is in its place and its ancestors', by index.
     pub damaged_copies: Vec<(BlockRef, Vec<(u64, Bytes)>)>,
 }
+
+/// What a replica says of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Claim {
+    /// It belongs to no founding, and may have lost one's data, so it cannot help to found another.
+    Empty,
+    Formatted,
+    Proposed(Founding),
+    Member(Founding),
+}
+
+/// Sent to every peer by a replica on standby. A running replica sends one in reply, or to verify a
+/// process.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Announcement {
+    pub claim: Claim,
+    /// The receiver's boot ID, as the sender last heard it. It shows that the claim was made after
+    /// the receiver started, and is not a delayed message from the time when the cluster was really
+    /// founded.
+    pub echo: Option<BootId>,
+    /// Whether the receiver should send its own announcement back.
+    pub wants_reply: bool,
+}
+
+/// The hash of one block of the sender's committed log, at the index where the receiver's commit
+/// point was.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CommitHash {
+    pub boot: BootId,
+    pub index: u64,
+    /// `None` if the part of its history that has the hash is damaged, or has yet to be fetched.
+    pub hash: Option<Hash>,
+}
+
+/// A call's number at its frontend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CallId(pub u64);
+
+/// For some of a batch's requests: which it is, and the call that waits for it.
+pub(crate) type SlotList = Vec<(u32, CallId)>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("not a message of this cluster")]

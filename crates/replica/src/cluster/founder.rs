@@ -23,161 +23,23 @@
 //! [`Founder`] only decides. `replica/standby.rs` applies its decisions, and keeps the rest of the
 //! replica idle until it may run.
 
-use std::{fmt, io};
-
-use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Instant, ReplicaId, ReplicaSet, View};
-use mendlog_store::{Block, Disk, FileName, LedgerId};
+use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
 use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
-use crate::message::Body;
-use crate::recovery::LogOrigin;
-use crate::{Event, Message, StopReason};
+use crate::founding::Membership;
+use crate::message::{Announcement, Body, Claim};
+use crate::superblock::LogOrigin;
+use crate::{Event, Founding, Message, StopReason};
 
 /// The replica that draws the identity of a new founding.
 const PROPOSER: ReplicaId = ReplicaId(0);
 
-/// How many log files, and how many blocks of each, are read to learn whose log a disk without a
-/// superblock holds. One block would not do, as it could be a misdirected one.
-const SAMPLED_FILES: usize = 8;
-const SAMPLED_BLOCKS: u64 = 8;
-
 /// How many verified processes are remembered for each peer. With only one, a delayed announcement
 /// from a process that has since restarted would shut its successor out for a round trip.
 const VERIFIED_BOOTS: usize = 4;
-
-/// The low bits of an incarnation name the plan that made it. The rest count recoveries.
-const PLAN_BITS: u32 = 48;
-
-/// The highest of those bits is set for a rehearsal, and for all that descends from one.
-const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
-
-/// Each recovery moves the view to the next multiple of this, so the view in a block's stamp shows
-/// whether it was ordered before or after. Ten view changes a second would take three years to use
-/// so many.
-const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
-
-/// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Founding {
-    /// Stamps every block, and never changes.
-    pub ledger: LedgerId,
-    /// 0 when the cluster is first founded. A cluster that is recovered, or restored from a copy,
-    /// keeps the ledger ID, so that the blocks stay valid, and takes another incarnation.
-    pub incarnation: u64,
-}
-
-impl Founding {
-    /// A new identity, made from the randomness of a boot ID.
-    fn draw(boot: BootId) -> Self {
-        let ledger = Hash::of(&boot.0.to_le_bytes())
-            .short()
-            .max(LedgerId::NONE.0 + 1);
-        Self {
-            ledger: LedgerId(ledger),
-            incarnation: 0,
-        }
-    }
-
-    /// The identity of a ledger after a recovery. `plan` tells it from any other of the same
-    /// `generation`.
-    pub(crate) fn recovered(
-        ledger: LedgerId,
-        generation: u64,
-        plan: u64,
-        is_rehearsal: bool,
-    ) -> Self {
-        let plan =
-            plan >> (u64::BITS - PLAN_BITS + 1) | if is_rehearsal { REHEARSAL_BIT } else { 0 };
-        Self {
-            ledger,
-            incarnation: generation << PLAN_BITS | plan,
-        }
-    }
-
-    /// Whether this is a copy that was restored for a drill, beside the real ledger.
-    pub fn is_rehearsal(self) -> bool {
-        self.incarnation & REHEARSAL_BIT != 0
-    }
-
-    /// How many recoveries the ledger has been through.
-    pub fn generation(self) -> u64 {
-        self.incarnation >> PLAN_BITS
-    }
-
-    /// The view that this incarnation's log started from. Its replicas start only later ones.
-    pub fn first_view(self) -> View {
-        View(self.generation() * VIEWS_PER_GENERATION)
-    }
-
-    /// The [`generation`](Self::generation) that a view belongs to.
-    pub(crate) fn generation_of(view: View) -> u64 {
-        view.0 / VIEWS_PER_GENERATION
-    }
-}
-
-impl fmt::Display for Founding {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self.incarnation {
-            0 => write!(f, "{}", self.ledger),
-            incarnation => write!(f, "{}-{incarnation:x}", self.ledger),
-        }
-    }
-}
-
-/// How far a replica has got in joining a founding. It is kept in the superblock.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Membership {
-    /// The disk is newly formatted, or empty.
-    #[default]
-    None,
-    /// It has seen that no replica belonged to any founding, and has agreed to this one.
-    Proposed(Founding),
-    /// Final.
-    Member(Founding),
-}
-
-impl Membership {
-    /// The founding that it is a member of.
-    pub fn founding(self) -> Option<Founding> {
-        if let Self::Member(founding) = self {
-            Some(founding)
-        } else {
-            None
-        }
-    }
-
-    /// The ID that its blocks carry.
-    pub fn ledger(self) -> LedgerId {
-        self.founding()
-            .map_or(LedgerId::NONE, |founding| founding.ledger)
-    }
-}
-
-/// What a replica says of its own disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) enum Claim {
-    /// It belongs to no founding, and may have lost one's data, so it cannot help to found another.
-    Empty,
-    Formatted,
-    Proposed(Founding),
-    Member(Founding),
-}
-
-/// Sent to every peer by a replica on standby. A running replica sends one in reply, or to verify a
-/// process.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Announcement {
-    claim: Claim,
-    /// The receiver's boot ID, as the sender last heard it. It shows that the claim was made after
-    /// the receiver started, and is not a delayed message from the time when the cluster was really
-    /// founded.
-    echo: Option<BootId>,
-    /// Whether the receiver should send its own announcement back.
-    wants_reply: bool,
-}
 
 /// What [`Founder::poll`] has decided.
 pub(crate) enum Decision {
@@ -580,31 +442,4 @@ impl Founder {
             }),
         );
     }
-}
-
-/// The ledgers whose blocks are in a sample of a disk's log. It is for a disk whose superblock is
-/// lost, which must not be overwritten by another founding just because it cannot say which it
-/// belongs to.
-///
-/// If it finds none, and some reads failed, it also names one of those.
-pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<(Vec<LedgerId>, Option<String>)> {
-    let mut ledgers = Vec::new();
-    let mut failure = None;
-    let files = disk
-        .list()?
-        .into_iter()
-        .filter(|file| matches!(file, FileName::LogFile(_)));
-    for file in files.take(SAMPLED_FILES) {
-        for index in 0..SAMPLED_BLOCKS {
-            match disk.read(file, index, 1) {
-                Ok(bytes) => ledgers.extend(Block::verify(bytes).map(|block| block.ledger())),
-                Err(error) => {
-                    disk.check_access(file)?;
-                    failure = Some(format!("cannot read {file}: {error}"));
-                }
-            }
-        }
-    }
-    let failure = failure.filter(|_| ledgers.is_empty());
-    Ok((ledgers, failure))
 }

@@ -1,0 +1,121 @@
+//! The identity of a cluster's ledger (rule 16).
+//!
+//! A cluster's name does not identify its ledger, since a rehearsal or a staging cluster may have
+//! had the same name. So each time a cluster is *founded*, it gets a random [`Founding`], which is
+//! stored in the superblock and sent in every message. `cluster/founder.rs` runs the protocol that
+//! founds a cluster or joins one.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_base::{Hash, View};
+use mendlog_store::LedgerId;
+use mendlog_vsr::BootId;
+
+/// The low bits of an incarnation name the plan that made it. The rest count recoveries.
+const PLAN_BITS: u32 = 48;
+
+/// The highest of those bits is set for a rehearsal, and for all that descends from one.
+const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
+
+/// Each recovery moves the view to the next multiple of this, so the view in a block's stamp shows
+/// whether it was ordered before or after. Ten view changes a second would take three years to use
+/// so many.
+const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
+
+/// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Founding {
+    /// Stamps every block, and never changes.
+    pub ledger: LedgerId,
+    /// 0 when the cluster is first founded. A cluster that is recovered, or restored from a copy,
+    /// keeps the ledger ID, so that the blocks stay valid, and takes another incarnation.
+    pub incarnation: u64,
+}
+
+impl Founding {
+    /// A new identity, made from the randomness of a boot ID.
+    pub(crate) fn draw(boot: BootId) -> Self {
+        let ledger = Hash::of(&boot.0.to_le_bytes())
+            .short()
+            .max(LedgerId::NONE.0 + 1);
+        Self {
+            ledger: LedgerId(ledger),
+            incarnation: 0,
+        }
+    }
+
+    /// The identity of a ledger after a recovery. `plan` tells it from any other of the same
+    /// `generation`.
+    pub(crate) fn recovered(
+        ledger: LedgerId,
+        generation: u64,
+        plan: u64,
+        is_rehearsal: bool,
+    ) -> Self {
+        let plan =
+            plan >> (u64::BITS - PLAN_BITS + 1) | if is_rehearsal { REHEARSAL_BIT } else { 0 };
+        Self {
+            ledger,
+            incarnation: generation << PLAN_BITS | plan,
+        }
+    }
+
+    /// Whether this is a copy that was restored for a drill, beside the real ledger.
+    pub fn is_rehearsal(self) -> bool {
+        self.incarnation & REHEARSAL_BIT != 0
+    }
+
+    /// How many recoveries the ledger has been through.
+    pub fn generation(self) -> u64 {
+        self.incarnation >> PLAN_BITS
+    }
+
+    /// The view that this incarnation's log started from. Its replicas start only later ones.
+    pub fn first_view(self) -> View {
+        View(self.generation() * VIEWS_PER_GENERATION)
+    }
+
+    /// The [`generation`](Self::generation) that a view belongs to.
+    pub(crate) fn generation_of(view: View) -> u64 {
+        view.0 / VIEWS_PER_GENERATION
+    }
+}
+
+impl fmt::Display for Founding {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self.incarnation {
+            0 => write!(f, "{}", self.ledger),
+            incarnation => write!(f, "{}-{incarnation:x}", self.ledger),
+        }
+    }
+}
+
+/// How far a replica has got in joining a founding. It is kept in the superblock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Membership {
+    /// The disk is newly formatted, or empty.
+    #[default]
+    None,
+    /// It has seen that no replica belonged to any founding, and has agreed to this one.
+    Proposed(Founding),
+    /// Final.
+    Member(Founding),
+}
+
+impl Membership {
+    /// The founding that it is a member of.
+    pub fn founding(self) -> Option<Founding> {
+        if let Self::Member(founding) = self {
+            Some(founding)
+        } else {
+            None
+        }
+    }
+
+    /// The ID that its blocks carry.
+    pub fn ledger(self) -> LedgerId {
+        self.founding()
+            .map_or(LedgerId::NONE, |founding| founding.ledger)
+    }
+}

@@ -1,0 +1,152 @@
+//! The contents of the gossip that each replica sends to every peer ten times a second.
+//! `cluster/gossip.rs` sends it and keeps the latest from each peer.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mendlog_archive::BucketId;
+use mendlog_base::{Head, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_state::Checkpoint;
+use mendlog_store::Address;
+use mendlog_vsr::{BootId, TrustLevel};
+
+use crate::{ArchiveConfig, Role};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Gossip {
+    pub boot: BootId,
+    pub view: View,
+    pub role: Role,
+    pub trust_level: TrustLevel,
+    pub alarms: Alarms,
+    /// The peers that it is in touch with.
+    pub hears: ReplicaSet,
+    /// The peers whose committed log it has found to differ from its own.
+    pub diverged: ReplicaSet,
+    pub commit: Head,
+    /// Its log view, and the blocks in its log, by which a view change would rank it.
+    pub rank: (View, u64),
+    /// Whether a view has shown that its committed log has not forked.
+    pub may_be_copied: bool,
+    pub applied: Position,
+    /// The checkpoints that it holds whole, newest first, and how much must be read to load the
+    /// newest.
+    pub checkpoints: [Option<Checkpoint>; 2],
+    pub load_blocks: u64,
+    /// How many epochs it has pruned.
+    pub pruned_epochs: u32,
+    pub damaged_blocks: u64,
+    pub missing_blocks: u64,
+    pub clock_sample: ClockSample,
+    /// From a primary, the longest that a batch has lately taken to be answered.
+    pub latency_micros: u64,
+    /// How long it would wait for a silent peer.
+    pub timeouts: WantedTimeouts,
+    pub archive: ArchiveGossip,
+}
+
+/// The news that is sent at once when it changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Alarms {
+    /// It can get no intact copy of a committed entry.
+    pub lost: bool,
+    /// No replica that it can reach has a committed entry, and it is waiting for the archive to
+    /// answer.
+    pub awaiting_archive: bool,
+    /// It has found archived entries to be lost, and the operator has not accepted that.
+    pub archive_lost: bool,
+    pub full: bool,
+    /// It is replaying the log to make a block that nobody has.
+    pub recomputing: bool,
+    /// The segments in the checkpoint that it is fetching, which peers should keep until it has.
+    pub fetching: Option<u32>,
+    /// It would make a poor primary.
+    pub unfit_to_lead: bool,
+    /// It is loading its state machine after a start, and will not stand for a view until it has.
+    pub loading: bool,
+}
+
+impl Alarms {
+    /// Whether it needs an entry that none of the replicas in its reach has.
+    pub fn lacks_entries(&self) -> bool {
+        self.lost || self.awaiting_archive
+    }
+}
+
+/// What a replica says of its clock, in its gossip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ClockSample {
+    pub ping: Ping,
+    pub wall: Timestamp,
+    /// The last ping from each peer, and the time by this clock when it came.
+    pub echoes: [Option<(Ping, Timestamp)>; ReplicaId::LIMIT as usize],
+}
+
+/// A moment on its sender's monotonic clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Ping {
+    pub boot: BootId,
+    pub sent: u64,
+}
+
+/// The waits that one replica asks for in its gossip, in microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct WantedTimeouts {
+    /// From the silences of its peers. It is honoured once a majority cannot be had without those
+    /// that ask.
+    pub as_observer: u64,
+    /// From what only a primary can measure: how quickly a majority answers. One replica is enough
+    /// to ask.
+    pub as_primary: u64,
+}
+
+/// What a replica tells its peers about the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ArchiveGossip {
+    /// How many buckets it has been given.
+    pub configured: u8,
+    /// Those whose identity it knows.
+    pub buckets: [Option<BucketGossip>; ArchiveConfig::MAX_BUCKETS],
+    /// How many epochs it sees as read back in all of them.
+    pub verified_epochs: u32,
+    /// A block that it has deleted and cannot find in any bucket, with its epoch.
+    pub missing: Option<(u32, Address)>,
+}
+
+/// What a replica says about one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BucketGossip {
+    pub id: BucketId,
+    /// How far it knows the bucket's log to go.
+    pub log_end: LogEnd,
+    /// Whether it can take its turn: it has the data, and its calls to the bucket succeed promptly.
+    pub is_fit: bool,
+    /// The seal that it is making progress towards writing, by its number of epochs.
+    pub sealing: Option<u32>,
+    /// Likewise the seal that it is reading back.
+    pub reading: Option<u32>,
+    /// How many seals and read-back statements it has written. A change tells its peers to list
+    /// them again.
+    pub markers: u32,
+}
+
+/// How far a bucket's log goes without a hole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct LogEnd {
+    /// The index of the first block that it lacks.
+    pub blocks: u64,
+    /// The last entry that it has. This and the time are only for the status, and may be
+    /// understated.
+    pub position: Position,
+    /// No entry that it lacks is older than this.
+    pub time: Timestamp,
+}
+
+impl LogEnd {
+    /// A log that goes up to this head.
+    pub fn at(head: Head) -> Self {
+        Self {
+            blocks: head.blocks,
+            position: head.position,
+            time: head.time,
+        }
+    }
+}
