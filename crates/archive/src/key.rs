@@ -1,7 +1,7 @@
 //! The keys of the archive's objects.
 //!
 //! ```text
-//! identity                                     whose bucket this is
+//! mendlog-identity                             whose bucket this is
 //! incarnations/L-I                             where incarnation I of ledger L came from
 //! incarnations/L-I-superseded                  a restore has replaced it
 //! incarnations/L-I-plan                        the plan of the restore that made it
@@ -20,7 +20,7 @@ use std::ops::Range;
 use mendlog_base::{Hash, ReplicaId};
 use mendlog_store::{Address, Block, FileName, Geometry, LedgerId};
 
-pub(crate) const IDENTITY: &str = "identity";
+pub(crate) const IDENTITY: &str = "mendlog-identity";
 pub(crate) const INCARNATIONS: &str = "incarnations/";
 const SUPERSEDED: &str = "-superseded";
 const READ_BY: &str = "-read-by-";

@@ -84,7 +84,6 @@ impl Identity {
         }
         let mode = match error {
             MetadataError::Absent => PutMode::Create,
-            _ if known.is_empty() => return Err(error.clone().into()),
             _ => PutMode::Overwrite,
         };
         match bucket.put(key::IDENTITY, encode(self), mode) {

@@ -383,6 +383,36 @@ impl Tuning {
     }
 }
 
+/// The archive. See `docs/design/archive.md`.
+impl Tuning {
+    /// How long each replica in rank waits for the one before to start sealing or reading back an
+    /// epoch. That one must first hear of the need, list the bucket and say that it has begun.
+    pub(crate) fn pass_takeover(&self) -> Duration {
+        self.gossip_period() * 8
+    }
+
+    /// The least time between two checks for a block that a read or a peer could not find.
+    pub(crate) fn archive_inspection_period(&self) -> Duration {
+        self.gossip_period() * 4
+    }
+
+    /// How long the repair of a log block waits for the buckets before it tries splicing.
+    pub(crate) fn archive_wait_for_log(&self) -> Duration {
+        self.timeout * 4
+    }
+
+    /// Likewise for a table's block. It is shorter, since a table can be recomputed.
+    pub(crate) fn archive_wait_for_table(&self) -> Duration {
+        self.timeout
+    }
+
+    /// How long a replica rests after scrubbing this share of the archive. Between them, the
+    /// replicas then cover a small archive once in a scrub period.
+    pub(crate) fn archive_scrub_rest(&self, share: f64, replicas: usize) -> Duration {
+        self.scrub_period.mul_f64(share * replicas as f64)
+    }
+}
+
 /// Requests. See `docs/design/flow-control.md`.
 impl Tuning {
     /// A replica may have in flight to the primary as many transfers as were answered in this time.
@@ -631,6 +661,96 @@ pub(crate) const MAX_INFLIGHT_DUPLICATES: usize = 8;
 /// For how many batches a frontend remembers where its writes are. If its state machine is further
 /// behind, the primary answers sooner anyway.
 pub(crate) const MAX_TRACKED_BATCHES: usize = 256;
+
+// The archive. See `docs/design/archive.md`.
+
+/// How often the archive's work is reconsidered when no job has finished. It is short beside the
+/// upload period, and keeps this module off the path of each commit.
+pub(crate) const ARCHIVE_REVIEW_PERIOD: Duration = Duration::from_millis(40);
+
+/// The cache of the store that reads through to the buckets: 32 MiB. It mostly serves old reads.
+pub(crate) const ARCHIVE_CACHE_BLOCKS: usize = 8192;
+
+/// The most samples that are kept. Beyond this, neighbors are merged, which can only overstate a
+/// wait.
+pub(crate) const MAX_BACKLOG_SAMPLES: usize = 256;
+
+/// How long a committed block waits for others to share its object. With three replicas failing in
+/// a row, the fourth still starts within 1.3 s, which leaves time to keep the archive within 2 s of
+/// the log.
+pub(crate) const UPLOAD_PERIOD: Duration = Duration::from_millis(400);
+
+/// The least that each rank waits for the one before, on top of the time that gossip takes.
+pub(crate) const MIN_UPLOAD_TAKEOVER: Duration = Duration::from_millis(200);
+
+/// How long one replica's turn lasts, by the log's time. A handover may duplicate an object, so it
+/// should be rare.
+pub(crate) const UPLOAD_TURN: Duration = Duration::from_secs(15);
+
+/// Objects in flight to one bucket. At 100 ms each, this moves 120 MB a second, four times the
+/// log's highest rate.
+pub(crate) const MAX_LOG_UPLOADS: usize = 3;
+
+/// How many replicas must read an epoch back, if the cluster has so many.
+pub(crate) const EPOCH_READERS: usize = 2;
+
+/// The wait after a failed step grows by this much each time, up to [`MAX_PASS_RETRY_WAIT`].
+pub(crate) const PASS_RETRY_STEP: Duration = Duration::from_millis(250);
+
+/// The longest wait between two tries.
+pub(crate) const MAX_PASS_RETRY_WAIT: Duration = Duration::from_secs(2);
+
+/// How many times in a row every bucket must say that it lacks a block before it is believed. One
+/// listing may be stale. The tries take about four seconds, in which a peer that still has the
+/// block can put it back.
+pub(crate) const CONCLUSIVE_TRIES: u32 = 6;
+
+/// A pass that has not completed a step for this long lets other replicas take over.
+pub(crate) const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Steps in flight for sealing, and as many for reading back. The scrub has one.
+pub(crate) const MAX_PASS_STEPS: usize = 3;
+
+/// A bucket that is more than this many epochs behind does not get every base checkpoint, so that
+/// it can catch up.
+pub(crate) const SEAL_ALL_WITHIN: u32 = 4;
+
+/// What the whole cluster may read from each bucket to scrub it, in bytes a second. That is 2 TB a
+/// day.
+pub(crate) const ARCHIVE_SCRUB_RATE: f64 = 24e6;
+
+/// How often a bucket is probed. This bounds how long a superseded cluster runs on. Each probe is
+/// three requests.
+pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
+
+/// How often a probe also lists the log since the last seal, to notice objects that have gone. The
+/// replicas' timers differ, so the cluster does it several times as often.
+pub(crate) const LOG_RELIST_PERIOD: Duration = Duration::from_secs(60);
+
+/// A probe that takes longer than this shows that the bucket is hanging, long before the call
+/// itself gives up.
+pub(crate) const BUCKET_HANG_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// The wait after a failure grows by this much each time, up to [`MAX_BUCKET_RETRY_WAIT`].
+pub(crate) const BUCKET_RETRY_STEP: Duration = Duration::from_millis(100);
+
+/// The longest wait between two tries.
+pub(crate) const MAX_BUCKET_RETRY_WAIT: Duration = Duration::from_secs(1);
+
+/// After so many failures in a row, a bucket is reported as failing. Single errors are normal for
+/// an object store.
+pub(crate) const BUCKET_FAILURES_TO_REPORT: u32 = 2;
+
+/// If so many listings in a row lack a seal that was there, it is gone, and the listings are not
+/// merely stale.
+pub(crate) const SEAL_OMISSIONS_TO_RESET: u32 = 4;
+
+/// The most blocks in one job.
+pub(crate) const MAX_ARCHIVE_FETCH_BLOCKS: usize = 256;
+
+/// A block that stays wanted is asked for no more often than this, since each search is several
+/// requests.
+pub(crate) const ARCHIVE_FETCH_PERIOD: Duration = Duration::from_secs(1);
 
 // Repair, state transfer and scrubbing.
 

@@ -130,6 +130,30 @@ pub enum Fault {
     GarbledMessage,
     /// A client misses the reply to a write, and retries.
     LostReply,
+    /// Some replicas' calls to a bucket hang until they time out.
+    HungBucket,
+    /// A bucket is unreachable, refuses the key, or is full.
+    BucketOutage,
+    /// A bucket acknowledges some puts and stores nothing.
+    LostPut,
+    /// A bucket stores wrong bytes for some puts.
+    GarbledPut,
+    /// Some puts succeed and return an error.
+    UnacknowledgedPut,
+    /// A bucket returns wrong bytes for some gets.
+    GarbledGet,
+    /// A bucket sometimes denies having an object that it has.
+    FalseNotFound,
+    /// Some of a bucket's listings leave out keys.
+    StaleList,
+    /// A bucket loses all its objects.
+    EmptiedBucket,
+    /// A bucket holds another ledger when the cluster starts.
+    ForeignBucket,
+    /// A bucket loses some objects.
+    LostObject,
+    /// A bit flips in some of a bucket's objects.
+    CorruptObject,
 }
 
 /// A coverage mark: something that a cluster was seen to detect, repair or do.
@@ -288,6 +312,12 @@ pub enum Mark {
     BucketRefilled,
     /// A replica had to wait for the archive.
     AwaitedArchive,
+    /// A block that no peer had was fetched from the archive.
+    RepairedFromArchive,
+    /// A replica raised its floor.
+    HistoryPruned,
+    /// A read or a late retry was answered from the archive.
+    OldReadAnswered,
 }
 
 impl Mark {
@@ -326,6 +356,7 @@ impl Mark {
             Event::CaughtUp(_) => Self::HistoryFetched,
             Event::WriteFailed(_) => Self::WriteFailureSeen,
             Event::BucketRepaired { .. } => Self::BucketRepaired,
+            Event::Pruned { .. } => Self::HistoryPruned,
             Event::BucketEmptied(_) => Self::BucketRefilled,
             Event::AwaitingArchive(_) => Self::AwaitedArchive,
             Event::DiskFull => Self::FullDiskSeen,

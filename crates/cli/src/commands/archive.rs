@@ -1,15 +1,18 @@
-//! `mendlog archive verify`: reads the archive back, and can replay it.
+//! `mendlog archive`: `verify` reads the archive back and can replay it, and `accept-loss` lets a
+//! cluster go on without archived entries that are lost.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_archive::Bucket;
 use mendlog_base::{Head, Position};
+use mendlog_client::Control;
 use mendlog_replica::restore::{ArchiveCheck, Checked, Replay};
 use mendlog_server::FileDisk;
 use serde_json::json;
 
 use crate::archive::{ArchiveFlags, Progress, explain};
+use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::{data, signals};
@@ -17,7 +20,7 @@ use crate::{data, signals};
 /// The most stretches of damage that are listed for one epoch.
 const MAX_LISTED: usize = 10;
 
-/// Check the archive
+/// Check the archive, or accept that some of it is lost
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -27,6 +30,38 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Verify(Verify),
+    AcceptLoss(AcceptLoss),
+}
+
+/// Let writes go on although some archived entries are lost; only the operator may
+///
+/// Use it when `mendlog status` says that no replica and no store has some entries, and no copy can
+/// be put back. The decision is logged and cannot be undone. Balances are not affected, but reads
+/// of the lost entries fail with DATA_LOSS, and so do late retries of their requests.
+#[derive(clap::Args)]
+struct AcceptLoss {
+    /// Accept losses in the first N epochs; the status gives the number
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    epochs: u32,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl AcceptLoss {
+    async fn run(self) -> Result {
+        let epochs = self.epochs;
+        let control = Control::AcceptArchiveLoss { epochs };
+        let receipts = self.cluster.client()?.apply_controls(vec![control]).await?;
+        let position = receipts.all_accepted()?;
+        self.format
+            .print_one(&json!({"epochs": epochs, "position": position}), || {
+                format!(
+                    "Accepted losses in the first {epochs} archived epochs, at position {position}."
+                )
+            })
+    }
 }
 
 /// Read back everything in each store, and check it against its hashes
@@ -61,11 +96,14 @@ struct Verify {
     format: Format,
 }
 
-pub async fn run(
-    Args {
-        action: Action::Verify(args),
-    }: Args,
-) -> Result {
+pub async fn run(args: Args) -> Result {
+    match args.action {
+        Action::Verify(args) => verify(args).await,
+        Action::AcceptLoss(args) => args.run().await,
+    }
+}
+
+async fn verify(args: Verify) -> Result {
     let stop = signals::stop()?;
     let parent = args.scratch.clone().unwrap_or_else(std::env::temp_dir);
     let scratch = args.replay.then(|| {

@@ -6,11 +6,8 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, Timestamp};
 
+use crate::config::MAX_BACKLOG_SAMPLES;
 use crate::message::LogEnd;
-
-/// The most samples that are kept. Beyond this, neighbors are merged, which can only overstate a
-/// wait.
-const MAX_SAMPLES: usize = 256;
 
 /// A bounded history of the commit point.
 #[derive(Default)]
@@ -36,7 +33,7 @@ impl Backlog {
         while self.samples.len() > 1 && self.samples[0].1.blocks <= uploaded_blocks {
             self.samples.pop_front();
         }
-        if self.samples.len() > MAX_SAMPLES {
+        if self.samples.len() > MAX_BACKLOG_SAMPLES {
             let pairs = self.samples.make_contiguous().chunks(2);
             self.samples = pairs
                 .map(|pair| (pair[0].0, pair[pair.len() - 1].1))

@@ -17,21 +17,9 @@ use super::backlog::Backlog;
 use super::task::Failure;
 use super::turns::Team;
 use super::{Pacer, Surroundings};
+use crate::config::{MAX_LOG_UPLOADS, MIN_UPLOAD_TAKEOVER, UPLOAD_PERIOD, UPLOAD_TURN};
 use crate::context::Context;
 use crate::message::LogEnd;
-
-/// How long a committed block waits for others to share its object. With three replicas failing in
-/// a row, the fourth still starts within 1.3 s, which leaves time to keep the archive within 2 s of
-/// the log.
-const UPLOAD_PERIOD: Duration = Duration::from_millis(400);
-/// The least that each rank waits for the one before, on top of the time that gossip takes.
-const MIN_PATIENCE: Duration = Duration::from_millis(200);
-/// How long one replica's turn lasts, by the log's time. A handover may duplicate an object, so it
-/// should be rare.
-const TURN: Duration = Duration::from_secs(15);
-/// Objects in flight to one bucket. At 100 ms each, this moves 120 MB a second, four times the
-/// log's highest rate.
-const MAX_PUTS: usize = 3;
 
 /// The state of one bucket's log, and this replica's uploads to it.
 #[derive(Default)]
@@ -115,7 +103,7 @@ impl LogUpload {
     /// How long to give another replica. It grows with the latency, or else a bucket that is slow
     /// for everyone would be sent each block by all of them.
     fn patience(&self, cx: &Context) -> Duration {
-        cx.tuning.gossip_period() + MIN_PATIENCE.max(self.latency * 2)
+        cx.tuning.gossip_period() + MIN_UPLOAD_TAKEOVER.max(self.latency * 2)
     }
 
     /// The next object that this replica should upload now, if any. The caller must start it, and
@@ -130,12 +118,15 @@ impl LogUpload {
         running: usize,
     ) -> Option<Upload> {
         let commit = backlog.commit();
-        let rank = team.rank(commit.time.0 / TURN.as_nanos() as u64, ReplicaSet::NONE);
+        let rank = team.rank(
+            commit.time.0 / UPLOAD_TURN.as_nanos() as u64,
+            ReplicaSet::NONE,
+        );
         let stalled_since = self
             .advanced_at
             .max(backlog.waiting_since(self.end.blocks)? + UPLOAD_PERIOD);
         let is_our_turn = rank == 0 || cx.now >= stalled_since + self.patience(cx) * rank;
-        if !is_our_turn || running.max(self.puts.len()) >= MAX_PUTS {
+        if !is_our_turn || running.max(self.puts.len()) >= MAX_LOG_UPLOADS {
             return None;
         }
 
@@ -148,7 +139,7 @@ impl LogUpload {
         }
         let upload = Upload::find(around, free.start..limit.min(commit.blocks))?;
         let blocks = upload.blocks();
-        let is_catching_up = commit.blocks - blocks.end > part * MAX_PUTS as u64;
+        let is_catching_up = commit.blocks - blocks.end > part * MAX_LOG_UPLOADS as u64;
         if is_catching_up && !pacer.try_spend(cx.now, blocks.end - blocks.start, around.rate) {
             return None;
         }

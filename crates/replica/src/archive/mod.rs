@@ -45,16 +45,11 @@ use target::{Outcome, Target};
 
 use crate::apply::CheckpointSet;
 use crate::cluster::gossip::Peers;
+use crate::config::{ARCHIVE_CACHE_BLOCKS, ARCHIVE_REVIEW_PERIOD};
 use crate::context::Context;
 use crate::log::Log;
 use crate::message::ArchiveGossip;
 use crate::{ArchiveConfig, ArchiveLoss, ArchiveStatus, BucketStatus, Cluster, Event, Founding};
-
-/// How often the archive's work is reconsidered when no job has finished. It is short beside the
-/// upload period, and keeps this module off the path of each commit.
-const REVIEW_PERIOD: Duration = Duration::from_millis(40);
-/// The cache of the store that reads through to the buckets: 32 MiB. It mostly serves old reads.
-const CACHE_BLOCKS: usize = 8192;
 
 /// One replica's part in keeping the archive.
 pub(crate) struct Archiver {
@@ -231,7 +226,7 @@ impl Archiver {
         if !cx.due(self.review_at) {
             return;
         }
-        self.review_at = cx.now + REVIEW_PERIOD;
+        self.review_at = cx.now + ARCHIVE_REVIEW_PERIOD;
         cx.due(self.review_at);
         let connected = match &mut self.connected {
             Some(connected) => connected,
@@ -325,7 +320,7 @@ impl Connected {
         Self {
             targets,
             sources: Sources {
-                store: cx.store.read_through(reader.clone(), CACHE_BLOCKS),
+                store: cx.store.read_through(reader.clone(), ARCHIVE_CACHE_BLOCKS),
                 reader,
             },
             backlog: Backlog::default(),
@@ -381,7 +376,7 @@ impl Connected {
         if cx.now >= self.inspect_at
             && let Some((epoch, address)) = self.suspect.take().or(missing)
         {
-            self.inspect_at = cx.now + cx.tuning.gossip_period() * 4;
+            self.inspect_at = cx.now + cx.tuning.archive_inspection_period();
             for target in &mut self.targets {
                 target.passes.inspect(around, epoch, address);
             }
@@ -417,7 +412,7 @@ impl Pacer {
         let Some(rate) = bytes_per_second else {
             return true;
         };
-        if self.paid_at - now > REVIEW_PERIOD {
+        if self.paid_at - now > ARCHIVE_REVIEW_PERIOD {
             return false;
         }
         let bytes = blocks * mendlog_store::BLOCK_SIZE as u64;

@@ -2,23 +2,13 @@
 //! when one fails.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId};
 use mendlog_state::{Checkpoint, Epoch};
 use mendlog_store::{Address, Damage, Flaw};
 
 use super::task::{Failure, Task, Work};
-
-/// The wait after a failed step grows by this much each time, up to [`MAX_RETRY_WAIT`].
-const RETRY_WAIT: Duration = Duration::from_millis(250);
-const MAX_RETRY_WAIT: Duration = Duration::from_secs(2);
-/// How many times in a row every bucket must say that it lacks a block before it is believed. One
-/// listing may be stale. The tries take about four seconds, in which a peer that still has the
-/// block can put it back.
-const CONCLUSIVE_TRIES: u32 = 6;
-/// A pass that has not completed a step for this long lets other replicas take over.
-const STALLED_AFTER: Duration = Duration::from_secs(5);
+use crate::config::{CONCLUSIVE_TRIES, MAX_PASS_RETRY_WAIT, PASS_RETRY_STEP, PASS_STALL_TIMEOUT};
 
 /// A pass that is under way.
 pub(super) struct Pass {
@@ -141,7 +131,7 @@ impl Pass {
 
     /// Whether it is getting somewhere, so that other replicas need not do the same.
     pub fn is_progressing(&self, now: Instant) -> bool {
-        self.failures < 2 && now - self.progressed_at < STALLED_AFTER
+        self.failures < 2 && now - self.progressed_at < PASS_STALL_TIMEOUT
     }
 
     /// What it is stuck on, if it is.
@@ -191,7 +181,10 @@ impl Pass {
             return self.failed.push_back(task);
         }
         self.failures = self.failures.saturating_add(1);
-        self.retry_at = now + RETRY_WAIT.saturating_mul(self.failures).min(MAX_RETRY_WAIT);
+        self.retry_at = now
+            + PASS_RETRY_STEP
+                .saturating_mul(self.failures)
+                .min(MAX_PASS_RETRY_WAIT);
         let missing = match *failure {
             Failure::Damage(damage) if damage.flaw != Flaw::Unreachable => Some((damage, false)),
             Failure::MissingEntries(damage) => Some((damage, true)),

@@ -6,7 +6,6 @@
 //! anyone noticing that it has.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaSet};
 use mendlog_store::{Address, Damage, Flaw};
@@ -16,19 +15,9 @@ use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Task, list_log};
 use super::turns::Team;
 use super::{Pacer, Surroundings, draw};
+use crate::config::{ARCHIVE_SCRUB_RATE, MAX_PASS_STEPS, SEAL_ALL_WITHIN};
 use crate::context::Context;
 use crate::{ArchiveLoss, Event};
-
-/// Steps in flight for sealing, and as many for reading back. The scrub has one.
-const WIDTH: usize = 3;
-/// How many gossip periods each rank waits for the one before to start a pass.
-const PATIENCE_PERIODS: u32 = 8;
-/// A bucket that is more than this many epochs behind does not get every base checkpoint, so that
-/// it can catch up.
-const SEAL_ALL_WITHIN: u32 = 4;
-/// What the whole cluster may read from each bucket to scrub it, in bytes a second. That is 2 TB a
-/// day.
-const SCRUB_RATE: f64 = 24e6;
 
 const GOALS: [Goal; 3] = [Goal::Seal, Goal::ReadBack, Goal::Scrub];
 
@@ -90,7 +79,7 @@ impl Passes {
             slots: Default::default(),
             numbered: 0,
             scrubbed: None,
-            scrub_at: cx.now + (cx.tuning.scrub_period / 16).min(Duration::from_secs(60)),
+            scrub_at: cx.now + cx.tuning.first_scrub_delay(),
             is_scrub_requested: false,
             scrub_pacer: Pacer::default(),
             to_inspect: None,
@@ -297,7 +286,7 @@ impl Passes {
             return;
         };
         let since = *slot.needed_since.get_or_insert(cx.now);
-        if cx.now >= since + cx.tuning.gossip_period() * PATIENCE_PERIODS * wanted.waits {
+        if cx.now >= since + cx.tuning.pass_takeover() * wanted.waits {
             self.slots[goal as usize].pass =
                 Some(self.pass(cx, around, wanted.from, wanted.epochs));
         }
@@ -350,13 +339,10 @@ impl Passes {
             (self.log_pass(cx, around, start..prospect.log_blocks), 1)
         };
         self.slots[Goal::Scrub as usize].pass = Some(pass);
-        // Between them, the replicas cover a small archive once in a scrub period. The rate limits
-        // a large one.
         let share = f64::from(epochs_covered) / f64::from(verified + 1);
         self.scrub_at = cx.now
             + cx.tuning
-                .scrub_period
-                .mul_f64(share * cx.quorums.everyone().len() as f64);
+                .archive_scrub_rest(share, cx.quorums.everyone().len());
     }
 
     fn log_pass(&mut self, cx: &Context, around: Surroundings, blocks: Range<u64>) -> Pass {
@@ -398,9 +384,9 @@ impl Passes {
                 Goal::Scrub => (
                     1,
                     &mut self.scrub_pacer,
-                    Some(SCRUB_RATE / cx.quorums.everyone().len() as f64),
+                    Some(ARCHIVE_SCRUB_RATE / cx.quorums.everyone().len() as f64),
                 ),
-                _ => (WIDTH, &mut *pacer, rate),
+                _ => (MAX_PASS_STEPS, &mut *pacer, rate),
             };
             if slot.jobs < width
                 && let Some(task) =

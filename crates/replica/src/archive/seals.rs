@@ -11,10 +11,8 @@ use mendlog_archive::SealedEpoch;
 use mendlog_base::{Hash, ReplicaSet};
 use mendlog_state::Epoch;
 
+use crate::config::EPOCH_READERS;
 use crate::context::Context;
-
-/// How many replicas must read an epoch back, if the cluster has so many.
-const READERS: usize = 2;
 
 /// The seals that listings of one bucket have shown. A seal is known by its number of epochs.
 #[derive(Default)]
@@ -31,7 +29,7 @@ pub(super) struct Seals {
 impl Seals {
     /// How many readers a seal needs.
     pub fn readers_needed(cx: &Context) -> usize {
-        READERS.min(cx.quorums.everyone().len())
+        EPOCH_READERS.min(cx.quorums.everyone().len())
     }
 
     /// Takes a listing of the seals from `from` epochs on, where `from` was then the newest

@@ -22,29 +22,14 @@ use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Tools, Work};
 use super::turns::Team;
 use super::{ArchiveJob, Discovery, Pacer, Sources, Surroundings, draw, pruned_epochs};
+use crate::config::{
+    BUCKET_FAILURES_TO_REPORT, BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP,
+    LOG_RELIST_PERIOD, MAX_BUCKET_RETRY_WAIT, SEAL_OMISSIONS_TO_RESET,
+};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::message::{BucketGossip, LogEnd};
 use crate::{BucketCounters, BucketHealth, BucketStatus, Event, Lane};
-
-/// How often a bucket is probed. This bounds how long a superseded cluster runs on. Each probe is
-/// three requests.
-const PROBE_PERIOD: Duration = Duration::from_secs(3);
-/// How often a probe also lists the log since the last seal, to notice objects that have gone. The
-/// replicas' timers differ, so the cluster does it several times as often.
-const RELIST_PERIOD: Duration = Duration::from_secs(60);
-/// A probe that takes longer than this shows that the bucket is hanging, long before the call
-/// itself gives up.
-const HUNG_AFTER: Duration = Duration::from_secs(3);
-/// The wait after a failure grows by this much each time, up to [`MAX_RETRY_WAIT`].
-const RETRY_WAIT: Duration = Duration::from_millis(100);
-const MAX_RETRY_WAIT: Duration = Duration::from_secs(1);
-/// After so many failures in a row, a bucket is reported as failing. Single errors are normal for
-/// an object store.
-const FAILURES_TO_REPORT: u32 = 2;
-/// If so many listings in a row lack a seal that was there, it is gone, and the listings are not
-/// merely stale.
-const OMISSIONS_TO_RESET: u32 = 4;
 
 /// One bucket.
 pub(super) struct Target {
@@ -100,13 +85,17 @@ impl Streak {
     fn fail(&mut self, now: Instant, outage: Option<Outage>) {
         self.count = self.count.saturating_add(1);
         self.last = outage.map(|outage| (outage, now));
-        self.retry_at = now + RETRY_WAIT.saturating_mul(self.count).min(MAX_RETRY_WAIT);
+        self.retry_at = now
+            + BUCKET_RETRY_STEP
+                .saturating_mul(self.count)
+                .min(MAX_BUCKET_RETRY_WAIT);
     }
 
     /// The outage to report, if it has lasted or leaves no doubt.
     fn outage(&self) -> Option<&Outage> {
         let (outage, _) = self.last.as_ref()?;
-        (self.count >= FAILURES_TO_REPORT || outage.cause == OutageCause::Foreign).then_some(outage)
+        (self.count >= BUCKET_FAILURES_TO_REPORT || outage.cause == OutageCause::Foreign)
+            .then_some(outage)
     }
 }
 
@@ -250,20 +239,18 @@ impl Target {
         // A replica whose turn has passed makes no more writes, so only their success elsewhere can
         // clear its failure.
         let has_recovered = |(_, at): &(Outage, Instant)| {
-            cx.now - *at > PROBE_PERIOD && self.log.advanced_at() > *at
+            cx.now - *at > BUCKET_PROBE_PERIOD && self.log.advanced_at() > *at
         };
-        if self
-            .writes
-            .last
-            .as_ref()
-            .map_or(cx.now >= self.writes.retry_at + PROBE_PERIOD, has_recovered)
-        {
+        if self.writes.last.as_ref().map_or(
+            cx.now >= self.writes.retry_at + BUCKET_PROBE_PERIOD,
+            has_recovered,
+        ) {
             self.writes = Streak::default();
         }
         let is_hung = self
             .probe
             .started_at
-            .is_some_and(|at| cx.now - at > HUNG_AFTER);
+            .is_some_and(|at| cx.now - at > BUCKET_HANG_TIMEOUT);
         let outage = self.probes.outage().or(self.writes.outage()).cloned();
         let health = match outage
             .or(is_hung.then(|| Outage::new(OutageCause::Unreachable, "it does not answer")))
@@ -327,7 +314,7 @@ impl Target {
         self.probe.started_at = Some(cx.now);
         self.probe.is_for_news = std::mem::take(&mut self.probe.has_news);
         let relist = (may_write && self.id.is_some() && cx.now >= self.relist_at).then(|| {
-            self.relist_at = cx.now + RELIST_PERIOD;
+            self.relist_at = cx.now + LOG_RELIST_PERIOD;
             let sealed = around
                 .epochs()
                 .iter()
@@ -436,7 +423,7 @@ impl Target {
 
     fn on_probed(&mut self, cx: &mut Context, result: Result<Probed, Outage>) -> Option<Discovery> {
         self.probe = Probing {
-            due_at: cx.now + PROBE_PERIOD,
+            due_at: cx.now + BUCKET_PROBE_PERIOD,
             has_news: self.probe.has_news,
             ..Probing::default()
         };
@@ -478,11 +465,11 @@ impl Target {
                     self.passes.patch(blocks);
                 }
                 self.seals.on_listed(cx, from, &seals);
-                if self.seals.omissions() >= OMISSIONS_TO_RESET {
+                if self.seals.omissions() >= SEAL_OMISSIONS_TO_RESET {
                     cx.event(Event::BucketEmptied(self.name()));
                     self.forget();
                 } else if self.seals.omissions() > 0 {
-                    self.probe.due_at = cx.now + MAX_RETRY_WAIT;
+                    self.probe.due_at = cx.now + MAX_BUCKET_RETRY_WAIT;
                 }
             }
         }

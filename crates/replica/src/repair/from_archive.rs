@@ -7,25 +7,16 @@
 //! a loss.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use mendlog_archive::{Archive, Miss};
 use mendlog_base::Instant;
 use mendlog_store::{Address, Block, BlockRef};
 
 use super::block_repair::BlockRepair;
+use crate::config::{ARCHIVE_FETCH_PERIOD, MAX_ARCHIVE_FETCH_BLOCKS};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::{ArchiveConfig, Lane};
-
-/// The most blocks in one job.
-const JOB_BLOCKS: usize = 256;
-/// A block that stays wanted is asked for no more often than this, since each search is several
-/// requests.
-const ASK_PERIOD: Duration = Duration::from_secs(1);
-/// How many protocol timeouts a log block waits for the buckets. A table's block can be recomputed,
-/// and waits for one.
-const LOG_TIMEOUTS: u32 = 4;
 
 /// One flag for each bucket.
 type PerBucket = [bool; ArchiveConfig::MAX_BUCKETS];
@@ -71,7 +62,9 @@ impl ArchiveSearch {
     /// Asks the buckets again, unless that was done lately.
     pub fn begin_round(&mut self, now: Instant, buckets: &[BucketSource]) {
         let mut configured = PerBucket::default();
-        let is_due = self.asked_at.is_none_or(|at| now - at >= ASK_PERIOD);
+        let is_due = self
+            .asked_at
+            .is_none_or(|at| now - at >= ARCHIVE_FETCH_PERIOD);
         for (nth, &BucketSource { is_healthy, .. }) in buckets.iter().enumerate() {
             configured[nth] = true;
             self.to_ask[nth] |= is_due;
@@ -85,15 +78,11 @@ impl ArchiveSearch {
 
     /// Whether the repair should wait a little longer before it goes on to splicing.
     pub fn is_awaited(&self, cx: &Context, block: BlockRef) -> bool {
-        let timeouts = if let Address::Log(_) = block.address {
-            LOG_TIMEOUTS
-        } else {
-            1
+        let wait = match block.address {
+            Address::Log(_) => cx.tuning.archive_wait_for_log(),
+            Address::Table(..) => cx.tuning.archive_wait_for_table(),
         };
-        self.awaited.contains(&true)
-            && self
-                .asked_at
-                .is_some_and(|at| cx.now - at < cx.tuning.timeout * timeouts)
+        self.awaited.contains(&true) && self.asked_at.is_some_and(|at| cx.now - at < wait)
     }
 
     /// Whether every bucket has said that it has no intact copy.
@@ -118,7 +107,7 @@ impl ArchiveFetcher {
                 .iter_mut()
                 .filter(|(_, want)| want.archive.to_ask[bucket] && want.is_open());
             let mut asked = Vec::new();
-            for (&block, want) in due.take(JOB_BLOCKS) {
+            for (&block, want) in due.take(MAX_ARCHIVE_FETCH_BLOCKS) {
                 want.archive.to_ask[bucket] = false;
                 asked.push((block, want.ancestors));
             }

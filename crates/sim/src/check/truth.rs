@@ -35,6 +35,7 @@ pub struct GroundTruth {
     /// that view.
     recorded: BTreeMap<View, BTreeMap<ReplicaId, Head>>,
     committed: Vec<LogBlock>,
+    pruned: Position,
     /// The log that each view started from.
     starts: BTreeMap<View, Head>,
     /// The highest head that each view has committed.
@@ -64,6 +65,7 @@ impl GroundTruth {
             flushed_superblocks: vec![None; usize::from(setup.replicas)],
             recorded: BTreeMap::new(),
             committed: Vec::new(),
+            pruned: Position(0),
             starts: BTreeMap::new(),
             commits: BTreeMap::new(),
         }
@@ -72,6 +74,23 @@ impl GroundTruth {
     /// The log, as far as any replica has ever known it to be committed.
     pub fn committed(&self) -> &[LogBlock] {
         &self.committed
+    }
+
+    /// The committed blocks that no replica has pruned. Only these must survive on the disks.
+    pub fn unpruned(&self) -> &[LogBlock] {
+        let first = self
+            .committed
+            .partition_point(|block| block.last() <= self.pruned);
+        &self.committed[first..]
+    }
+
+    /// The last position that any replica has pruned.
+    pub fn pruned(&self) -> Position {
+        self.pruned
+    }
+
+    pub(crate) fn observe_pruned(&mut self, through: Position) {
+        self.pruned = self.pruned.max(through);
     }
 
     /// The position of the last committed entry.

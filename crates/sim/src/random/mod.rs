@@ -6,6 +6,7 @@
 //! entry. Everything else stays broken, and the core must serve. At the end all replicas must
 //! repair themselves, and every answer is checked against the log.
 
+mod archive;
 mod corruption;
 mod disaster;
 mod foundings;
@@ -17,6 +18,7 @@ mod targeted_faults;
 
 use std::time::Duration;
 
+use archive::{BucketFaults, assert_archive_recovers, heal_buckets};
 pub use disaster::simulate_disaster;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
@@ -66,15 +68,19 @@ impl Run {
 /// If a guarantee is violated, or a replica panics.
 pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     let mut rng = Rng::new(!seed);
-    let setup = Setup {
+    let mut setup = Setup {
         trace,
         ..Setup::draw(seed, replicas, &mut rng)
     };
-    let setup = Setup {
-        id_window: LateTraffic::draw_window(&setup),
-        ..setup
-    };
+    let mut bucket_faults = BucketFaults::new(seed);
+    bucket_faults.configure(&mut setup);
+    setup.id_window = LateTraffic::draw_window(&setup);
     let mut cluster = Cluster::formatted(setup.clone());
+    bucket_faults.prepare(&mut cluster.world);
+    cluster.world.trace(format_args!(
+        "{} buckets, keep {:?}",
+        setup.buckets, setup.keep
+    ));
     cluster.world.trace(format_args!("{:?}", setup.geometry));
     cluster.world.trace(format_args!("{:?}", setup.tuning));
     cluster.world.trace(format_args!(
@@ -107,6 +113,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     draw_followers(&mut cluster, Rng::new(seed.rotate_left(41)));
 
     let mut nemesis = Nemesis::draw(rng.fork(), replicas);
+    nemesis.bucket_faults = Some(bucket_faults);
     // Usually let the cluster build a log before the first fault. In a third of the runs, inject
     // faults into the founding instead.
     match rng.of(&[Duration::ZERO, seconds(1), seconds(1)]) {
@@ -198,7 +205,7 @@ impl Nemesis {
     /// lacks a committed block, a replica that has it is added. Returns the final core.
     fn prepare_core(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
-        for block in world.truth.committed() {
+        for block in world.truth.unpruned() {
             if world.holders(block, core).is_empty() {
                 let holder = self
                     .rng
@@ -250,6 +257,7 @@ impl Nemesis {
     /// Ends a run: heals everything, lets the clients finish, and makes the final checks.
     fn finish(&mut self, cluster: &mut Cluster) {
         self.prepare_core(cluster, cluster.world.setup.everyone());
+        heal_buckets(&mut cluster.world);
         cluster.clients.iter_mut().for_each(Clients::wind_down);
         let done = |cluster: &Cluster| cluster.clients.as_ref().is_none_or(Clients::are_done);
         let served = cluster.wait(Cluster::RECOVERY * 2, millis(100), done);
@@ -273,6 +281,7 @@ impl Nemesis {
         );
         let repaired = cluster.world.truth.commit_position();
         cluster.assert_repairs();
+        assert_archive_recovers(cluster);
 
         let now = cluster.world.now();
         let walls = cluster
@@ -304,7 +313,11 @@ impl Nemesis {
     /// bit in them.
     fn check_tools(&mut self, cluster: &mut Cluster, repaired: Position) {
         let replica = ReplicaId(self.rng.below(cluster.all().len()) as u8);
-        let position = Position(self.rng.within(1..=repaired.0));
+        let kept = cluster.world.truth.pruned().0 + 1..=repaired.0;
+        if kept.is_empty() {
+            return;
+        }
+        let position = Position(self.rng.within(kept));
         let ((file, index), span) = cluster
             .world
             .find_entry(replica, position)

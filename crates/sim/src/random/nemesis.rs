@@ -10,6 +10,7 @@ use std::time::Duration;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::{Event, Lane};
 
+use super::archive::BucketFaults;
 use crate::{
     Cluster, CrashKind, Fault, Image, Link, Machine, Mark, MessageFaultRates, Messages, Rng,
     SimulatedDisk, World,
@@ -49,6 +50,8 @@ const IMAGES: usize = 5;
 
 /// Injects random faults into a cluster, and schedules their ends.
 pub(super) struct Nemesis {
+    /// Injects its faults along with the others, in runs that may have an archive.
+    pub(super) bucket_faults: Option<BucketFaults>,
     pub(super) rng: Rng,
     /// The faults that this seed enables, each repeated in proportion to its probability.
     enabled_faults: Vec<Fault>,
@@ -107,6 +110,7 @@ impl Nemesis {
             garbling: rng.of(&[0.0, 0.0, 0.002]),
         };
         Self {
+            bucket_faults: None,
             enabled_faults,
             fault_rates,
             gap: rng.span(millis(30), millis(600)),
@@ -363,6 +367,9 @@ impl Nemesis {
     /// Injects one of the enabled faults, chosen at random.
     pub(super) fn inject_fault(&mut self, cluster: &mut Cluster, victim: ReplicaId) {
         use Fault::*;
+        if let Some(faults) = &mut self.bucket_faults {
+            faults.inject(&mut cluster.world);
+        }
         let fault = self.rng.of(&self.enabled_faults);
         let now = cluster.world.now();
         match fault {

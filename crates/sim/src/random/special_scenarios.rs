@@ -7,6 +7,7 @@ use mendlog_replica::{Call, Rejection, Role, Status};
 use mendlog_state::Query;
 use mendlog_store::BLOCK_SIZE;
 
+use super::archive::await_healthy_buckets;
 use super::nemesis::Nemesis;
 use crate::check::{Guarantee, ensure};
 use crate::{
@@ -30,7 +31,12 @@ impl Nemesis {
     /// when the bytes are restored on one running replica.
     fn lose_an_entry(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
-        let committed = cluster.world.truth.committed();
+        // An outage would leave it open whether the entry is lost.
+        await_healthy_buckets(cluster);
+        let committed = cluster.world.truth.unpruned();
+        if committed.is_empty() {
+            return;
+        }
         let block = committed[self.rng.below(committed.len())].clone();
         let position = self
             .rng
@@ -77,8 +83,9 @@ impl Nemesis {
         let response = cluster.ask(self.rng.of(&cluster.all()), Call::Write(request));
 
         // Some replica may have had the block in its cache, and repaired the others from that.
+        // Or the archive may have had it.
         let losses = cluster.world.losses(&block, everyone);
-        if losses.is_empty() {
+        if losses.is_empty() || position <= cluster.world.truth.pruned() {
             return;
         }
         let refused =

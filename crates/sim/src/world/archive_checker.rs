@@ -90,6 +90,11 @@ impl World {
                 Guarantee::Wary,
                 "replica {replica} has another ledger on its disk, and wrote {key}"
             );
+            ensure!(
+                !service.is_foreign,
+                Guarantee::Wary,
+                "replica {replica} wrote {key} to another ledger's bucket"
+            );
             if key.contains("/log/") {
                 let mut fields = key.rsplit('-');
                 let (hash, end) = (

@@ -64,6 +64,11 @@ pub struct Service {
     /// Whether an object may have been destroyed since it was stored. The bucket is then not held
     /// to what the log says about it, until a test has checked that it is whole again.
     pub is_harmed: bool,
+    /// Whether it holds another ledger, so that nothing may be written to it.
+    pub is_foreign: bool,
+    /// If set, it heals when a replica has lost its checkpoints and must replay pruned history,
+    /// which no design could do without the archive. This is then cleared.
+    pub heals_when_needed: bool,
     pub(super) time_spent: Duration,
     rng: Rng,
 }
@@ -88,6 +93,8 @@ impl SimulatedBucket {
             bytes_read: Default::default(),
             told: Vec::new(),
             is_harmed: false,
+            is_foreign: false,
+            heals_when_needed: false,
             time_spent: Duration::ZERO,
             rng: Rng::new(seed ^ u64::from(number + 1) << 56),
         };
@@ -145,6 +152,14 @@ impl SimulatedBucket {
                 .cloned()
                 .collect()
         })
+    }
+
+    /// See [`Service::heals_when_needed`].
+    pub(super) fn on_needed(&self) {
+        let heals = std::mem::take(&mut self.service().heals_when_needed);
+        if heals {
+            self.heal();
+        }
     }
 
     /// Ends all hangs, outages and lies. Damage that has been done stays.
@@ -232,9 +247,9 @@ impl Bucket for BucketLink {
         if service.lies(BucketLie::LostPut) {
             return Ok(());
         }
-        if service.lies(BucketLie::GarbledPut) {
+        // Garbling a good object as it is overwritten would destroy it, which is a fault of its own.
+        if mode == PutMode::Create && service.lies(BucketLie::GarbledPut) {
             bytes = service.garble(&bytes);
-            service.is_harmed |= mode == PutMode::Overwrite;
         }
         self.bucket.objects.put(key, bytes, mode)?;
         if service.lies(BucketLie::UnacknowledgedPut) {

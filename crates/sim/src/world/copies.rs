@@ -87,7 +87,7 @@ impl World {
     /// The committed entries that are intact on no replica of `among`.
     pub fn committed_losses(&self, among: ReplicaSet) -> Vec<Loss> {
         self.truth
-            .committed()
+            .unpruned()
             .iter()
             .flat_map(|block| self.losses(block, among))
             .collect()
@@ -149,7 +149,7 @@ impl World {
     /// victims' disks.
     pub fn can_spare(&self, victims: ReplicaSet) -> bool {
         let others = self.setup.everyone().minus(victims);
-        self.truth.committed().iter().all(|block| {
+        self.truth.unpruned().iter().all(|block| {
             let location = self.truth.location(block);
             let holds = |bytes: Option<&Bytes>| bytes.is_some_and(|bytes| is_copy(bytes, block));
             others

@@ -272,9 +272,13 @@ impl World {
         let process = self.machine(me).process.take();
         if let Some(process) = process {
             self.trace(format_args!("r{me} ends: {crash_kind:?}"));
-            let early_answers = process.replica.status().counters.early_answers;
+            let counters = process.replica.status().counters;
             self.coverage
-                .reach_times(Mark::WriteAnsweredByBackup, early_answers);
+                .reach_times(Mark::WriteAnsweredByBackup, counters.early_answers);
+            self.coverage
+                .reach_times(Mark::RepairedFromArchive, counters.blocks_from_archive);
+            self.coverage
+                .reach_times(Mark::OldReadAnswered, counters.old_reads);
             let machine = &self.machines[me.index()];
             for job in process
                 .jobs

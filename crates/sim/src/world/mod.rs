@@ -473,6 +473,10 @@ impl World {
             Event::Confirmed(_) if machine.foreign => Guarantee::Wary.broken(format_args!(
                 "replica {me} counts, with another ledger on its disk"
             )),
+            Event::Pruned { through, .. } => self.truth.observe_pruned(through),
+            Event::Recomputing(from) if from < self.truth.pruned() => {
+                self.buckets.iter().for_each(|bucket| bucket.on_needed());
+            }
             Event::Stopped(StopReason::Superseded(_))
                 if self
                     .buckets

@@ -54,6 +54,12 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         Mark::TimeInDoubt,
         Mark::RefusedTransferRate,
         Mark::RefusedNewClient,
+        Mark::ArchivedLogged,
+        Mark::BucketRepaired,
+        Mark::BucketRefilled,
+        Mark::RepairedFromArchive,
+        Mark::HistoryPruned,
+        Mark::OldReadAnswered,
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }

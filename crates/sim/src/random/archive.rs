@@ -1,0 +1,191 @@
+//! The archive in random runs: which seeds have one, and how its buckets misbehave.
+//!
+//! Outages and lies are not ended by a liveness check, because payments must not depend on the archive. They
+//! end only when a run is about to check that everything has been archived.
+
+use std::time::Duration;
+
+use mendlog_archive::{BucketId, Identity, OutageCause};
+use mendlog_base::ReplicaSet;
+use mendlog_store::LedgerId;
+
+use crate::check::{Guarantee, ensure};
+use crate::{BucketLie, Cluster, Fault, Rng, Setup, World, micros, millis, seconds};
+
+/// How long a call to a bucket hangs. It is shorter than a real one, to keep runs short.
+const HANG: Duration = seconds(4);
+/// At the end of a run, an epoch of up to so many blocks is filled, so that there is a fresh one to
+/// archive.
+const SHORT_EPOCH_BLOCKS: u32 = 64;
+
+const LIES: [(BucketLie, Fault); 6] = [
+    (BucketLie::LostPut, Fault::LostPut),
+    (BucketLie::GarbledPut, Fault::GarbledPut),
+    (BucketLie::UnacknowledgedPut, Fault::UnacknowledgedPut),
+    (BucketLie::GarbledGet, Fault::GarbledGet),
+    (BucketLie::FalseNotFound, Fault::FalseNotFound),
+    (BucketLie::StaleList, Fault::StaleList),
+];
+
+/// Injects the buckets' faults. It has its own generator, so that it does not disturb the choice of
+/// the others.
+pub(super) struct BucketFaults {
+    rng: Rng,
+}
+
+impl BucketFaults {
+    pub(super) fn new(seed: u64) -> Self {
+        Self {
+            rng: Rng::new(seed.rotate_left(23)),
+        }
+    }
+
+    /// Gives a third of the seeds an archive, and half of those a reason to prune.
+    pub(super) fn configure(&mut self, setup: &mut Setup) {
+        if self.rng.one_in(3) {
+            setup.buckets = self.rng.of(&[1, 2, 2]);
+            setup.keep = self
+                .rng
+                .of(&[Duration::ZERO, seconds(2), Duration::MAX, Duration::MAX]);
+        }
+    }
+
+    /// Draws each bucket's speed, and now and then gives the first one to another ledger.
+    pub(super) fn prepare(&mut self, world: &mut World) {
+        for bucket in &world.buckets {
+            let mut service = bucket.service();
+            service.latency = self.rng.span(micros(100), millis(8));
+            service.timeout = HANG;
+            service.heals_when_needed = true;
+        }
+        if let Some(bucket) = world.buckets.first().filter(|_| self.rng.one_in(10)) {
+            let other = Identity {
+                ledger: LedgerId(self.rng.any()),
+                bucket: BucketId(self.rng.any()),
+                cluster: world.setup.cluster().name,
+                replicas: world.setup.replicas,
+                geometry: world.setup.geometry,
+            };
+            other.claim(&*bucket.objects).expect("the bucket is empty");
+            bucket.service().is_foreign = true;
+            world.inject(Fault::ForeignBucket, format_args!("bucket 0"));
+        }
+    }
+
+    /// Perhaps changes how one bucket behaves.
+    pub(super) fn inject(&mut self, world: &mut World) {
+        if world.buckets.is_empty() || self.rng.one_in(2) {
+            return;
+        }
+        let nth = self.rng.below(world.buckets.len());
+        let bucket = world.buckets[nth].clone();
+        if !bucket.service().heals_when_needed {
+            // It has been needed.
+            return;
+        }
+        let fault = match self.rng.below(12) {
+            0 => {
+                let count = self.rng.scale(1..=world.machines.len() as u64) as usize;
+                let victims = self.rng.several(count, world.setup.everyone().iter());
+                bucket.service().hangs_for = victims.into_iter().collect::<ReplicaSet>();
+                Fault::HungBucket
+            }
+            1 => {
+                let causes = [
+                    OutageCause::Unreachable,
+                    OutageCause::Refused,
+                    OutageCause::Full,
+                ];
+                bucket.service().outage = Some(self.rng.of(&causes));
+                Fault::BucketOutage
+            }
+            2..=4 => {
+                let (lie, fault) = self.rng.of(&LIES);
+                let mut service = bucket.service();
+                service.lies.retain(|&(other, _)| other != lie);
+                service.lies.push((lie, self.rng.of(&[0.01, 0.1, 0.3])));
+                fault
+            }
+            // Pruned history is only in the buckets, so one of them must stay sound.
+            5 | 6 if nth + 1 < world.buckets.len() && !bucket.service().is_foreign => {
+                self.destroy(world, nth)
+            }
+            _ => {
+                bucket.heal();
+                return world.trace(format_args!("bucket {nth} behaves"));
+            }
+        };
+        world.inject(fault, format_args!("bucket {nth}"));
+    }
+
+    fn destroy(&mut self, world: &World, nth: usize) -> Fault {
+        let bucket = &world.buckets[nth];
+        let count = self.rng.scale(1..=20) as usize;
+        let keys = self.rng.several(count, bucket.keys(""));
+        match self.rng.below(3) {
+            0 => {
+                bucket.remove("");
+                Fault::EmptiedBucket
+            }
+            1 => {
+                keys.iter().for_each(|key| _ = bucket.remove(key));
+                Fault::LostObject
+            }
+            _ => {
+                keys.iter().for_each(|key| _ = bucket.corrupt(key));
+                Fault::CorruptObject
+            }
+        }
+    }
+}
+
+/// Ends the buckets' outages and lies, and empties one that holds another ledger.
+pub(super) fn heal_buckets(world: &mut World) {
+    for bucket in &world.buckets {
+        bucket.heal();
+        if std::mem::take(&mut bucket.service().is_foreign) {
+            bucket.objects.with_objects(|objects| objects.clear());
+        }
+    }
+}
+
+/// Heals the buckets, and waits for any calls that were hanging.
+pub(super) fn await_healthy_buckets(cluster: &mut Cluster) {
+    if !cluster.world.buckets.is_empty() {
+        heal_buckets(&mut cluster.world);
+        cluster.run_for(HANG + seconds(1));
+    }
+}
+
+/// Every bucket must come to hold the whole log, whatever was done to it. A healthy cluster and a
+/// scrub are all that it takes.
+pub(super) fn assert_archive_recovers(cluster: &mut Cluster) {
+    if cluster.world.buckets.is_empty() {
+        return;
+    }
+    let geometry = cluster.world.setup.geometry;
+    if geometry.epoch_segments() * geometry.segment_blocks <= SHORT_EPOCH_BLOCKS {
+        // The files of the last base checkpoint may have been damaged on every replica.
+        let ended = cluster.ended_epochs();
+        while cluster.ended_epochs() == ended {
+            cluster.assert_serves();
+        }
+        cluster.assert_archived();
+        return;
+    }
+    let is_whole = |cluster: &Cluster| {
+        let world = &cluster.world;
+        (0..world.buckets.len())
+            .all(|nth| world.archived_blocks(nth) == world.truth.committed().len())
+    };
+    let deadline = cluster.world.now() + Cluster::RECOVERY * 4;
+    while !is_whole(cluster) {
+        ensure!(
+            cluster.world.now() < deadline,
+            Guarantee::Durable,
+            "the archive never got the whole log\n{}",
+            cluster.describe()
+        );
+        cluster.run_for(seconds(1));
+    }
+}
