@@ -14,6 +14,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [mixed-disks.md](mixed-disks.md) | A review of those rules against restored files, copied clusters and faults in pairs |
 | [duplicate-processes.md](duplicate-processes.md) | Cloned replicas and copied clusters: what can be survived, and what no protocol can |
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
+| [archive-upload.md](archive-upload.md) | Uploading to the archive without electing an uploader, and who reads it back |
 | [recover.md](recover.md) | A way out when too few disks can vouch for the log |
 | [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |
 | [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |

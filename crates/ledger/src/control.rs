@@ -22,7 +22,7 @@ pub enum Control {
         /// The incarnation that the operator means to open.
         incarnation: u64,
     },
-    /// Says that the base checkpoint after so many epochs, and all the history before it, has been
+    /// Says that the first so many epochs, and a base checkpoint that covers them, have been
     /// uploaded to every bucket of the archive and read back. Only the primary logs it.
     Archived {
         /// How many epochs, from the first.

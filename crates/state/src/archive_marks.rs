@@ -10,8 +10,7 @@ use mendlog_ledger::{Control, Operation};
 /// The effect of the archive's controls, as of some position. Neither number ever falls.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveMarks {
-    /// The base checkpoint after so many epochs, with all the history before it, is in every
-    /// bucket.
+    /// The first so many epochs, and a base checkpoint that covers them, are in every bucket.
     pub archived_epochs: u32,
     /// Entries of the first so many epochs may be lost from the archive without stopping writes.
     pub loss_accepted_epochs: u32,

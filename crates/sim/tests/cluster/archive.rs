@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mendlog_archive::OutageCause;
-use mendlog_base::{Position, ReplicaId};
+use mendlog_archive::{OutageCause, Seal};
+use mendlog_base::{Hash, Head, Position, ReplicaId};
 use mendlog_ledger::{Caller, Control, Operation};
 use mendlog_replica::{Call, Event, Rejection, StopReason};
 use mendlog_sim::{
     BucketLie, Cluster, Corruption, Messages, Paid, Setup, millis, replicas, seconds, transfer,
 };
 use mendlog_state::Query;
-use mendlog_store::BLOCK_SIZE;
+use mendlog_store::{BLOCK_SIZE, Table, TableKind, TableName};
 
 use crate::fixtures::*;
 
@@ -207,7 +207,9 @@ fn puts_that_are_lost_or_garbled_leave_no_hole_in_the_log() {
     pay_for(&mut cluster, seconds(10));
 
     assert!(cluster.bucket(0).service().told.len() > 5);
-    cluster.assert_archived();
+    cluster.bucket(0).heal();
+    let world = &cluster.run_for(seconds(3)).world;
+    assert_eq!(world.archived_blocks(0), world.truth.committed().len());
 }
 
 #[test]
@@ -320,6 +322,43 @@ fn the_replica_that_uploaded_an_epoch_cannot_vouch_for_it_alone() {
     cluster.run_until("it is archived", |cluster| {
         cluster.archive_status(A).archived_epochs > 0
     });
+}
+
+#[test]
+fn a_seal_of_another_history_counts_for_nothing() {
+    let mut cluster = with_epochs(1);
+    cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Full);
+    let name = TableName {
+        kind: TableKind::Manifest,
+        first: 0,
+        end: cluster.world.setup.geometry.epoch_segments(),
+    };
+    let seal = Seal {
+        head: Head::GENESIS,
+        manifest: Table {
+            name,
+            leaves: 1,
+            root: Hash::ZERO,
+        },
+    };
+
+    // As a copy of the cluster would have written it.
+    let archive = cluster.world.archive(0).unwrap();
+    archive.put_seal(seal).unwrap();
+    for reader in [B, C] {
+        archive.put_read_back(seal, ReplicaId(reader)).unwrap();
+    }
+
+    let status = cluster
+        .commit_blocks(20)
+        .run_for(seconds(10))
+        .archive_status(A);
+    assert_eq!(
+        (status.ended_epochs, status.buckets[0].verified_epochs),
+        (1, 0)
+    );
+    cluster.bucket(0).heal();
+    cluster.assert_archived();
 }
 
 #[test]

@@ -1,0 +1,60 @@
+# Uploading to the archive without electing an uploader
+
+## The problem
+
+A cluster that loses every disk should lose at most two seconds of payments, and a replica may delete history only when the archive
+is known to have it. The object store may be slow, down, or wrong, and none of that may delay a payment. The paper design had the
+committed tail uploaded every second, epochs uploaded as sealed objects, and a read-back by "a replica other than the uploader".
+
+## The log is uploaded once
+
+| Option | Bytes put | Needs delete permission | Finding a block |
+|---|---|---|---|
+| Tail objects, and the same blocks again in aligned objects when the epoch ends | Twice the log | Yes, or the tails stay for ever | Computed |
+| **Tail objects only** | Once | No | One listing, cached |
+
+We chose the second. No object crosses a multiple of 1,024 blocks, so a block's directory follows from its address. The price is many
+small objects on a quiet ledger: up to 2.5 a second, which a restore fetches in parallel. Blocks already hold their parents'
+hashes, in tables as well as in the log, so an object needs no header, and a ranged get returns whole verifiable blocks.
+
+A key without the hash would save the listing. But then a copy of the cluster, or a replica with bad memory, could take a key that
+the right bytes need, and repair would have to overwrite as a matter of course.
+
+## Turns by gossip, and progress in the bucket
+
+A lease in the bucket or the log would name one uploader, and its failure would cost the length of the lease. Since all replicas have
+the same bytes, a duplicate is only waste, so they rank one another by gossip and step in after a delay. In the simulator, with calls
+of 10 ms, the tests hold the design to these figures:
+
+| Case | Longest that a payment is missing from the archive | Bytes put, over the log's size |
+|---|---|---|
+| No fault | Under 0.6 s | Under 1.05 |
+| The uploader crashes, pauses or hangs; or it and the next two hang | Under 2 s | |
+| Every call takes 400 ms | | Under 2 |
+
+Turns first went by block number. At 600,000 transfers a second that is a handover every few hundred milliseconds, each costing a
+gossip period, so they go by the log's time instead.
+
+"Other than the uploader" has no meaning when five backups have each uploaded some of an epoch. Recording the uploader in each key
+would still need two readers for most epochs. So two different replicas read everything back, and each writes a statement in the
+bucket. That doubles the download, and in return a restart forgets nothing, and each replica can check for itself before it deletes.
+
+With the read-back of each log object by its uploader, the log is downloaded three times and the tables twice. We first read back only
+an object's last block. That catches a lost put, but a garbled one would have stopped any restore until the epoch ended, up to
+80 minutes later.
+
+## What the tests found
+
+- A bucket that lost its objects but kept its identity got its sealed epochs back, and not the log since. The replicas kept telling one
+  another how far the log went, and reported no lag. They now list that log once a minute, and the scrub covers it.
+- A pass kept one count of failures for three steps in flight, so another step's success wiped the evidence of a lost block, and
+  giving up a step could drop the wrong one. Failed steps are now retried alone.
+- A garbled first put of the identity left a bucket that nobody could claim. This one was found by reading, while adding that fault.
+- A single replica that loses both checkpoints and has pruned its log must replay from the archive, and cannot serve during an
+  outage. No design can, so the random runs end the outage in that one case.
+
+## Left out
+
+- Splicing an entry from damaged copies in two buckets.
+- Recomputing a pruned table that both buckets have lost. It is reported, and writes go on.
+- After `mendlog recover`, the new incarnation uploads the whole history again under its own prefix. After a restore it does not.
