@@ -36,7 +36,7 @@ pub(super) struct BucketFaults {
 impl BucketFaults {
     pub(super) fn new(seed: u64) -> Self {
         Self {
-            rng: Rng::new(seed.rotate_left(23)),
+            rng: Rng::new(seed.rotate_left(29)),
         }
     }
 
