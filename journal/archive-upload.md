@@ -50,6 +50,8 @@ an object's last block. That catches a lost put, but a garbled one would have st
 - A pass kept one count of failures for three steps in flight, so another step's success wiped the evidence of a lost block, and
   giving up a step could drop the wrong one. Failed steps are now retried alone.
 - A garbled first put of the identity left a bucket that nobody could claim. This one was found by reading, while adding that fault.
+- A random run wrote an identity to another ledger's bucket, after garbled reads had made the real one look damaged. An object now
+  counts as damaged only if four reads return the same bytes. A false 404 can still invite a create-only put, which changes nothing.
 - A single replica that loses both checkpoints and has pruned its log must replay from the archive, and cannot serve during an
   outage. No design can, so the random runs end the outage in that one case.
 

@@ -13,6 +13,8 @@ use crate::key::{self, Prefix};
 use crate::{Bucket, BucketError, Outage, OutageCause, PutMode};
 
 const MAGIC: &[u8] = b"mendlog";
+/// How many reads must agree before a small object is taken to be absent or damaged.
+const READS_TO_CONFIRM: usize = 4;
 
 /// A random number that a bucket gets with its identity. Replicas use it to agree on which bucket
 /// they mean, whatever URLs they have for it. A bucket that is emptied gets a new one.
@@ -182,21 +184,33 @@ impl From<MetadataError> for Outage {
     }
 }
 
-/// Reads a small object. It asks twice before it reports one as absent or damaged, in case the read
-/// was at fault.
+/// Reads a small object. It is reported as absent or damaged only if several reads give the same
+/// answer, since a damaged object gets overwritten, and the fault may have been in the read.
 pub(crate) fn read<T: BorshDeserialize>(
     bucket: &dyn Bucket,
     key: &str,
 ) -> Result<T, MetadataError> {
-    let attempt = || match bucket.get(key, None) {
-        Ok(bytes) => decode(&bytes),
-        Err(BucketError::NotFound) => Err(MetadataError::Absent),
-        Err(other) => Err(other.into_outage().into()),
-    };
-    match attempt() {
-        Err(MetadataError::Absent | MetadataError::Damaged) => attempt(),
-        other => other,
+    let mut answers: Vec<Option<Bytes>> = Vec::new();
+    while answers.len() < READS_TO_CONFIRM {
+        match bucket.get(key, None) {
+            Ok(bytes) => match decode(&bytes) {
+                Err(MetadataError::Damaged) => answers.push(Some(bytes)),
+                other => return other,
+            },
+            Err(BucketError::NotFound) => answers.push(None),
+            Err(other) => return Err(other.into_outage().into()),
+        }
     }
+    answers.dedup();
+    Err(match answers[..] {
+        [None] => MetadataError::Absent,
+        [Some(_)] => MetadataError::Damaged,
+        _ => Outage::new(
+            OutageCause::Unreliable,
+            format!("each read of {key} gives another answer"),
+        )
+        .into(),
+    })
 }
 
 /// Writes a small object unless an intact one is there, and returns the value that the bucket then

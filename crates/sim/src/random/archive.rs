@@ -67,7 +67,7 @@ impl BucketFaults {
                 geometry: world.setup.geometry,
             };
             other.claim(&*bucket.objects).expect("the bucket is empty");
-            bucket.service().is_foreign = true;
+            bucket.service().foreign_objects = Some(bucket.objects.with_objects(|all| all.clone()));
             world.inject(Fault::ForeignBucket, format_args!("bucket 0"));
         }
     }
@@ -107,7 +107,9 @@ impl BucketFaults {
                 fault
             }
             // Pruned history is only in the buckets, so one of them must stay sound.
-            5 | 6 if nth + 1 < world.buckets.len() && !bucket.service().is_foreign => {
+            5 | 6
+                if nth + 1 < world.buckets.len() && bucket.service().foreign_objects.is_none() =>
+            {
                 self.destroy(world, nth)
             }
             _ => {
@@ -143,7 +145,7 @@ impl BucketFaults {
 pub(super) fn heal_buckets(world: &mut World) {
     for bucket in &world.buckets {
         bucket.heal();
-        if std::mem::take(&mut bucket.service().is_foreign) {
+        if bucket.service().foreign_objects.take().is_some() {
             bucket.objects.with_objects(|objects| objects.clear());
         }
     }

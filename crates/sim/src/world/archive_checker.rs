@@ -90,8 +90,14 @@ impl World {
                 Guarantee::Wary,
                 "replica {replica} has another ledger on its disk, and wrote {key}"
             );
+            // A create-only put that the bucket turns down is no write, and a false 404 can invite one.
+            let is_changed = |before| {
+                self.buckets[nth]
+                    .objects
+                    .with_objects(|objects| objects != before)
+            };
             ensure!(
-                !service.is_foreign,
+                !service.foreign_objects.as_ref().is_some_and(is_changed),
                 Guarantee::Wary,
                 "replica {replica} wrote {key} to another ledger's bucket"
             );

@@ -5,6 +5,7 @@
 //! which can be cut separately. Calls take effect at once. The time that they would have taken is
 //! added up, and delays the job's result.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -64,8 +65,8 @@ pub struct Service {
     /// Whether an object may have been destroyed since it was stored. The bucket is then not held
     /// to what the log says about it, until a test has checked that it is whole again.
     pub is_harmed: bool,
-    /// Whether it holds another ledger, so that nothing may be written to it.
-    pub is_foreign: bool,
+    /// If it belongs to another ledger, its objects, which must not change.
+    pub foreign_objects: Option<BTreeMap<String, Bytes>>,
     /// If set, it heals when a replica has lost its checkpoints and must replay pruned history,
     /// which no design could do without the archive. This is then cleared.
     pub heals_when_needed: bool,
@@ -93,7 +94,7 @@ impl SimulatedBucket {
             bytes_read: Default::default(),
             told: Vec::new(),
             is_harmed: false,
-            is_foreign: false,
+            foreign_objects: None,
             heals_when_needed: false,
             time_spent: Duration::ZERO,
             rng: Rng::new(seed ^ u64::from(number + 1) << 56),
