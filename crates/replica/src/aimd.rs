@@ -1,39 +1,45 @@
-//! A limit that climbs while the primary answers about as quickly as usual, and falls when it does
-//! not.
+//! An AIMD controller (additive increase, multiplicative decrease) for background work. Its limit
+//! rises while commit latency stays near a baseline, and falls when latency rises.
 //!
-//! The primary tells its slowest commit ten times a second. Any one of those may be slow for
-//! reasons of its own, so a throttle goes by the middle one of the last few. It must also know what
-//! is *usual*. Were that learned while the work is in full flow, it would creep up to whatever the
-//! work makes it. So it rises only when the work cannot be to blame: when there is little of it, or
-//! it is held to its floor.
+//! The primary reports its slowest commit ten times a second. Single reports are noisy, so the
+//! controller uses the median of the last few.
+//!
+//! The baseline rises only while the background work cannot be the cause, because there is little
+//! of it or it is held at the floor. Otherwise the baseline would creep up to whatever latency the
+//! work causes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// How many reports are judged together.
+/// How many reports the median is taken over.
 const REPORTS: usize = 5;
-/// What is left of the limit after each report under strain.
+/// The factor by which the limit is multiplied after each report of high latency.
 const CUT: f64 = 0.75;
 
+/// The controller's settings.
 #[derive(Clone, Copy)]
 pub(crate) struct AimdConfig {
+    /// The lowest limit.
     pub floor: f64,
+    /// The highest limit.
     pub ceiling: f64,
-    /// What the limit gains with each report that shows no strain.
+    /// What is added to the limit after each report of normal latency.
     pub step: f64,
-    /// Latency may rise by half, or by this much if that is more.
+    /// Latency counts as high if it exceeds the baseline by half, and by at least this much.
     pub headroom: Duration,
 }
 
+/// The controller's state.
 pub(crate) struct Aimd {
     critical: AimdConfig,
     limit: f64,
     reports: VecDeque<Duration>,
-    /// The latency that goes with the present load.
+    /// The baseline: the latency at the present load without background work.
     usual: Option<Duration>,
 }
 
 impl Aimd {
+    /// A controller whose limit starts at the floor.
     pub fn new(critical: AimdConfig) -> Self {
         Self {
             critical,
@@ -43,7 +49,8 @@ impl Aimd {
         }
     }
 
-    /// Takes a report, and how much of the work was done meanwhile. Gives the new limit.
+    /// Takes a latency report and how much of the limit was `used` meanwhile. Returns the new
+    /// limit.
     pub fn adjust(&mut self, latency: Duration, used: f64) -> f64 {
         let AimdConfig {
             floor,
@@ -70,7 +77,7 @@ impl Aimd {
         self.limit
     }
 
-    /// `None` until there have been enough reports.
+    /// Adds a report and returns the median, or `None` until there are enough reports.
     fn felt(&mut self, latency: Duration) -> Option<Duration> {
         self.reports.truncate(REPORTS - 1);
         self.reports.push_front(latency);
@@ -90,8 +97,8 @@ mod tests {
         headroom: Duration::from_millis(2),
     };
 
-    /// The mean limit over the last minute of ten, for work that takes all that it is given.
-    /// `millis` gives each report from its number and the limit.
+    /// Simulates ten minutes of work that uses its whole limit, and returns the mean limit in the
+    /// last minute. `millis` computes each report's latency from its number and the limit.
     fn settles_at(millis: impl Fn(u32, f64) -> f64) -> f64 {
         let (mut aimd, mut limit) = (Aimd::new(AIMD_CONFIG), 0.0);
         let limits = (0..6000).map(|nth| {
@@ -111,7 +118,7 @@ mod tests {
 
     #[test]
     fn the_harm_that_the_work_does_never_comes_to_be_usual() {
-        // It is felt, by 2 ms, from 50 up.
+        // The work adds 2 ms, which is the headroom, at a limit of 50.
         let limit = settles_at(|_, limit| 4.0 + (limit - 30.0).max(0.0) / 10.0);
         assert!((30.0..=50.0).contains(&limit), "{limit}");
     }

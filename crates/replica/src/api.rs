@@ -1,4 +1,4 @@
-//! What a world says to a replica, and what it hears back.
+//! The calls that a host passes to a replica, and the replies and events that come back.
 
 use std::time::Duration;
 
@@ -12,48 +12,61 @@ use mendlog_store::{Address, Damage, FileName};
 
 use crate::{Founding, Reason};
 
-/// Both clocks, read together. The wall clock may jump either way; the other only goes forward.
+/// The host's two clocks, read at the same moment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
+    /// The monotonic clock, which never goes back.
     pub instant: Instant,
+    /// The wall clock, which may jump either way.
     pub wall: Timestamp,
 }
 
-/// The world's name for a call, never used twice in one boot.
+/// The host's ID for a call. It must not be reused while the process runs.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct CallToken(pub u64);
 
-/// Each call gets exactly one reply: within [`Tuning::patience`](crate::Tuning), but for the last
-/// two.
+/// A request from a client. Each gets exactly one reply. That comes within
+/// [`Tuning::call_timeout`](crate::Tuning::call_timeout), except for `StateHash` and `Scrub`.
 #[derive(Clone, Debug)]
 pub enum Call {
+    /// Logs and applies a request, at most once however often it is sent.
     Write(Request),
-    /// Linearizable.
+    /// Runs a linearizable query.
     Read(Caller, Query),
-    /// The entries after a position, once this replica has applied any; see
-    /// [`StateMachine::read_tail`](mendlog_state::StateMachine::read_tail). They are committed, but
-    /// may not be the newest.
+    /// Waits for applied entries after a position, for feeds. They are committed, but may not be
+    /// the newest. See [`StateMachine::read_tail`](mendlog_state::StateMachine::read_tail).
     Tail(Option<Position>),
+    /// Hashes this replica's state, so that it can be compared with another's.
     StateHash,
+    /// Verifies every block on this replica's disk now, and repairs the damaged ones.
     Scrub,
 }
 
+/// The successful result of a [`Call`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
+    /// The position and outcomes of a write.
     Written(Receipt),
+    /// The result of a query.
     Read(Answer),
-    /// `None` if there was nothing new for a second.
+    /// The next entries, or `None` if none were applied for a second.
     Tail(Option<TailChunk>),
+    /// The hash of the state after the entry at this position.
     StateHash(Position, Hash),
+    /// What a scrub found.
     Scrubbed(ScrubReport),
 }
 
+/// The counts of blocks in a scrub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubReport {
+    /// How many were read and verified.
     pub checked: u64,
+    /// How many of those were damaged.
     pub damaged: u64,
+    /// How many of the damaged ones were repaired.
     pub repaired: u64,
 }
 
@@ -77,33 +90,36 @@ impl std::ops::Sub for ScrubReport {
     }
 }
 
+/// Why a [`Call`] failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Rejection {
-    /// ALREADY_EXISTS.
+    /// The request's ID was already used for different contents. Clients get `ALREADY_EXISTS`.
     #[error(
         "this client_id and request_number were used for other contents, or the number has lapsed; nothing ran"
     )]
     NumberUsed,
-    /// RESOURCE_EXHAUSTED.
+    /// A queue or a quota had no room for the call. Clients get `RESOURCE_EXHAUSTED`.
     #[error("the cluster is overloaded: {0}; send the same request again later")]
     Overloaded(Overload),
-    /// RESOURCE_EXHAUSTED.
+    /// Too few replicas have disk space to commit a write. Clients get `RESOURCE_EXHAUSTED`.
     #[error("the cluster's disks are full; send the same request again once there is room")]
     DisksFull,
-    /// UNAVAILABLE.
+    /// The call could not be answered, and a write may or may not have run. Clients get
+    /// `UNAVAILABLE`.
     #[error(
         "no answer could be had, as {0}; a write may or may not have run, so send the same request again, to any replica"
     )]
     Unavailable(Unavailability),
-    /// DATA_LOSS.
+    /// Committed data is lost, so writes are halted or a read cannot be answered. Clients get
+    /// `DATA_LOSS`.
     #[error(
         "no replica in reach holds an intact copy of some committed data; the replicas' status says which"
     )]
     DataLoss,
-    /// RESOURCE_EXHAUSTED.
+    /// The bank has exceeded its rate of transfers. It gets `RESOURCE_EXHAUSTED`.
     #[error("the bank is over its limit of transfers a second; send the same request again later")]
     TransferRateLimit,
-    /// RESOURCE_EXHAUSTED.
+    /// The bank has exceeded its rate of new client IDs. It gets `RESOURCE_EXHAUSTED`.
     #[error(
         "the bank is over its limit of new client IDs an hour; send the same request again later, and reuse client IDs"
     )]
@@ -113,18 +129,23 @@ pub enum Rejection {
     LogFull,
 }
 
-/// Where a call that was refused as overloaded found no room.
+/// Which queue or quota had no room for a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Overload {
+    /// The queue of writes that wait at this replica to be forwarded.
     #[error("the sender has more than its share of transfers waiting at this replica")]
     Admission,
+    /// The queue of writes that wait at the primary to be put in a batch.
     #[error("the request waited too long for its turn at the primary")]
     Sequencer,
+    /// The queue of small look-ups.
     #[error("the look-up waited too long for its turn")]
     PointReads,
+    /// The queue of statements and large reads.
     #[error("the statement or large read waited too long for its turn")]
     Scans,
-    /// Only the server gives this, since only it knows what a connection holds.
+    /// The caller's memory quota. The server gives this rejection, since only it knows what a
+    /// connection holds.
     #[error("the caller's open calls hold all the memory that it may use at this replica")]
     Memory,
 }
@@ -132,30 +153,36 @@ pub enum Overload {
 /// Why a call could not be answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Unavailability {
+    /// There is a primary, but the call reached its deadline.
     #[error("this replica has a primary, but the call ran out of time")]
     Deadline,
+    /// No view is active.
     #[error("this replica has no primary")]
     NoPrimary,
+    /// This replica cannot hear the majority, which may be serving without it.
     #[error("this replica is cut off from the others")]
     CutOff,
+    /// This replica has yet to join its cluster, or has stopped.
     #[error("this replica is not taking part in the cluster, and its status says why")]
     Standby,
+    /// This replica is loading or rebuilding its state machine.
     #[error("this replica is reloading its state")]
     Reloading,
+    /// The request has a hold, and the replicas' clocks disagree too much to time it.
     #[error("the replicas' clocks disagree, so holds cannot be timed")]
     ClockInDoubt,
     #[error("the ledger has been restored, and is closed to writes until the operator opens it")]
     Closed,
     #[error("the answer is in the archive, which is too slow or out of reach")]
     Archive,
-    /// The caller has gone, its connection broke, or the process is ending. A replica gives it only
-    /// for the first.
+    /// The caller has gone, its connection broke, or the process is exiting. The replica itself
+    /// gives this only for a cancelled read.
     #[error("the replica has stopped")]
     Disconnected,
 }
 
 impl Rejection {
-    /// Every refusal that there is, so that each one's metric can start at zero.
+    /// Every rejection, so that each one's metric can start at zero.
     pub const ALL: [Self; 20] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
@@ -179,7 +206,7 @@ impl Rejection {
         Self::LogFull,
     ];
 
-    /// Its `reason` in metrics and log lines.
+    /// The value of the `reason` label in metrics and log lines.
     pub fn reason(self) -> &'static str {
         match self {
             Self::NumberUsed => "number_used",
@@ -206,47 +233,66 @@ impl Rejection {
     }
 }
 
-/// Something that an operator would want in a log, and a test may want to have seen.
+/// Something that has happened, for the operator's log and for tests.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Event {
+    /// This replica has become the primary.
     #[error("became the primary of view {view}, from position {}", start.position)]
     Leading {
+        /// The new view.
         view: View,
+        /// The log that the view starts from.
         start: Head,
+        /// Whether the view change relied on restarted replicas, as it does after a power cut.
         cold_start: bool,
     },
+    /// This replica has become a backup.
     #[error("became a backup of replica {primary} in view {view}")]
     Following { view: View, primary: ReplicaId },
+    /// This replica has stopped being the primary.
     #[error("no longer the primary of view {view}: {reason}")]
     Resigned { view: View, reason: Reason },
+    /// This replica has abandoned a view change in which it was the candidate.
     #[error("abandoned the view change to view {view}: {reason}")]
     Withdrew { view: View, reason: Reason },
+    /// This replica has caught up after its start, so its acks now count.
     #[error("confirmed in view {0}: this replica now counts in quorums")]
     Confirmed(View),
+    /// A view change is ignoring a replica's log, because no intact copy of it could be fetched.
     #[error(
         "ignored the DoViewChange of replica {0}, as no intact copy of its log could be fetched"
     )]
     SetAside(ReplicaId),
+    /// Uncommitted entries after this position were dropped, because a new view does not have them.
     #[error("dropped the uncommitted entries after position {0}")]
     Truncated(Position),
+    /// A damaged block was found.
     #[error("{0}")]
     Damaged(Damage),
+    /// A damaged block was replaced with an intact copy.
     #[error("repaired {0} from a peer")]
     Mended(Address),
+    /// A block was rebuilt from the intact entries of several damaged copies.
     #[error("repaired {0} by splicing entries from damaged copies")]
     Spliced(Address),
+    /// No reachable replica has an intact copy of a block.
     #[error("no replica in reach has an intact copy of {0}")]
     Lost(Address),
+    /// A copy of the superblock, in this file and block, is damaged.
     #[error("block {1} of {0} is damaged, and is being rewritten")]
     SuperblockDamaged(FileName, u64),
+    /// The newest superblock was missing at a start, so the head was taken from the log.
     #[error("the newest superblock was lost, and has been rebuilt from the log")]
     SuperblockRebuilt,
+    /// A start cannot read the disk, for this reason, and will keep trying.
     #[error("waiting to read this replica's disk, and changing nothing: {0}")]
     Unreadable(String),
+    /// The disk is blank or has lost its superblock, so the replica must rebuild before it counts.
     #[error(
         "this disk is empty or has lost its superblock, and will not count in quorums until it has caught up"
     )]
     Empty,
+    /// A checkpoint was completed at this position.
     #[error("made a checkpoint at position {0}")]
     Checkpointed(Position),
     #[error("history through position {through} is now only in the archive, as {reason}")]
@@ -255,45 +301,64 @@ pub enum Event {
         epochs: u32,
         reason: crate::PruneReason,
     },
+    /// A state transfer has begun, to the peers' checkpoint at this position.
     #[error("starting state transfer of the checkpoint at position {0}")]
     Adopting(Position),
+    /// The log is being replayed from this position, to recreate a lost table.
     #[error("rebuilding the state by replaying the log from position {0}")]
     Recomputing(Position),
+    /// A lost account table is being written again from memory.
     #[error("writing {0} again, from the accounts in memory")]
     Rewriting(FileName),
+    /// This replica's checkpoint at this position differs from a majority's, and is being replaced.
     #[error("the checkpoint at position {0} differs from the other replicas'; rebuilding")]
     Diverged(Position),
+    /// A state transfer has finished, after this long.
     #[error("all history has been fetched, after {0:.1?}")]
     CaughtUp(Duration),
+    /// A write to the disk failed with this error, and will be retried.
     #[error("a write failed, and will be tried again: {0}")]
     WriteFailed(String),
+    /// The clocks disagree, so requests with holds are being rejected.
     #[error(
         "holds are refused, as the clocks in reach disagree about the time; set them right, or bring back another replica"
     )]
     TimeInDoubt,
+    /// The timeout has been extended, because many replicas keep stalling.
     #[error("machines or links keep stalling, so the timeout for a silent primary has been raised")]
     Unsteady,
+    /// The timeout is back to its configured value.
     #[error("the stalls have stopped, and the timeout is back to normal")]
     Steady,
+    /// Free space has fallen below the reserve.
     #[error("the disk is nearly full")]
     DiskFull,
+    /// Free space is above the reserve again.
     #[error("the disk has room again")]
     DiskHasRoom,
+    /// This replica took part in founding a new cluster.
     #[error("all replicas were newly formatted, and have founded the cluster as {0}")]
     Founded(Founding),
+    /// This replica has joined an existing cluster, with an empty disk.
     #[error("joined founding {0}, and will rebuild from its replicas")]
     Joined(Founding),
+    /// This disk was newly formatted, but the cluster already exists.
     #[error("this disk was formatted after the cluster was founded, so it counts as empty")]
     FormattedTooLate,
+    /// A peer's disk holds another ledger, so its messages are ignored.
     #[error(
         "replica {peer} is ignored, as its disk is of founding {theirs} and this one's is of {ours}; \
          `mendlog status` shows which is the odd one out"
     )]
     ForeignPeer {
+        /// The peer.
         peer: ReplicaId,
+        /// The founding that the peer belongs to.
         theirs: Founding,
+        /// The founding that this replica belongs to.
         ours: Founding,
     },
+    /// A peer's committed log has forked from this replica's, so its messages are ignored.
     #[error(
         "replica {peer} is ignored, as its committed log differs from this one's at or before block {block}; one of \
          the two disks is from a copy of the cluster"
@@ -327,27 +392,32 @@ pub enum Event {
     ArchivedEntriesLost(ArchiveLoss),
     #[error("no store has an intact copy of {0}, and the archive goes on without it")]
     ArchivedBlockGivenUp(Address),
+    /// This replica has stopped for good.
     #[error("stopped: {0}")]
     Stopped(StopReason),
 }
 
-/// Why a replica has stopped for good. From then on it acknowledges, answers and writes nothing.
+/// Why a replica has stopped for good. It then acknowledges, answers and writes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StopReason {
-    /// A majority of the cluster belongs to another founding than this disk.
+    /// A majority of the replicas hold another ledger than this disk does.
     #[error(
         "this disk is of founding {ours}, but replicas {peers:?} are of founding {theirs}, either another cluster \
          with the same name or one that was recovered without this disk"
     )]
     Foreign {
+        /// The founding that this disk belongs to.
         ours: Founding,
+        /// The founding that the majority belongs to.
         theirs: Founding,
+        /// The replicas in that majority.
         peers: ReplicaSet,
     },
     /// A committed entry is of a kind that only a newer version can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
-    /// The disk could not be read at first, and then turned out to be one that a start refuses.
+    /// The disk was unreadable at first, and then turned out to be another replica's or of another
+    /// format version.
     #[error(
         "it is another replica's or another cluster's directory, or has another format version"
     )]
@@ -355,7 +425,7 @@ pub enum StopReason {
     /// The archive says that the ledger has been restored as the incarnation of this number.
     #[error("the archive says that this ledger has been restored elsewhere, as incarnation {0}")]
     Superseded(u64),
-    /// Every majority has a replica whose committed log differs from this disk's.
+    /// So many peers have committed a different log that this replica could never be in a majority.
     #[error(
         "replicas {peers:?} have committed other entries than this disk has, at or before block {block} of the log, \
          so it is from a copy of the cluster that has run on its own"
@@ -396,7 +466,7 @@ impl Event {
         }
     }
 
-    /// Whether it tells of something wrong, rather than of ordinary life.
+    /// Whether it reports a problem, rather than normal operation.
     pub fn is_warning(&self) -> bool {
         use Event::*;
         !matches!(

@@ -1,12 +1,12 @@
-//! The budget for background I/O: how much of the disk everything but commits and point reads may
-//! use.
+//! The budget for background I/O: how much of the disk may be used by anything but commits and
+//! point reads.
 //!
-//! One controller, a [`Aimd`], follows the latency of commits and sets a *share* between 0 and 1.
-//! That share scales the speed of catch-up and scrubbing, and the number of scans that run at once.
-//! None of them is ever stopped altogether.
+//! An [`Aimd`] controller watches the latency of commits, and sets a *share* between 0 and 1. The
+//! share scales the speed of state transfer and scrubbing, and the number of scans that run at
+//! once. None of them is ever stopped altogether.
 //!
-//! Flushing, compacting and checkpointing cannot be put off, and gain nothing by hurrying. They are
-//! paced by the growth of the log, at a little more than it takes to keep up.
+//! Flushes, compactions and checkpoints cannot be postponed, but gain nothing by finishing early.
+//! They are paced by the growth of the log, slightly faster than is needed to keep up.
 
 use std::time::Duration;
 
@@ -16,35 +16,38 @@ use crate::aimd::{Aimd, AimdConfig};
 use crate::context::Context;
 
 const MB: f64 = 1e6;
-/// The controller's bounds. A missing replica is a danger too, so commits may become a little
-/// slower.
+/// The controller's settings. Commits may become a few milliseconds slower, since a replica that is
+/// slow to catch up is a risk too.
 const SHARE: AimdConfig = AimdConfig {
     floor: 0.05,
     ceiling: 1.0,
     step: 0.05,
     headroom: Duration::from_millis(3),
 };
-/// The speeds of catch-up and scrubbing at the lowest and highest share, in bytes a second. The
-/// first keeps well ahead of the log at the usual rates, and the second rebuilds 2 TB in under two
+/// The speeds of state transfer and scrubbing at the lowest and highest share, in bytes a second.
+/// The lowest still outruns the log at usual loads, and the highest rebuilds 2 TB in under two
 /// hours.
 const SLOWEST_SWEEP: f64 = 64.0 * MB;
 const FASTEST_SWEEP: f64 = 320.0 * MB;
-/// How many jobs of scans may run at once at the highest share.
+/// How many scan jobs may run at once at the highest share.
 const MOST_SCAN_JOBS: usize = 8;
 
-/// What is spent on segments for each entry, with half as much again to spare, and the least that a
-/// maintenance task is given.
+/// The bytes of I/O allowed for segment indexes, for each entry applied. It is one and a half times
+/// what they need.
 const SEGMENT_BYTES: f64 = 90.0;
+/// The lowest rate for those and for compactions, in bytes a second.
 const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
-/// Likewise on each merge, which then ends after two thirds of the time that it has.
+/// The bytes allowed for each compaction, for each entry applied. A compaction then ends after two
+/// thirds of the time available.
 const MERGE_BYTES: f64 = 60.0;
-/// At so many entries a second both are doubled. Nobody then counts milliseconds, and memory is
-/// scarcer.
+/// At this many entries a second, those two allowances are doubled. Latency matters less under such
+/// a load, and a backlog would use scarce memory.
 const FLAT_OUT: f64 = 1e6;
-/// Likewise for a snapshot, whose steps are charged for the accounts that they walk as if each were
-/// 26 bytes. Entries that arrive meanwhile must be replayed after a crash: at this pace, 6 million
-/// of them for 40 million accounts.
+/// The bytes allowed for a snapshot, for each entry committed. A step is charged 26 bytes for each
+/// account that it visits. At this pace, 6 million entries arrive during a snapshot of 40 million
+/// accounts, and must be replayed after a crash.
 const SNAPSHOT_BYTES: f64 = 180.0;
+/// The lowest rate for a snapshot, in bytes a second.
 const SNAPSHOT_FLOOR: f64 = 24.0 * MB;
 
 /// What each bucket's passes and catching up may move for each entry, and the least. An entry's log
@@ -53,16 +56,18 @@ const SNAPSHOT_FLOOR: f64 = 24.0 * MB;
 const ARCHIVE_BYTES: f64 = 400.0;
 const ARCHIVE_FLOOR: f64 = 48.0 * MB;
 
-/// A rate, spent in lumps. The default is no limit.
+/// Paces work to a rate in bytes a second. The default has no limit.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct TokenBudget {
     bytes_per_second: Option<f64>,
+    /// When the next step may start.
     next: Instant,
-    /// Since the budget last looked.
+    /// The bytes spent in the current gossip period.
     spent: u64,
 }
 
 impl TokenBudget {
+    /// A limit of this rate.
     pub fn of(bytes_per_second: f64) -> Self {
         Self {
             bytes_per_second: Some(bytes_per_second),
@@ -70,10 +75,13 @@ impl TokenBudget {
         }
     }
 
+    /// Whether it has a limit at all.
     pub fn is_limited(&self) -> bool {
         self.bytes_per_second.is_some()
     }
 
+    /// Returns whether a step of this size may start now, and if so charges it. Otherwise it asks
+    /// for a poll when one may.
     pub fn spend(&mut self, cx: &mut Context, bytes: u64) -> bool {
         let Some(rate) = self.bytes_per_second else {
             return true;
@@ -81,7 +89,8 @@ impl TokenBudget {
         let allowed = cx.due(self.next);
         if allowed {
             let cost = Duration::try_from_secs_f64(bytes as f64 / rate).unwrap_or(Duration::MAX);
-            // Being polled a little late does not lower the rate.
+            // The next step is timed from when this one was due, so that a slightly late poll does
+            // not lower the rate.
             self.next = (self.next + cost).max(cx.now + cost / 2);
             self.spent += bytes;
         }
@@ -89,26 +98,28 @@ impl TokenBudget {
     }
 }
 
+/// The rate limits for all background work.
 pub(crate) struct Budget {
-    /// For catch-up and scrubbing.
+    /// For state transfer and scrubbing.
     pub sweeps: TokenBudget,
-    /// For segments and account tables.
+    /// For writing segment indexes and account tables.
     pub segments: TokenBudget,
-    /// As much as one merge needs.
+    /// The rate for one compaction. Each of several that run at once gets this much.
     pub merges: TokenBudget,
+    /// For writing checkpoints.
     pub snapshots: TokenBudget,
     /// Bytes a second for each of the archive's buckets. `None` for no limit.
     pub archive_rate: Option<f64>,
     aimd: Aimd,
-    /// `None` while there is no live traffic to give way to.
+    /// The controller's output, or `None` while there is no client traffic to protect.
     share: Option<f64>,
-    /// The most jobs of scans that have run at once, since the budget last looked.
+    /// The most scan jobs that have run at once in the current gossip period.
     scans_used: usize,
     applied: Speed,
     committed: Speed,
 }
 
-/// How fast a position is moving.
+/// A moving average of how fast a log position advances.
 #[derive(Default)]
 struct Speed {
     smoothed: f64,
@@ -116,9 +127,10 @@ struct Speed {
 }
 
 impl Speed {
-    /// Gives entries a second.
+    /// Takes a sample, and returns the average in entries a second.
     fn observe(&mut self, cx: &Context, position: Position) -> f64 {
-        // Books that have just been opened leap to their checkpoint, which is no sign of traffic.
+        // Position 0 is not kept as a sample. A state machine jumps from there to its checkpoint
+        // when it opens, which is not traffic.
         let last = std::mem::replace(
             &mut self.last,
             (position.0 > 0).then_some((cx.now, position)),
@@ -133,6 +145,7 @@ impl Speed {
 }
 
 impl Budget {
+    /// A budget with no limits, until traffic is observed.
     pub fn new() -> Self {
         Self {
             sweeps: TokenBudget::default(),
@@ -148,22 +161,23 @@ impl Budget {
         }
     }
 
-    /// How much of their full speed catch-up, scrubbing and scans are allowed.
+    /// The fraction of their full speed that state transfer, scrubbing and scans are allowed.
     pub fn share(&self) -> f64 {
         self.share.unwrap_or(SHARE.ceiling)
     }
 
-    /// How many jobs of scans may run at once, which is never none.
+    /// How many scan jobs may run at once. It is at least one.
     pub fn scan_jobs(&self) -> usize {
         (self.share() * MOST_SCAN_JOBS as f64).ceil() as usize
     }
 
-    /// Takes the number of jobs of scans that are running.
+    /// Records how many scan jobs are running.
     pub fn observe_scans(&mut self, jobs: usize) {
         self.scans_used = self.scans_used.max(jobs);
     }
 
-    /// Takes the worst latency of the last gossip period, which is zero if there was no traffic.
+    /// Sets the rates for the next gossip period. `latency` is that of the slowest commit in the
+    /// last one, or zero if there was none.
     pub fn observe(
         &mut self,
         cx: &Context,
@@ -174,8 +188,8 @@ impl Budget {
         let entries = self.applied.observe(cx, applied);
         let maintenance =
             |bytes: f64| MIN_MAINTENANCE_RATE.max(bytes * entries * (1.0 + entries / FLAT_OUT));
-        // Not by what is applied: a snapshot takes turns with applying, and would slow a replay
-        // down.
+        // Snapshots are paced by commits and not by what is applied. A snapshot takes turns with
+        // applying, so it would otherwise slow a replay down.
         let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES;
         let used = self.take_used_share(cx);
         let limited = cx.tuning.budget && !latency.is_zero();
@@ -189,8 +203,8 @@ impl Budget {
         self.archive_rate = limited.then_some(ARCHIVE_FLOOR.max(ARCHIVE_BYTES * entries));
     }
 
-    /// The share that would have been enough for the work of the last gossip period. It is zero if
-    /// the work would have been allowed at any share.
+    /// The share that the background work of the last gossip period actually needed, or zero if the
+    /// lowest would have done.
     fn take_used_share(&mut self, cx: &Context) -> f64 {
         let swept =
             std::mem::take(&mut self.sweeps.spent) as f64 / cx.tuning.gossip_period().as_secs_f64();

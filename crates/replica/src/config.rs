@@ -19,27 +19,37 @@ use mendlog_base::{Position, ReplicaId};
 use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
-/// What all the replicas of a cluster must agree on.
+/// The settings that all replicas of a cluster must share. They are fixed when it is formatted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cluster {
+    /// The name that the operator gave it.
     pub name: String,
+    /// How many replicas it has.
     pub replicas: u8,
+    /// The sizes of its files and tables.
     pub geometry: Geometry,
 }
 
 impl Cluster {
+    /// The longest name, in bytes.
     pub const MAX_NAME: usize = 63;
 
+    /// A hash of these settings. It keys the checksum of every message between replicas.
     pub fn id(&self) -> ClusterId {
         ClusterId::new(&self.name, self.replicas, self.geometry)
     }
 }
 
+/// Everything that a replica is started with, apart from its disk.
 #[derive(Clone, Debug)]
 pub struct Config {
+    /// The cluster that it belongs to.
     pub cluster: Cluster,
+    /// Its number in that cluster.
     pub me: ReplicaId,
+    /// Its timeouts and limits.
     pub tuning: Tuning,
+    /// Where it archives the ledger.
     pub archive: ArchiveConfig,
 }
 
@@ -67,50 +77,51 @@ impl Default for ArchiveConfig {
     }
 }
 
-/// No promise depends on these, except on `steadiness` being true, and replicas need not agree on
-/// them.
+/// The adjustable timeouts and limits. Replicas need not agree on them, and no guarantee depends on
+/// them, except that `clock_accuracy` must be true.
 #[derive(Clone, Debug)]
 pub struct Tuning {
-    /// How often a primary speaks when it has nothing to say.
+    /// How often an idle primary sends a heartbeat.
     pub heartbeat: Duration,
-    /// The silence after which a primary is given up on, unless the failure detector has reason to
-    /// wait less or more. Other waits are multiples of it.
+    /// How long a primary may be silent before it is replaced, unless the failure detector adjusts
+    /// that. Most other timeouts are multiples of it.
     pub timeout: Duration,
-    /// How long a cold start waits for more replicas to bear witness.
+    /// How long a view change after a cold start waits for more replicas to report (rule 3).
     pub grace: Duration,
-    /// How many timeouts a primary must go without a quick round of heartbeats before its backups
-    /// count acks too. That takes five times as many messages, so a passing slowness should not set
-    /// it off.
+    /// For how many timeouts a majority must answer heartbeats slowly before backups count acks
+    /// themselves. That takes five times as many messages, so a brief slowdown should not trigger
+    /// it.
     pub far_after_timeouts: u32,
-    /// How long a call may wait before it is refused.
+    /// How long a call may wait before it is rejected.
     pub patience: Duration,
-    /// A batch is sealed when the disk is free, but batches average at most one block of padding in
-    /// this time. At 60,000 transfers a second, the default comes to 46 bytes for each.
+    /// A batch is sealed as soon as the disk is free, but batches are spaced so that at most one
+    /// block is wasted on padding in this time. At 60,000 transfers a second, the default wastes 46
+    /// bytes for each.
     pub linger: Duration,
     /// A batch of at least this many blocks is sent to one backup, which passes it on to the
     /// others.
     pub relay_blocks: u64,
     /// The most log blocks that may be uncommitted, unwritten or unapplied at once.
     pub window_blocks: u64,
-    /// The least size of the replication window and of a replica's admission limit, in transfers.
-    /// It is all that a cluster that has been idle can take in the first round trip of a burst.
+    /// The minimum size of the replication window and of a replica's admission limit, in transfers.
+    /// An idle cluster accepts this many in the first round trip of a burst.
     pub min_window_transfers: usize,
-    /// A request that has waited this long in a queue is refused as overloaded. It is long enough
-    /// to clear the backlog of a fail-over, and leaves time for a read to run and still end within
-    /// a second.
+    /// A request that has waited this long in a queue is rejected as overloaded. It is long enough
+    /// to clear the backlog of a failover, and short enough that a read can still finish within a
+    /// second.
     pub max_queue_delay: Duration,
-    /// The most blocks in one step of a scrub or a catch-up.
+    /// The most blocks in one step of a scrub or a state transfer.
     pub stride_blocks: u64,
-    /// Two thirds are for the log, and the rest for tables.
+    /// The size of the block cache. Two thirds are for the log, and the rest for tables.
     pub cache_blocks: usize,
-    /// The background scrubber covers everything this often.
+    /// How often the background scrubber reads back everything.
     pub scrub_period: Duration,
-    /// Whether catch-up, scrubbing and maintenance tasks give way to live traffic.
+    /// Whether state transfer, scrubbing and maintenance slow down in favour of client traffic.
     pub budget: bool,
-    /// With less free space than this, a replica says that it is full. It stops writing at half of
-    /// it.
+    /// With less free space than this, a replica reports its disk as full. With less than half, it
+    /// stops writing.
     pub reserve_bytes: u64,
-    /// The monotonic clock gains or loses no more than one part in so many.
+    /// The monotonic clock gains or loses at most one part in this many.
     pub steadiness: u64,
     /// Writes are refused once the log has reached this position. The format ends at 2^45, and the
     /// difference is far more than can be in flight.

@@ -1,4 +1,5 @@
-//! What every part of the replica has to hand: the time, the settings, and the way out.
+//! The context that is passed to every module of the replica: its identity, the time, the settings,
+//! the block store, and the queue of effects.
 
 use std::collections::VecDeque;
 use std::io;
@@ -11,32 +12,36 @@ use crate::job::{Finished, Purpose};
 use crate::message::Body;
 use crate::{Counters, Effect, Event, Founding, Job, Lane, Message, Tuning, Write};
 
+/// The state that all modules of a replica share.
 pub(crate) struct Context {
     pub me: ReplicaId,
     pub boot: BootId,
-    /// The founding that the superblock says this replica belongs to.
+    /// The founding that this replica belongs to, according to its superblock.
     pub founding: Option<Founding>,
     pub quorums: Quorums,
     pub tuning: Tuning,
     pub store: Store,
+    /// When this process started.
     pub started: Instant,
     pub now: Instant,
-    /// The earliest time that any part has said it is waiting for, in this poll.
+    /// The earliest time at which any module has asked to be polled again.
     pub wake: Instant,
     pub counters: Counters,
-    /// Numbers the steps of all sweeps, and the jobs of look-ups.
+    /// The last [`StepId`](crate::repair::StepId) that was given out.
     pub steps: u64,
     pub effects: Vec<Effect>,
-    /// What this replica has sent to itself, as a primary's own frontend does.
+    /// Messages that this replica has sent to itself, as the primary's frontend does to its
+    /// sequencer.
     pub loopback: VecDeque<Body>,
 }
 
 impl Context {
+    /// Every replica but this one.
     pub fn peers(&self) -> ReplicaSet {
         self.quorums.everyone().without(self.me)
     }
 
-    /// Whether a time has come. If not, the replica will be polled again when it does.
+    /// Whether a time has come. If it has not, this also asks for a poll at that time.
     pub fn due(&mut self, at: Instant) -> bool {
         if self.now < at {
             self.wake = self.wake.min(at);
@@ -44,15 +49,17 @@ impl Context {
         self.now >= at
     }
 
-    /// Has the replica polled again by this time, if there is one.
+    /// Asks for a poll by this time, if one is given.
     pub fn wake_by(&mut self, at: Option<Instant>) {
         self.wake = at.map_or(self.wake, |at| self.wake.min(at));
     }
 
+    /// Sends a message to one replica, which may be this one.
     pub fn send(&mut self, to: ReplicaId, body: Body) {
         self.broadcast(ReplicaSet::NONE.with(to), body);
     }
 
+    /// Sends a message to some peers, or to this replica alone.
     pub fn broadcast(&mut self, to: ReplicaSet, body: Body) {
         let others = to.without(self.me);
         if others.is_empty() {
@@ -70,6 +77,7 @@ impl Context {
         });
     }
 
+    /// Starts a job, which gets a handle to the block store.
     pub fn run(
         &mut self,
         lane: Lane,
@@ -86,11 +94,12 @@ impl Context {
         self.effects.push(Effect::Write(Write { data, purpose }));
     }
 
+    /// Reports an event.
     pub fn event(&mut self, event: Event) {
         self.effects.push(Effect::Event(event));
     }
 
-    /// Notes a failed write, and says when to try it again.
+    /// Reports a failed write, and returns when to retry it.
     pub fn write_failed(&mut self, error: &io::Error) -> Instant {
         self.event(Event::WriteFailed(error.to_string()));
         self.now + self.tuning.heartbeat

@@ -4,16 +4,21 @@ use mendlog_base::ReplicaId;
 
 use crate::{CallToken, Event, Job, Message, Rejection, Reply};
 
+/// An action that the host must carry out for the replica.
 #[derive(Debug)]
 pub enum Effect {
-    /// It may be lost, delayed, repeated or overtaken.
+    /// Send a message to a peer. It may be lost, delayed, duplicated or reordered.
     Send(ReplicaId, Message),
-    /// The same message for several peers, so that it can be encoded once.
+    /// Send the same message to several peers, so that it need be encoded only once.
     Broadcast(mendlog_base::ReplicaSet, Message),
+    /// Answer a call.
     Reply(CallToken, Result<Reply, Rejection>),
-    /// Run it, on any thread and in any order with others, and hand back what it gives.
+    /// Run a job, on any thread and in any order with other jobs, and pass its result to
+    /// [`Replica::finish`](crate::Replica::finish).
     Run(Job),
-    /// Make it durable, and hand back what [`Write::finish`](crate::Write::finish) gives.
+    /// Perform a durable write, and pass the result of [`Write::finish`](crate::Write::finish) to
+    /// [`Replica::finish`](crate::Replica::finish).
     Write(crate::Write),
+    /// Log an event.
     Event(Event),
 }

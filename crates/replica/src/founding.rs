@@ -12,24 +12,25 @@ use mendlog_base::{Hash, View};
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
-/// The low bits of an incarnation name the plan that made it. The rest count recoveries.
+/// The low bits of an incarnation identify the recovery plan that created it. The high bits count
+/// recoveries.
 const PLAN_BITS: u32 = 48;
 
-/// The highest of those bits is set for a rehearsal, and for all that descends from one.
+/// The highest of the plan's bits is set for a rehearsal of a restore, and for every later
+/// incarnation of that copy.
 const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
 
-/// Each recovery moves the view to the next multiple of this, so the view in a block's stamp shows
-/// whether it was ordered before or after. Ten view changes a second would take three years to use
-/// so many.
+/// Each recovery moves the view to the next multiple of this, so a block's view shows whether it
+/// was ordered before or after. At ten view changes a second, this many would last three years.
 const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
 
 /// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Founding {
-    /// Stamps every block, and never changes.
+    /// The ID in every block of the ledger. It never changes.
     pub ledger: LedgerId,
-    /// 0 when the cluster is first founded. A cluster that is recovered, or restored from a copy,
-    /// keeps the ledger ID, so that the blocks stay valid, and takes another incarnation.
+    /// It is 0 when the cluster is first founded. A recovered or restored cluster keeps the ledger
+    /// ID, so that its blocks stay valid, and takes a new incarnation.
     pub incarnation: u64,
 }
 
@@ -45,8 +46,8 @@ impl Founding {
         }
     }
 
-    /// The identity of a ledger after a recovery. `plan` tells it from any other of the same
-    /// `generation`.
+    /// The identity of a ledger after a recovery. `plan` distinguishes it from other recoveries of
+    /// the same `generation`.
     pub(crate) fn recovered(
         ledger: LedgerId,
         generation: u64,
@@ -91,15 +92,15 @@ impl fmt::Display for Founding {
     }
 }
 
-/// How far a replica has got in joining a founding. It is kept in the superblock.
+/// How far a replica has got in joining a founding. It is stored in the superblock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Membership {
     /// The disk is newly formatted, or empty.
     #[default]
     None,
-    /// It has seen that no replica belonged to any founding, and has agreed to this one.
+    /// The replica has seen that no replica belonged to any founding, and has agreed to this one.
     Proposed(Founding),
-    /// Final.
+    /// The replica belongs to this founding. Only `mendlog recover` changes that.
     Member(Founding),
 }
 
@@ -113,7 +114,7 @@ impl Membership {
         }
     }
 
-    /// The ID that its blocks carry.
+    /// The ledger ID that the replica's blocks carry.
     pub fn ledger(self) -> LedgerId {
         self.founding()
             .map_or(LedgerId::NONE, |founding| founding.ledger)

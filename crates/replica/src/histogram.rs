@@ -1,24 +1,25 @@
-//! A histogram of durations with fixed buckets. The core fills it, and the server exports it as a
-//! metric.
+//! A histogram of durations with fixed buckets. The replica fills it, and the server exports it as
+//! a metric.
 
 use std::time::Duration;
 
-/// The buckets' upper bounds, in microseconds: from a flush to a protected cache, up to a disk that
-/// has stalled.
+/// The buckets' upper bounds, in microseconds. They range from a flush to a battery-backed cache up
+/// to a stalled disk.
 const BOUNDS: [u64; 13] = [
     100, 250, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 250_000, 1_000_000,
     5_000_000,
 ];
 
-/// Counts of how long something took.
+/// A histogram of how long an operation took.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct DurationHistogram {
-    /// The last is for durations beyond every bound.
+    /// One count for each bucket. The last is for durations above every bound.
     counts: [u64; BOUNDS.len() + 1],
     sum: Duration,
 }
 
 impl DurationHistogram {
+    /// Counts one duration.
     pub(crate) fn observe(&mut self, duration: Duration) {
         self.counts[BOUNDS.partition_point(|&bound| Duration::from_micros(bound) < duration)] += 1;
         self.sum += duration;

@@ -1,8 +1,8 @@
-//! Work that blocks. A job owns all that it needs, and gives back a value; it never calls the
-//! replica.
+//! Jobs and writes: the blocking work that the host does for the replica.
 //!
-//! The two writes of a commit are not jobs but [`Write`]s, which say what is to be written and
-//! leave open how.
+//! A [`Job`] owns everything that it needs and returns a value, so it can run on any thread. The
+//! two writes of a commit are [`Write`]s instead. They only describe the data, so that the host can
+//! use asynchronous I/O.
 
 use std::any::Any;
 use std::{fmt, io};
@@ -16,20 +16,21 @@ use mendlog_store::{BlockRef, Damage, DurableWrite, FileName};
 use crate::CallToken;
 use crate::walk::Walked;
 
-/// Jobs of one lane should never have to wait for a thread behind jobs of another.
+/// The class of a job. The host should give each lane its own threads, so that a job never waits
+/// behind those of another lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
-    /// One at a time.
+    /// Writes to the log and checks of its end, one at a time.
     Log,
-    /// One at a time.
+    /// Writes and checks of the superblock, one at a time.
     Superblock,
-    /// One at a time.
+    /// Applying batches to the state machine, one job at a time.
     Apply,
-    /// Up to 8 at a time.
+    /// Loading batches and looking up their IDs before they are applied, up to 8 jobs at a time.
     Resolve,
-    /// Clients' reads, and repairs. Up to 30 or so at a time.
+    /// Clients' reads and urgent repairs, up to about 30 at a time.
     Read,
-    /// Maintenance tasks, scrubbing and catch-up. Up to 12 or so at a time.
+    /// Maintenance, scrubbing and state transfer, up to about 12 at a time.
     Background,
     /// Calls to the archive's buckets. Up to 24 at a time. They may hang for as long as a bucket's
     /// timeout.
@@ -39,6 +40,7 @@ pub enum Lane {
     OldRead,
 }
 
+/// A piece of blocking work for the host to run.
 pub struct Job {
     lane: Lane,
     name: &'static str,
@@ -47,6 +49,7 @@ pub struct Job {
 }
 
 impl Job {
+    /// A job that runs `work`. Its `name` appears in traces.
     pub(crate) fn new(
         lane: Lane,
         name: &'static str,
@@ -60,7 +63,7 @@ impl Job {
         }
     }
 
-    /// Adds another way to do the same work, which is brief and gives up rather than block.
+    /// Adds a quick way to do the same work, which returns `None` instead of blocking.
     pub(crate) fn with_inline(
         self,
         attempt: impl FnOnce() -> Option<Finished> + Send + 'static,
@@ -76,9 +79,9 @@ impl Job {
         self.inline.is_some()
     }
 
-    /// Runs the job if that takes well under a millisecond, with no call to the disk and no wait
-    /// for a lock that is held for long. So the replica's own thread may call it, and save waking
-    /// another. Otherwise it gives the job back, to be [run](Self::run).
+    /// Runs the job if it can finish in well under a millisecond without disk I/O or a long wait
+    /// for a lock. The replica's own thread may call this, to avoid waking another. Otherwise it
+    /// returns the job, which must then be [run](Self::run).
     pub fn try_inline(mut self) -> Result<Done, Self> {
         self.inline
             .take()
@@ -87,15 +90,17 @@ impl Job {
             .ok_or(self)
     }
 
+    /// The lane to run it in.
     pub fn lane(&self) -> Lane {
         self.lane
     }
 
+    /// What it does, for traces.
     pub fn name(&self) -> &'static str {
         self.name
     }
 
-    /// Blocks on the disk.
+    /// Does the work, blocking as long as the disk does.
     pub fn run(self) -> Done {
         Done((self.work)())
     }
@@ -107,31 +112,34 @@ impl fmt::Debug for Job {
     }
 }
 
-/// An append to the log, or a superblock that only says that the log has grown.
+/// One of the two writes of a commit: an append to the log, or a superblock that records only a new
+/// head.
 ///
-/// A replica has at most one under way, because the log and the superblock take turns.
+/// A replica has at most one in flight, because the log and the superblock are never written
+/// together (rule 13).
 #[derive(Debug)]
 pub struct Write {
     pub(crate) data: DurableWrite,
     pub(crate) purpose: Purpose,
 }
 
+/// What a [`Write`] is for, which decides where its result goes.
 #[derive(Debug)]
 pub(crate) enum Purpose {
-    /// It holds the batches with these hashes.
+    /// It appends the batches with these hashes to the log.
     Append(Vec<Hash>),
-    /// With the superblock's writer as it is while the write is in flight.
+    /// It writes a superblock. The writer's state goes with it, and comes back with the result.
     Superblock(Writer),
 }
 
 impl Write {
-    /// What must be made durable.
+    /// The data to write and flush.
     pub fn data(&self) -> &DurableWrite {
         &self.data
     }
 
-    /// Gives the result to hand back. `Ok` promises that all the data would now survive a power
-    /// cut, and any result promises that none of it is still being written.
+    /// Turns the outcome of the write into a result for the replica. `Ok` means that all the data
+    /// would now survive a power cut. Whatever the outcome, none of it may still be in flight.
     pub fn finish(self, result: io::Result<()>) -> Done {
         Done(match self.purpose {
             Purpose::Append(hashes) => Finished::Appended(result.map(|()| hashes)),
@@ -144,7 +152,7 @@ impl Write {
         })
     }
 
-    /// Makes it a job that calls `perform`, for a caller that schedules all disk work alike.
+    /// Wraps the write in a job that calls `perform`, for a host without asynchronous I/O.
     pub fn into_job(
         self,
         perform: impl FnOnce(&DurableWrite) -> io::Result<()> + Send + 'static,
@@ -160,14 +168,15 @@ impl Write {
     }
 }
 
-/// What came of a job or a write, for [`Replica::finish`](crate::Replica::finish).
+/// The result of a job or a write, to be passed to [`Replica::finish`](crate::Replica::finish).
 pub struct Done(pub(crate) Finished);
 
-/// Counts the times that the state machine has been put away and opened afresh. A job that was
-/// begun for earlier state machine carries an earlier edition, and its result is dropped.
+/// Counts how often the state machine has been closed and reopened. Each job for it carries the
+/// generation, and the result is dropped if that is no longer current.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Generation(pub u64);
 
+/// The result of each kind of job. `Replica::finish` routes it to the module that started the job.
 pub(crate) enum Finished {
     Nothing,
     FreeSpace(io::Result<u64>),
@@ -175,7 +184,7 @@ pub(crate) enum Finished {
     SuperblockWritten(Writer, io::Result<()>),
     SuperblockChecked(Writer, Reading),
 
-    /// The batches with these hashes were written.
+    /// The batches with these hashes were appended to the log.
     Appended(io::Result<Vec<Hash>>),
     TailChecked(Walked<Hash>),
     Fetched(BlockRef, Walked<mendlog_store::Block>),

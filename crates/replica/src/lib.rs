@@ -1,24 +1,39 @@
-//! One whole replica, with no clock, thread or socket of its own.
+//! One whole replica, as a deterministic state machine with no clock, thread or socket of its own.
 //!
-//! Calls, messages and finished jobs go in; [`Effect`]s come out. The server and the simulator are
-//! two worlds around this same code. Nothing here blocks: whatever touches the disk is a [`Job`] or
-//! a [`Write`].
+//! The *host* is the server or the simulator. It passes a [`Replica`] calls, messages and finished
+//! jobs, polls it, and carries out the [`Effect`]s that come out. Nothing here blocks: all disk I/O
+//! is a [`Job`] or a [`Write`] for the host to run.
 //!
-//! | | |
+//! | Module | Purpose |
 //! |---|---|
-//! | `service` | a call's way: the frontend that it comes in by, the primary's sequencer, the reader |
-//! | `founding` | which ledger it belongs to, and which peers belong to another |
-//! | `divergence` | which peers have committed another log |
-//! | `log` | this replica's log, and how it comes to match a view's |
-//! | `superblock` | what it has sworn, and how far its log goes |
-//! | `checkpoints` | the state machine: opening them, applying the log, checkpoints |
-//! | `mend` | getting any block, by address and hash, from whoever has it |
-//! | `clocks` | what time it is, when some of them are wrong |
-//! | [`recovery`] | what an operator can do with the stopped disks when no view can form |
-//! | `replica` | joins these to the protocol in `mendlog_vsr` |
+//! | `replica` | Routes inputs, polls the other modules in order, and checks invariants. Start here |
+//! | `config` | Every timeout and limit |
+//! | `request` | Clients' calls: the frontend, admission, the primary's sequencer, and queries |
+//! | `log` | The local log, and how it comes to match the primary's |
+//! | `superblock` | The durable record of the view, the head of the log and the checkpoint |
+//! | `apply` | The state machine: applying the log, checkpoints, compaction and state transfer |
+//! | `repair`, `scrub` | Fetching any block by address and hash; looking for damage |
+//! | `cluster` | Gossip, the failure detector, fitness to lead, the clock, and founding a cluster |
+//! | `archive` | Uploading history to object storage, and deleting it locally |
+//! | `message`, `job`, `effect`, `api`, `status` | The types that cross the replica's boundary |
+//! | `offline`, [`recovery`], [`restore`] | Tools for disks on which no replica is running |
 //!
-//! Each part is polled, and works out from how things stand what there is to do. So a lost message
-//! or a failed job needs no path of its own: the need is still there at the next poll.
+//! The view change, commits and the read index are in `mendlog_vsr`.
+//!
+//! Each module is polled, and works out what to do from the current state. So a lost message or a
+//! failed job needs no special handling: the work is still undone at the next poll.
+//!
+//! Comments use these terms throughout:
+//!
+//! - A *head* is the end of a log: its length in blocks, and the hash of the last block.
+//! - The *name* of a block is its address and its expected hash.
+//! - A *table* is an immutable file that is derived from the log, such as an index run or a
+//!   snapshot.
+//! - A *segment* is a stretch of the log, which has one table as its index.
+//! - *History* is the log before the newest checkpoint, and the *tail* is the log after it.
+//! - *Damage* is a block that this replica should have, and that is not intact. A *gap* is what it
+//!   has yet to fetch after a state transfer. A block is *lost* if no reachable replica has it.
+//! - "Rule N" refers to `docs/design/protocol.md`.
 
 mod aimd;
 mod api;

@@ -1,4 +1,5 @@
-//! What can be done with a disk while no replica runs on it: founding, verifying and inspecting.
+//! The commands that work on a disk while no replica is running on it: `format`, `verify` and
+//! `inspect`.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -19,13 +20,15 @@ use crate::walk::{last_block, walk_back};
 use crate::{Cluster, Founding, OpenError};
 
 const STRIDE: u64 = 1024;
-/// Enough for the trees of the tables being read.
+/// The size of the block cache, which is enough for the Merkle trees of the tables being read.
 const CACHE_BLOCKS: usize = 1024;
 
-/// Prepares a blank disk to take part in founding a cluster, which happens once all of its replicas
-/// have been formatted and started. Nothing else makes a blank disk that is not marked empty.
-/// `seed` must be fresh randomness: it gives the directory its ID. The replica logs `id_window`
-/// when it leads, if the ledger will take it.
+/// Prepares a blank disk to take part in founding a cluster. The founding happens once all the
+/// replicas have been formatted and started. A blank disk that is started without this counts as
+/// empty.
+///
+/// `seed` must be freshly random, as it becomes the directory's ID. The replica logs `id_window`
+/// when it leads, if the ledger accepts it.
 pub fn format(
     disk: &dyn Disk,
     cluster: &Cluster,
@@ -48,7 +51,7 @@ pub fn format(
     Ok(superblock.write(disk, &mut writer, Change::Growth)?)
 }
 
-/// The state that a start would find.
+/// Reads the state that a start would find, without writing.
 fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
     let reading = read_own_superblock(&*disk, None)?;
     if let (None, Some(cause)) = (&reading.newest, first_error(&reading)) {
@@ -69,27 +72,30 @@ fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
     Ok((store, found.state, found.reading))
 }
 
+/// The result of [`verify`].
 #[derive(Clone, Debug, Default)]
 pub struct Verification {
     /// The founding that the disk belongs to, unless it has yet to join one.
     pub founding: Option<Founding>,
     pub checked_blocks: u64,
-    /// Not yet fetched after a late start: a gap, not damage.
+    /// How many blocks a state transfer has yet to fetch. They do not count as damage.
     pub missing_blocks: u64,
-    /// Of the log, deleted from this disk because the archive has them. They are not checked.
+    /// How many log blocks have been deleted from this disk because the archive has them. They are
+    /// not checked.
     pub pruned_blocks: u64,
     pub damage: Vec<Finding>,
 }
 
+/// One damaged block.
 #[derive(Clone, Debug)]
 pub struct Finding {
     pub file: FileName,
-    /// In bytes.
+    /// Where the block starts in that file, in bytes.
     pub offset: u64,
     pub what: String,
 }
 
-/// Checks all that a stopped replica needs. It writes nothing.
+/// Verifies every block that a stopped replica needs. It writes nothing.
 pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
     let (
         store,
@@ -157,7 +163,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
             }
         }
     }
-    // A file that cannot be opened is not known to be damaged.
+    // Report a file that cannot be opened as an error, since its contents may be intact.
     let files: BTreeSet<FileName> = found.damage.iter().map(|finding| finding.file).collect();
     files
         .into_iter()
@@ -198,8 +204,8 @@ impl Verification {
         }
     }
 
-    /// Walks the log back to a floor. Beyond a damaged block nothing vouches for the next, so the
-    /// walk takes that one's word for itself and goes on.
+    /// Verifies the log backward, down to block `floor`. A damaged block hides the hash of the one
+    /// before it, so the walk continues from the next block whose own checksum is right.
     fn walk(&mut self, store: &Store, mut next: BlockRef, floor: u64) {
         self.checked_blocks += next.address.index().wrapping_add(1) - floor;
         loop {
@@ -226,7 +232,7 @@ impl Verification {
     }
 }
 
-/// An entry's own bytes.
+/// Where an entry's bytes are on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
     pub file: FileName,
@@ -234,7 +240,7 @@ pub struct Place {
     pub length: u64,
 }
 
-/// Where a stopped replica holds an entry, intact or not, if it does. It writes nothing.
+/// Finds an entry on a stopped replica's disk, whether or not it is intact. It writes nothing.
 pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>, OpenError> {
     let (store, state, _) = open(disk)?;
     if position == Position(0) || position > state.head.position {
@@ -264,8 +270,8 @@ pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>,
     }))
 }
 
-/// A binary search that steps over damaged blocks, and looks inside them only when nothing else is
-/// left. It fails if the entry could be in a block that cannot be read.
+/// A binary search for the block with an entry. It steps over damaged blocks, and looks inside them
+/// only as a last resort. It fails if the entry could be in an unreadable block.
 fn search(
     store: &Store,
     mut blocks: Range<u64>,

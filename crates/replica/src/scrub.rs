@@ -1,4 +1,6 @@
-//! Looking for damage before a reader meets it: all the time, on request, and around each hit.
+//! The scrubber, which looks for damage before a reader meets it. It runs three kinds of [`Sweep`]:
+//! a slow background pass over everything, a fast pass when an operator asks, and a check of the
+//! blocks around any damage that is found.
 
 use mendlog_base::Instant;
 use mendlog_store::{Address, BLOCK_SIZE};
@@ -12,35 +14,41 @@ use crate::repair::{Repairer, StepId};
 use crate::superblock::SuperblockWriter;
 use crate::{CallToken, Effect, Reply, ScrubReport};
 
+/// The state of all three kinds of scrub.
 pub(crate) struct Scrubber {
     round: Round,
-    /// The segment that the round has reached. It is kept in the superblock.
+    /// The segment that the background pass has reached. It is kept in the superblock, so that the
+    /// pass resumes after a restart.
     pub reached: u32,
     pace: TokenBudget,
     nearby: Sweep,
-    /// Each call is answered by a pass that began after it.
+    /// Calls that wait for the next requested pass. Each must be answered by a pass that began
+    /// after it.
     waiting: Vec<Option<CallToken>>,
     pass: Option<ScrubPass>,
 }
 
-/// The background scrub.
+/// The stage of the background pass, with the time at which it starts or started.
 enum Round {
     NotBefore(Instant),
     Segments(Sweep, Instant),
-    /// What is not in a segment comes and goes, so it is listed only when its turn has come.
+    /// The other tables and the log's tail. They change often, so they are listed only when the
+    /// segments are done.
     Rest(Sweep, Instant),
 }
 
+/// A scrub that was requested.
 struct ScrubPass {
     tokens: Vec<Option<CallToken>>,
-    /// `None` while the state machine is being opened afresh.
+    /// `None` until the blocks can be listed, which needs the checkpoint's manifest.
     sweep: Option<Sweep>,
     report: ScrubReport,
-    /// The superblock writer's count when the pass began.
+    /// The superblock writer's totals when the pass began.
     superblock_before: ScrubReport,
 }
 
 impl Scrubber {
+    /// A scrubber whose background pass will resume at segment `reached`.
     pub fn new(cx: &Context, reached: u32) -> Self {
         let round = Round::NotBefore(cx.now + cx.tuning.first_scrub_delay());
         Self {
@@ -53,17 +61,19 @@ impl Scrubber {
         }
     }
 
+    /// Asks for a full scrub, and for a reply to this call if one is given.
     pub fn request(&mut self, token: Option<CallToken>) {
         self.waiting.push(token);
     }
 
-    /// The state machine has been put away, and what was listed may be gone.
+    /// Starts every sweep again, because the state machine is being rebuilt and the listed tables
+    /// may be gone.
     pub fn restart(&mut self, cx: &Context) {
         self.round = Round::NotBefore(cx.now);
         self.nearby = Sweep::default();
         if let Some(pass) = &mut self.pass {
-            // Whatever is not mended by the new state machine, the next sweep will find and count
-            // again.
+            // Count the damage found so far as repaired. Whatever the rebuild does not repair, the
+            // new sweep will find and count again.
             let report = pass
                 .sweep
                 .take()
@@ -76,8 +86,9 @@ impl Scrubber {
         }
     }
 
+    /// How far the background pass has got, from 0 to 1.
     pub fn progress(&self, checkpoints: &CheckpointSet) -> f64 {
-        // All that is not in a segment counts as one more.
+        // Everything outside the segments counts as one more segment.
         let rest = match &self.round {
             Round::Rest(sweep, _) => {
                 sweep.blocks_passed() as f64
@@ -91,11 +102,12 @@ impl Scrubber {
             / (above_floor(checkpoints.segments().max(self.reached)) + 1.0)
     }
 
-    /// Whether a requested scrub has yet to list what it will read.
+    /// Whether no requested scrub has listed its blocks yet.
     pub fn is_beginning(&self) -> bool {
         self.pass.as_ref().is_none_or(|pass| pass.sweep.is_none())
     }
 
+    /// Advances the requested scrub, and replies when it is done.
     pub fn poll_requests(
         &mut self,
         cx: &mut Context,
@@ -146,6 +158,7 @@ impl Scrubber {
         cx.wake = cx.now;
     }
 
+    /// Advances the background pass, and the checks around recent damage.
     pub fn poll_background(
         &mut self,
         cx: &mut Context,
@@ -184,8 +197,8 @@ impl Scrubber {
                 self.reached = checkpoints.segments();
             }
             Round::Segments(sweep, _) => self.reached = sweep.segment().unwrap_or(self.reached),
-            // The pace spaces the rounds out. The wait only keeps a nearly empty replica from
-            // spinning.
+            // The rate limit normally spaces the passes out. This wait only keeps a nearly empty
+            // replica from scrubbing continuously.
             Round::Rest(sweep, _) if sweep.is_done() => {
                 self.round = Round::NotBefore(began + cx.tuning.min_scrub_interval());
                 self.reached = 0;
@@ -194,6 +207,7 @@ impl Scrubber {
         }
     }
 
+    /// Passes the result of a step to whichever sweep started it.
     pub fn on_swept(
         &mut self,
         cx: &mut Context,
@@ -212,7 +226,7 @@ impl Scrubber {
         }
     }
 
-    /// Fast enough to finish with a fifth of the period to spare, for what is written meanwhile.
+    /// Sets the background pass's rate so that it finishes within the scrub period.
     fn set_pace(&mut self, cx: &Context, checkpoints: &CheckpointSet, log: &Log) {
         let blocks = (checkpoints.stored_blocks() + log.head().blocks - checkpoints.floor.blocks)
             .max(cx.tuning.stride_blocks);
@@ -220,7 +234,8 @@ impl Scrubber {
             TokenBudget::of((blocks * BLOCK_SIZE as u64) as f64 / cx.tuning.scrub_target_seconds());
     }
 
-    /// Sectors go bad in clusters, and a misdirected write has a second victim.
+    /// Queues the blocks around each damaged one for checking. Sectors go bad in clusters, and a
+    /// misdirected write damages two places.
     fn look_around(
         &mut self,
         cx: &Context,

@@ -1,26 +1,28 @@
-//! Reading the log backward. Each block holds its parent's hash, so one trusted hash vouches for
-//! every block before it; reading forward would accept whatever an abandoned view had left behind.
+//! Reading the log backward. Each block holds its parent's hash, so one trusted hash verifies every
+//! block before it. Reading forward could accept blocks that an abandoned view had left behind.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
 
 use crate::config::FLUSH_ATTEMPTS;
 
-/// Reads begin small, in case more damage is near, and grow to this.
+/// The most blocks in one read. Reads start smaller, in case there is more damage nearby.
 const STRIDE: u64 = 256;
 
+/// The result of a backward walk.
 pub(crate) struct Walked<T> {
-    /// The index of the block that it began with.
+    /// The index of the block at which it started.
     pub from: u64,
-    /// Newest first.
+    /// What was kept of each intact block, newest first.
     pub found: Vec<T>,
-    /// The block before the last one found.
+    /// The block before the last intact one.
     pub next: BlockRef,
-    /// What is wrong with `next`, if that is why it stopped.
+    /// What is wrong with `next`, if that is why the walk stopped.
     pub flaw: Option<Flaw>,
 }
 
 impl<T> Walked<T> {
+    /// The damage that stopped the walk, if any.
     pub fn damage(&self) -> Option<Damage> {
         self.flaw.map(|flaw| Damage {
             block: self.next,
@@ -29,7 +31,8 @@ impl<T> Walked<T> {
     }
 }
 
-/// For the empty log, a name that no block has, but whose hash is the first block's parent.
+/// The name of a log's last block. For the empty log it is a name that no block has, whose hash is
+/// the first block's parent.
 pub(crate) fn last_block(head: Head) -> BlockRef {
     BlockRef {
         address: Address::Log(head.blocks.wrapping_sub(1)),
@@ -37,7 +40,7 @@ pub(crate) fn last_block(head: Head) -> BlockRef {
     }
 }
 
-/// Verifies `count` blocks, from this one back, and stops at the first that is not intact.
+/// Verifies `count` blocks from `from` backward, and stops at the first that is not intact.
 pub(crate) fn walk_back<T>(
     store: &Store,
     from: BlockRef,
@@ -75,9 +78,9 @@ pub(crate) fn walk_back<T>(
     walked
 }
 
-/// [`walk_back`], for blocks that a process may have written into a hole and been killed before it
-/// flushed them. They are flushed now. A flush that fails may have dropped them, so then they are
-/// read again.
+/// Like [`walk_back`], but also flushes the blocks, since an earlier process may have been killed
+/// between writing and flushing them. A failed flush may have dropped them, so they are then read
+/// again.
 pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
     let attempt = |_| {
         let walked = walk_back(store, from, count, |block| block.hash());
@@ -95,15 +98,16 @@ pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<
     (0..FLUSH_ATTEMPTS).find_map(attempt).unwrap_or(unknown)
 }
 
-/// How many of a damaged block's ancestors to ask for with it. None at first, so that one bad block
-/// costs one block; but more each time that the very next turns out to be bad as well.
+/// Decides how many preceding blocks to request along with a damaged one. It starts at none, so
+/// that one bad block costs one block, and grows each time that the very next block is bad too.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadAhead {
-    /// The oldest block asked for last time, and how many came before the damaged one.
+    /// The oldest block in the last request, and how many ancestors that request had.
     last: Option<(u64, u16)>,
 }
 
 impl ReadAhead {
+    /// How many ancestors to request with block `damaged`, going no lower than `floor`.
     pub fn ancestors(&mut self, damaged: u64, floor: u64) -> u16 {
         let adjoining = self.last.filter(|&(oldest, _)| oldest == damaged + 1);
         let wish = adjoining.map_or(0, |(_, ancestors)| u64::from(ancestors) * 4 + 3);

@@ -1,8 +1,9 @@
-//! Counting acks, which the primary always does, and which backups that are far from it do too.
+//! Counting acks to find the commit point. The primary always does this, and backups do too when
+//! they are far from it.
 //!
-//! An entry is committed once a majority has acked it, whoever happens to know. Across sites, a
-//! backup has the acks of its own site and the primary's a whole round trip before the primary
-//! could tell it so.
+//! An entry is committed once a majority has acked it, whichever replica learns that first. Across
+//! sites, a backup can collect enough acks a whole round trip before the primary could tell it the
+//! commit point.
 
 use std::time::Duration;
 
@@ -11,25 +12,27 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use crate::common::Common;
 use crate::{Effect, Message};
 
-/// The highest head that each replica has acked in one view. All are from confirmed replicas (rule
-/// 12).
+/// The highest head that each replica has acked in one view. Only confirmed replicas ack (rule 12).
 #[derive(Default)]
 pub(crate) struct AckTracker([Option<Head>; ReplicaId::LIMIT as usize]);
 
 impl AckTracker {
+    /// The highest head that a replica has acked.
     pub fn of(&self, replica: ReplicaId) -> Option<Head> {
         self.0[replica.index()]
     }
 
+    /// Records an ack. An older one that arrives late changes nothing.
     pub fn note(&mut self, from: ReplicaId, ack: Head) {
         self.0[from.index()] = Some(self.of(from).map_or(ack, |earlier| earlier.max(ack)));
     }
 
+    /// Drops a replica's ack, because it has restarted and is suspect.
     pub fn forget(&mut self, replica: ReplicaId) {
         self.0[replica.index()] = None;
     }
 
-    /// The highest head that a majority holds.
+    /// The highest head that a majority has acked.
     pub fn agreed(&self, common: &Common) -> Option<Head> {
         let acks = self.0.iter().flatten().copied();
         let agreed = |head: &Head| {
@@ -40,19 +43,22 @@ impl AckTracker {
     }
 }
 
-/// A primary's sense of whether it is worth five times as many acks to save its backups a round
-/// trip.
+/// Measures how long a majority takes to answer the primary's heartbeats. That decides whether
+/// backups count acks themselves, which saves them a round trip but takes five times as many
+/// messages.
 pub(crate) struct QuorumRtt {
-    /// A round that is being timed, and when it began.
+    /// The round of heartbeats that is being timed, and when it began.
     timing: Option<(u64, Instant)>,
+    /// When a round was last answered within [`Timing::far`](crate::Timing::far).
     near_at: Instant,
-    /// When a round last took less than a whole timeout.
+    /// When a round was last answered within a timeout.
     in_reach_at: Instant,
     /// How long the last timed round took.
     pub round_trip: Option<Duration>,
 }
 
 impl QuorumRtt {
+    /// Starts by assuming that the majority is near.
     pub fn new(common: &Common) -> Self {
         Self {
             timing: None,
@@ -62,10 +68,12 @@ impl QuorumRtt {
         }
     }
 
+    /// Starts timing a round, unless an earlier one is still unanswered.
     pub fn on_round(&mut self, common: &Common, round: u64) {
         self.timing.get_or_insert((round, common.now));
     }
 
+    /// Ends the measurement if a majority has answered the timed round.
     pub fn observe(&mut self, common: &Common, is_answered: impl Fn(u64) -> bool) {
         let timed = self.timing.take_if(|&mut (round, _)| is_answered(round));
         if let Some((_, began)) = timed {
@@ -79,28 +87,33 @@ impl QuorumRtt {
         }
     }
 
+    /// Whether rounds have been slow for long enough that backups should count acks.
     pub fn is_far(&self, common: &Common) -> bool {
         common.now - self.near_at > common.timing.far_after()
     }
 
-    /// So far that no cluster is tuned for it, which means that this replica's own links are
-    /// probably bad.
+    /// Whether rounds have long taken more than a timeout. No cluster is configured for that, so
+    /// this replica's own links are probably bad.
     pub fn is_remote(&self, common: &Common) -> bool {
         common.now - self.in_reach_at > common.timing.remote_after()
     }
 }
 
-/// A backup's own count.
+/// Lets a backup find the commit point by counting the acks that the primary and the other backups
+/// broadcast.
 #[derive(Default)]
 pub(crate) struct BackupCommit {
     ack_tracker: AckTracker,
-    /// Backups tell one another their acks for as long as the primary tells them its own.
+    /// Until then this backup broadcasts its acks. Each ack from the primary extends it.
     shares_until: Instant,
+    /// The last ack that it broadcast.
     shared: Option<Head>,
+    /// The last commit point that it reported.
     commit: Head,
 }
 
 impl BackupCommit {
+    /// Records an ack from the primary or another backup.
     pub fn on_ack(&mut self, common: &Common, primary: ReplicaId, from: ReplicaId, head: Head) {
         self.ack_tracker.note(from, head);
         if from == primary {
@@ -108,6 +121,7 @@ impl BackupCommit {
         }
     }
 
+    /// Broadcasts this backup's `own` ack if it is new, and reports any new commit point.
     pub fn poll(&mut self, common: &mut Common, view: View, own: Option<Head>) {
         let primary = common.quorums.owner(view);
         let Some(allowed) = self.ack_tracker.of(primary) else {
@@ -119,7 +133,8 @@ impl BackupCommit {
                 common.broadcast(common.peers().without(primary), Message::Ack { view, head });
             }
         }
-        // Never beyond the primary's own ack, so that it knows how far a read must wait for.
+        // Never commit beyond the primary's own ack. The primary relies on that to know how far a
+        // read index must reach.
         let commit = self
             .ack_tracker
             .agreed(common)

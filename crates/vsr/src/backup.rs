@@ -1,4 +1,4 @@
-//! Following a view: installing its log, earning confirmation, and acknowledging.
+//! The backup's role: installing a view's log, becoming confirmed after a restart, and acking.
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 
@@ -6,24 +6,29 @@ use crate::ack_tracker::BackupCommit;
 use crate::common::{Common, RetryTimer};
 use crate::{BootId, Effect, LogState, Message, Progress};
 
+/// The state of a backup in one view.
 pub(crate) struct Backup {
     pub view: View,
+    /// The log that the view started from.
     start: Head,
     /// The end of the primary's log, as last heard.
     pub goal: Head,
+    /// The latest round of heartbeats heard.
     round: u64,
     path: PathToConfirmation,
-    /// What we last told the primary, or `None` if it is owed an answer.
+    /// What the last `PrepareOk` said, or `None` if a heartbeat has to be answered.
     said: Option<Progress>,
     count: Box<BackupCommit>,
 }
 
+/// How a suspect backup becomes confirmed.
 enum PathToConfirmation {
-    /// Rule 10: this very boot was counted in the view change, so the starting log holds all that
-    /// it may have forgotten.
+    /// This process took part in the view change, so the starting log has everything that it may
+    /// have forgotten (rule 10).
     Counted,
-    /// Rule 11: enough confirmed peers must say that no later view exists, and the primary must say
-    /// how far its log goes. Then that log holds all that we may have forgotten.
+    /// It was not, so it sends `Recovery` (rule 11). Enough confirmed peers must say that they know
+    /// no later view, and the primary must say where its log ends. That log has everything that
+    /// this replica may have forgotten.
     Polling {
         agreeing: ReplicaSet,
         primary_head: Option<Head>,
@@ -32,6 +37,7 @@ enum PathToConfirmation {
 }
 
 impl Backup {
+    /// Starts following a view. `counted` are the processes that took part in its view change.
     pub fn follow(common: &mut Common, view: View, start: Head, counted: &[BootId]) -> Self {
         common.set_view(view);
         common.copy(view, start);
@@ -55,6 +61,7 @@ impl Backup {
         }
     }
 
+    /// Records a heartbeat, which the next poll answers.
     pub fn on_heartbeat(&mut self, common: &mut Common, head: Head, commit: Head, round: u64) {
         self.goal = self.goal.max(head);
         self.round = self.round.max(round);
@@ -65,11 +72,13 @@ impl Backup {
         }
     }
 
+    /// Records an ack that another replica has broadcast.
     pub fn on_ack(&mut self, common: &Common, from: ReplicaId, head: Head) {
         self.count
             .on_ack(common, common.quorums.owner(self.view), from, head);
     }
 
+    /// Records a confirmed peer's answer to `Recovery`. One from a later view does not count.
     pub fn on_recovery_response(&mut self, from: ReplicaId, view: View, leading: Option<Head>) {
         if let PathToConfirmation::Polling {
             agreeing,
@@ -83,6 +92,8 @@ impl Backup {
         }
     }
 
+    /// Installs the view and becomes confirmed as soon as the log allows, and reports any progress
+    /// to the primary.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) {
         common.install(self.view, self.start, log_state);
         if !common.confirmed
@@ -141,7 +152,8 @@ impl Backup {
         }
     }
 
-    /// The head through which we must hold the view's log to be confirmed, once that is known.
+    /// How much of the view's log this replica must hold to be confirmed. While that is unknown, it
+    /// keeps sending `Recovery`.
     fn proof(&mut self, common: &mut Common) -> Option<Head> {
         let PathToConfirmation::Polling {
             agreeing,

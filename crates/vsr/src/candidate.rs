@@ -1,9 +1,12 @@
-//! One attempt at a view change, by the view's owner.
+//! The candidate's side of a view change. The candidate is the replica that owns the new view, and
+//! will be its primary.
 //!
-//! It gathers promises until they hold a trusted set (rule 6), fetches the best log that they
-//! report (rule 8), and then asks everyone whom it counted whether they still say the same (rule
-//! 7). Nothing on this replica's disk changes but its promise, so an attempt can be dropped at any
-//! point.
+//! 1. It collects `DoViewChange` reports from a majority, until they can be trusted (rules 3 and
+//!    6).
+//! 2. It fetches the best log that they report (rule 8).
+//! 3. It asks every voter to confirm that its report still stands (rule 7).
+//!
+//! Nothing on the candidate's disk changes but its own promise, so it can give up at any point.
 
 use std::collections::BTreeMap;
 
@@ -14,47 +17,53 @@ use crate::config::FETCH_STEPS;
 use crate::election_timer::too_far;
 use crate::{BootId, Effect, LogState, Message, Reason, Report};
 
+/// One attempt at a view change.
 pub(crate) struct Candidate {
     pub view: View,
     began: Instant,
     reports: BTreeMap<ReplicaId, Report>,
-    /// When the last of them came. Round two must allow that replica as long as round one did.
+    /// When the last report arrived. That voter is given as long again to confirm it.
     last_promise_at: Instant,
-    /// Heads of which no intact copy could be had.
+    /// The reported logs of which no intact copy could be fetched.
     unobtainable: Vec<Head>,
     stage: Stage,
-    /// When the stage began.
+    /// When the current stage began.
     since: Instant,
     retry_timer: RetryTimer,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
+    /// Waiting for enough reports.
     Gathering,
+    /// Fetching the log that ends at this head.
     Fetching(Head),
-    /// From here on the count is closed, and a late promise is as if it had been lost.
-    Rechecking {
-        start: Head,
-        pending: ReplicaSet,
-    },
+    /// Waiting for the `pending` voters to confirm their reports. A report that arrives now is
+    /// ignored.
+    Rechecking { start: Head, pending: ReplicaSet },
 }
 
+/// Where a view change stands after a poll.
 pub(crate) enum ViewChangeResult {
     Undecided,
     Failed(Reason),
     Elected(Election),
 }
 
+/// The outcome of a successful view change.
 pub(crate) struct Election {
+    /// The log that the view starts from.
     pub start: Head,
-    /// The most that any of the counted knew to be committed.
+    /// The highest commit point in any report.
     pub commit: Head,
+    /// The boot IDs of the voters and the candidate.
     pub counted: Vec<BootId>,
-    /// It rests on suspects' word.
+    /// Whether too few of those were confirmed, so that the choice relied on suspect replicas.
     pub cold_start: bool,
 }
 
 impl Candidate {
+    /// Starts a view change for the next view that this replica owns.
     pub fn campaign(common: &mut Common) -> Self {
         let view = common
             .quorums
@@ -72,6 +81,7 @@ impl Candidate {
         }
     }
 
+    /// Records a voter's first report.
     pub fn on_do_view_change(&mut self, common: &Common, from: ReplicaId, report: Report) {
         if !matches!(self.stage, Stage::Rechecking { .. }) && !self.reports.contains_key(&from) {
             self.reports.insert(from, report);
@@ -79,7 +89,8 @@ impl Candidate {
         }
     }
 
-    /// False if the replica has changed its story, which ends the attempt.
+    /// Records a voter's confirmation. Returns false if its report has changed, which ends the
+    /// attempt.
     pub fn on_confirm_view_change_ok(&mut self, from: ReplicaId, report: Report) -> bool {
         let Stage::Rechecking { pending, .. } = &mut self.stage else {
             return true;
@@ -88,6 +99,8 @@ impl Candidate {
         self.reports.get(&from).is_none_or(|first| *first == report)
     }
 
+    /// Takes the result of a fetch. If the log could not be had, the reports of it are set aside
+    /// and the choice is made again (rule 8).
     pub fn on_fetched(&mut self, common: &mut Common, head: Head, intact: bool) {
         if self.stage != Stage::Fetching(head) {
             return;
@@ -122,6 +135,7 @@ impl Candidate {
         }
     }
 
+    /// Moves to the next stage if it can, and repeats the requests that are due.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) -> ViewChangeResult {
         if let Some(report) = common.report(log_state) {
             self.on_do_view_change(common, common.me, report);
@@ -147,7 +161,8 @@ impl Candidate {
             });
         }
         if self.retry_timer.fires(common) {
-            // Those who have answered hear it again too, and so know that the attempt goes on.
+            // Voters that have answered get `StartViewChange` again too, which restarts their
+            // election timers.
             let (asker, view) = (common.boot, self.view);
             let pending = if let Stage::Rechecking { pending, .. } = self.stage {
                 pending
@@ -163,18 +178,20 @@ impl Candidate {
         ViewChangeResult::Undecided
     }
 
-    /// What each replica that has promised holds for committed.
+    /// The commit point in each report.
     pub fn commits(&self) -> impl Iterator<Item = (ReplicaId, Head)> {
         self.reports
             .iter()
             .map(|(&replica, report)| (replica, report.commit))
     }
 
+    /// When the requests are next repeated.
     pub fn deadline(&self) -> Instant {
         self.retry_timer.next()
     }
 
-    /// Rules 6 and 8: the best log still in the running, if those who report one are a trusted set.
+    /// The best log that has not been set aside, provided that the remaining reports can be trusted
+    /// (rules 6 and 8).
     fn choose(&self, common: &Common) -> Option<Head> {
         let trust_level = self
             .reports
@@ -187,12 +204,13 @@ impl Candidate {
             trust_level.map(|report| report.trust_level_beside(best)),
             grace_over,
         );
-        // Within the contract a trusted set always covers what is committed. Beyond it, stop rather
-        // than guess.
+        // With the faults that the contract allows, the best log always includes every commit
+        // point. With worse faults it might not, and waiting is better than losing entries.
         (self.has_majority(common) && trusted && best.head.blocks >= self.commit().blocks)
             .then_some(best.head)
     }
 
+    /// Wins the view change, unless this replica's own report has changed meanwhile.
     fn conclude(&self, common: &Common, log_state: &LogState, start: Head) -> ViewChangeResult {
         if common.report(log_state) != self.reports.get(&common.me).copied() {
             return ViewChangeResult::Failed(Reason::ReportChanged);
@@ -219,6 +237,7 @@ impl Candidate {
             .fold(Head::GENESIS, Head::max)
     }
 
+    /// When the current stage times out.
     fn gives_up_at(&self, common: &Common) -> Instant {
         match self.stage {
             Stage::Gathering if self.has_majority(common) => {

@@ -1,4 +1,5 @@
-//! What a replica carries from role to role: who it is, what it has sworn, and whether it counts.
+//! The state that all roles share: this replica's identity, its hard state, whether it is
+//! confirmed, and the effects that it has yet to hand over.
 
 use std::time::Duration;
 
@@ -6,97 +7,114 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::{BootId, HardState, LogState, Message, Quorums, Reason, Report, Timing, TrustLevel};
 
-/// What the owner must do. It must also keep [`Node::hard_state`](crate::Node::hard_state) flushed.
+/// An action for the caller to carry out. The caller must also keep flushing
+/// [`Node::hard_state`](crate::Node::hard_state).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
-    /// The set may include this replica, which then receives the message like any other.
+    /// Send a message to these replicas. If they include this one, pass it to
+    /// [`Node::receive`](crate::Node::receive).
     Send(ReplicaSet, Message),
-    /// Get an intact copy of the log that ends here, from this disk or any other, without changing
-    /// this replica's own; then call [`Node::fetched`](crate::Node::fetched). It replaces any
-    /// earlier fetch.
+    /// Get an intact copy of the log that ends at this head, from this disk or any peer's, without
+    /// changing this replica's own log. Then call [`Node::fetched`](crate::Node::fetched). It
+    /// replaces any earlier fetch.
     Fetch(Head),
-    /// Rule 9: make the log that of this view. Truncate at the first mismatch and, unless the view
-    /// is `installed` already, beyond `start`. A primary copies from what it fetched.
+    /// Make this replica's log match the view's (rule 9), truncating it at the first mismatch. A
+    /// backup gets the missing blocks from its peers, and a primary from what it fetched.
     InstallView {
+        /// The view that it campaigned for.
         view: View,
+        /// The log that the view starts from.
         start: Head,
+        /// Whether the view was installed before a restart. If not, also truncate whatever lies
+        /// beyond `start`.
         installed: bool,
     },
-    /// The log of the view being copied is committed this far.
+    /// The current view's log is committed up to this head.
     Commit(Head),
 
+    /// This replica has become the primary.
     Leading {
         view: View,
         start: Head,
+        /// Whether the view change had to rely on suspect replicas, as it does after a power cut.
         cold_start: bool,
     },
+    /// This replica has stopped being the primary.
     Resigned {
         view: View,
+        /// Why it gave up.
         reason: Reason,
     },
-    /// This replica stood for the view, and has given up before leading it.
-    Withdrew {
-        view: View,
-        reason: Reason,
-    },
+    /// This replica has abandoned a view change in which it was the candidate.
+    Withdrew { view: View, reason: Reason },
+    /// This replica has been confirmed in this view, so its acks now count.
     Confirmed(View),
+    /// The candidate is ignoring this replica's report, because no intact copy of the log that it
+    /// reported could be fetched (rule 8).
     SetAside(ReplicaId),
 }
 
+/// The state that a replica keeps whatever its role.
 pub(crate) struct Common {
     pub me: ReplicaId,
     pub boot: BootId,
     pub quorums: Quorums,
     pub timing: Timing,
-    /// Time spent running. It stands nearly still while the process is frozen or starved, so that a
-    /// replica never blames its peers for a silence of its own.
+    /// The protocol's own clock. It barely advances while the process is paused or starved of CPU,
+    /// so that a replica does not time out its peers for its own silence.
     pub now: Instant,
     pub hard_state: HardState,
-    /// Rule 1: false at every boot.
+    /// Whether this replica is confirmed. It is false after every start (rule 1).
     pub confirmed: bool,
-    /// The highest view heard of.
+    /// The highest view that any peer has mentioned. A campaign is for a higher one.
     pub seen: View,
-    /// View changes in a row that have come to nothing.
+    /// How many view changes in a row have failed. It lengthens the timeouts.
     pub failed_view_changes: u32,
-    /// Added to the wait for a silent peer, while silences keep turning out to mean nothing.
+    /// Added to every timeout. The caller's failure detector sets it while the whole cluster keeps
+    /// stalling.
     pub extra_timeout: Duration,
-    /// If set, the working view is given up after this much silence, which is less than the
-    /// timeout.
+    /// If set, a backup starts a pre-vote after the primary has been silent this long, which is
+    /// less than the timeout.
     pub suspicion_timeout: Option<Duration>,
     pub effects: Vec<Effect>,
 }
 
 impl Common {
+    /// Every replica but this one.
     pub fn peers(&self) -> ReplicaSet {
         self.quorums.everyone().without(self.me)
     }
 
+    /// Queues a message to one replica.
     pub fn send(&mut self, to: ReplicaId, message: Message) {
         self.broadcast(ReplicaSet::NONE.with(to), message);
     }
 
+    /// Queues a message to several replicas.
     pub fn broadcast(&mut self, to: ReplicaSet, message: Message) {
         if !to.is_empty() {
             self.effects.push(Effect::Send(to, message));
         }
     }
 
-    /// The timeout for a step of a view change. It grows until the slowest disks and links can meet
-    /// it.
+    /// The timeout for one step of a view change. It grows with each failed attempt.
     pub fn patience(&self) -> Duration {
         self.timeout_for(1)
     }
 
+    /// The timeout for several steps of a view change.
     pub fn timeout_for(&self, steps: u32) -> Duration {
         self.timing.step_timeout(self.failed_view_changes) * steps + self.extra_timeout
     }
 
+    /// Raises the view. The caller flushes it later, and nothing is promised until then.
     pub fn set_view(&mut self, view: View) {
         assert!(view >= self.hard_state.view);
         self.hard_state.view = view;
         self.seen = self.seen.max(view);
     }
 
+    /// How far this replica's report can be trusted.
     pub fn trust_level(&self) -> TrustLevel {
         match (self.confirmed, self.hard_state.empty) {
             (true, _) => TrustLevel::Confirmed,
@@ -108,8 +126,8 @@ impl Common {
         }
     }
 
-    /// Rule 5: there is nothing to report until the promise is flushed and the log has come to
-    /// rest.
+    /// This replica's report for a view change. It is `None` until the promise is flushed and no
+    /// write to the log is pending (rule 5), since the head could otherwise still change.
     pub fn report(&self, log_state: &LogState) -> Option<Report> {
         let trust_level = self.trust_level();
         let (log_view, head) = (self.hard_state.log_view, log_state.durable.head);
@@ -123,6 +141,7 @@ impl Common {
         (log_state.quiet && log_state.durable.hard_state == self.hard_state).then_some(report)
     }
 
+    /// Asks the caller to make the log match a view's.
     pub fn copy(&mut self, view: View, start: Head) {
         self.effects.push(Effect::InstallView {
             view,
@@ -131,7 +150,8 @@ impl Common {
         });
     }
 
-    /// Rule 9: the log view is raised last, so that a half-copied log never outranks a whole one.
+    /// Raises the log view once the view's starting log is flushed (rule 9). If it were raised
+    /// sooner, a half-copied log could outrank a complete one in the next view change.
     pub fn install(&mut self, view: View, start: Head, log_state: &LogState) {
         if log_state
             .matched_in(view)
@@ -141,8 +161,8 @@ impl Common {
         }
     }
 
-    /// Rules 10 and 11 end alike: the replica counts once it durably holds the view's log through
-    /// `proof`.
+    /// Confirms this replica once it durably holds the view's log up to `proof` (rules 10 and 11).
+    /// An empty replica must first flush a superblock that no longer says so.
     pub fn confirm(&mut self, view: View, proof: Head, log_state: &LogState) {
         if self.confirmed
             || !log_state.checked
@@ -161,14 +181,14 @@ impl Common {
     }
 }
 
-/// Something that is said again until it is answered, as any message may be lost.
+/// Paces the repeats of a message that has not been answered, since any message may be lost.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RetryTimer {
     next: Instant,
 }
 
 impl RetryTimer {
-    /// True at once, and then once in each heartbeat.
+    /// Returns true at the first call, and then once in each heartbeat period.
     pub fn fires(&mut self, common: &Common) -> bool {
         let due = common.now >= self.next;
         if due {
@@ -177,6 +197,7 @@ impl RetryTimer {
         due
     }
 
+    /// When it will next fire.
     pub fn next(self) -> Instant {
         self.next
     }

@@ -1,34 +1,38 @@
-//! Noticing that there is no primary, and finding out whether others agree before disturbing
-//! anyone.
+//! The election timer and the pre-vote, which decide when a replica starts a view change.
 //!
-//! Raising the view deposes whoever leads, so a replica does it only with a majority's support: the
-//! pre-vote. One that is merely deaf, slow or just restarted can canvass for ever and do no harm.
-//! Replicas stand in turn after the last leader, so there is usually one candidate.
+//! Raising the view deposes the current primary, so a replica campaigns only after a majority has
+//! said that it has lost the primary too. This is Raft's pre-vote. A replica that is partitioned,
+//! slow or newly started can therefore ask for ever without disturbing the others.
+//!
+//! Replicas take turns to ask, in order after the last primary, so there is usually one candidate.
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::common::{Common, RetryTimer};
 use crate::{LogState, Message};
 
+/// Tracks when the leader was last heard, and the pre-votes received. The leader is the primary, or
+/// a candidate that this replica has promised.
 pub(crate) struct ElectionTimer {
-    /// When the primary or candidate that we are waiting on will have been silent too long.
+    /// When the leader will have been silent for the whole timeout.
     lapses_at: Instant,
-    /// When we last heard from the primary of a started view, if that is whom we are waiting on.
+    /// When the primary was last heard. It is `None` if the leader is a candidate.
     primary_heard_at: Option<Instant>,
-    /// Since when the primary's heartbeats have said that it hears no majority.
+    /// Since when the primary's heartbeats have said that it cannot hear a majority.
     isolated_since: Option<Instant>,
-    /// When this replica was last seen to be loading its state. Its turn is counted from no
-    /// earlier.
+    /// When this replica was last seen loading its state machine. Its turn to campaign is counted
+    /// from no earlier.
     loading_at: Instant,
-    /// We support others meanwhile, but do not stand.
+    /// Until then this replica grants pre-votes, but does not campaign.
     campaign_deferred_until: Instant,
     pre_vote: RetryTimer,
-    /// When we sent the canvass that each peer last supported, and how much it knew to be
-    /// committed.
+    /// For each peer that has granted a pre-vote: when the request was sent, and the peer's commit
+    /// point.
     pre_vote_ok: [Option<(Instant, Head)>; ReplicaId::LIMIT as usize],
 }
 
 impl ElectionTimer {
+    /// A timer that has already expired, as at a start.
     pub fn expired(common: &Common) -> Self {
         Self {
             lapses_at: common.now,
@@ -41,6 +45,7 @@ impl ElectionTimer {
         }
     }
 
+    /// Restarts the timer after a message from the candidate that this replica has promised.
     pub fn hear_leader(&mut self, common: &Common) {
         *self = Self {
             lapses_at: common.now + common.timing.timeout + common.extra_timeout,
@@ -48,10 +53,10 @@ impl ElectionTimer {
         };
     }
 
-    /// Like [`hear_leader`](Self::hear_leader), for a primary. Unlike a candidate, it may be
-    /// suspected early.
+    /// Restarts the timer after a message from the primary. Unlike a candidate, a primary is also
+    /// subject to the shorter suspicion timeout.
     pub fn hear_primary(&mut self, common: &Common) {
-        // A pre-vote against an isolated primary goes on, although that primary is still heard.
+        // Keep the pre-votes gathered against an isolated primary, even though it is still heard.
         if self.isolated_since.is_none() {
             *self = Self::expired(common);
         }
@@ -59,36 +64,39 @@ impl ElectionTimer {
         self.primary_heard_at = Some(common.now);
     }
 
-    /// Takes a heartbeat, which also says whether the primary is `isolated`.
+    /// Restarts the timer after a heartbeat, which also says whether the primary is `isolated` from
+    /// a majority.
     pub fn hear_heartbeat(&mut self, common: &Common, isolated: bool) {
         self.isolated_since = isolated.then(|| self.isolated_since.unwrap_or(common.now));
         self.hear_primary(common);
     }
 
+    /// Expires the timer now, because the leader has resigned or disconnected.
     pub fn lose_leader(&mut self, common: &Common) {
         self.lapses_at = self.lapses_at.min(common.now);
     }
 
-    /// After our own attempt has failed. One that we cannot hear may do better, if we let it
-    /// finish.
+    /// Delays the next campaign after a failed one. A candidate that this replica cannot hear may
+    /// succeed, if it is not interrupted.
     pub fn defer_campaign(&mut self, common: &Common) {
         self.campaign_deferred_until =
             common.now + common.timing.campaign_backoff(common.failed_view_changes);
     }
 
+    /// Whether the leader has been silent for the whole timeout.
     pub fn has_expired(&self, common: &Common) -> bool {
         common.now >= self.lapses_at
     }
 
-    /// A little sooner than we would stand ourselves, as the last heartbeat reached some before
-    /// others. The margin for an early suspicion is smaller, or the gap between two heartbeats
-    /// would be enough.
+    /// Whether to grant a peer's pre-vote. That happens slightly before this replica's own timer
+    /// expires, because the last heartbeat reached some replicas before others.
     pub fn would_grant_pre_vote(&self, common: &Common) -> bool {
         let timing = &common.timing;
         common.now + timing.heartbeat >= self.lapses_at
             || common.now + timing.early_pre_vote_margin() >= self.suspects_at(common)
     }
 
+    /// Records a pre-vote that a peer has granted.
     pub fn on_pre_vote_ok(
         &mut self,
         common: &mut Common,
@@ -98,15 +106,16 @@ impl ElectionTimer {
         commit: Head,
     ) {
         common.seen = common.seen.max(view);
-        // On links this slow nobody would ever stand, and so nobody would fail and learn to wait
-        // longer.
+        // A pre-vote that arrives too late to use counts as a failed view change. Otherwise, on
+        // links this slow, no replica would ever campaign, so the timeout would never grow.
         if self.has_expired(common) && common.now - sent >= common.patience() {
             common.failed_view_changes = common.failed_view_changes.saturating_add(1);
         }
         self.pre_vote_ok[from.index()] = Some((sent, commit));
     }
 
-    /// Canvasses when it is our turn, and says when a majority is behind us.
+    /// Sends pre-vote requests once it is this replica's turn. Returns true when a majority has
+    /// granted them, and none of those is so far ahead that it should lead instead.
     pub fn should_campaign(&mut self, common: &mut Common, log_state: &LogState) -> bool {
         if log_state.loading {
             self.loading_at = common.now;
@@ -138,11 +147,13 @@ impl ElectionTimer {
         false
     }
 
+    /// When `should_campaign` next has something to do.
     pub fn deadline(&self, common: &Common, log_state: &LogState) -> Instant {
         self.turn_at(common, log_state).max(self.pre_vote.next())
     }
 
-    /// When we begin to want another primary.
+    /// When this replica starts to want another primary: at the timeout, at the suspicion timeout,
+    /// or when the primary says that it is isolated.
     fn suspects_at(&self, common: &Common) -> Instant {
         let silent_at = self
             .primary_heard_at
@@ -154,17 +165,18 @@ impl ElectionTimer {
             .fold(self.lapses_at, Instant::min)
     }
 
+    /// When it is this replica's turn to ask for pre-votes.
     fn turn_at(&self, common: &Common, log_state: &LogState) -> Instant {
-        // It could answer nothing yet, and would have to make way for whichever replica finishes
-        // first.
+        // A replica that is still loading could answer no calls, and would have to resign in favour
+        // of whichever finishes loading first.
         if log_state.loading && !common.peers().is_empty() {
             return Instant(u64::MAX);
         }
         let turn = common
             .quorums
             .turn(common.quorums.owner(common.hard_state.view), common.me);
-        // Until its own disk has caught up it could make no promise to itself, and that disk may
-        // have hung.
+        // A candidate needs its own flushed promise, so a replica with writes pending lets others
+        // go first. Its disk may have hung.
         let is_unready =
             !log_state.quiet || log_state.durable.hard_state.view != common.hard_state.view;
         let mut from = self.suspects_at(common).max(self.campaign_deferred_until);
@@ -175,8 +187,8 @@ impl ElectionTimer {
     }
 }
 
-/// Whether leading would mean fetching so much that a replica which already has it should lead
-/// instead.
+/// Whether this replica's log is so far behind `commit` that a replica which already has those
+/// blocks should lead instead.
 pub(crate) fn too_far(common: &Common, log_state: &LogState, commit: Head) -> bool {
     commit.blocks
         > log_state

@@ -1,23 +1,38 @@
-//! Viewstamped Replication for disks that come back old, empty or damaged.
+//! Viewstamped Replication (VSR), extended for disks that come back old, empty or damaged.
 //!
-//! This crate decides who leads, which log a view starts from, what is committed and when a read
-//! may be answered. It knows neither money nor files: a log is only a [`Head`](mendlog_base::Head)
-//! to it. Its owner moves the blocks, tells it how things stand in a [`LogState`], and carries out
-//! its [`Effect`]s.
+//! This crate decides who is the primary, which log a view starts from, what is committed, and when
+//! a read may be answered. It does no I/O and never sees entries: to it, a log is only a
+//! [`Head`](mendlog_base::Head), which is a length and a hash. The caller, `mendlog_replica`, moves
+//! the blocks. It describes its log to a [`Node`] in a [`LogState`], and carries out the node's
+//! [`Effect`]s.
 //!
-//! The rules are numbered as in `docs/design/protocol.md`, and each is in one place:
+//! A view change takes these steps. [`Message`] says how each differs from the VSR paper.
 //!
-//! | Rule | | Where |
+//! 1. Pre-vote: a backup whose election timer has expired checks that a majority has lost the
+//!    primary too (`election_timer`).
+//! 2. The candidate sends `StartViewChange`. Each voter flushes a promise, and reports its log in
+//!    `DoViewChange` (`candidate`, `voter`).
+//! 3. The candidate fetches the best log, and checks with `ConfirmViewChange` that the promises
+//!    still stand.
+//! 4. It becomes the primary. Its heartbeats make the backups install that log (`primary`,
+//!    `backup`).
+//!
+//! Unlike in the paper, a replica that has restarted does not trust its own disk. It is *suspect*,
+//! and its acks do not count, until it has been *confirmed*: see [`TrustLevel`].
+//!
+//! The rules are numbered as in `docs/design/protocol.md`:
+//!
+//! | Rule | Subject | Module |
 //! |---|---|---|
-//! | 1, 2 | a replica boots suspect, and a missing disk is marked empty | `common` |
-//! | 3 | a trusted set | `quorum` |
-//! | 4 | replies echo a nonce | `message`, `node` |
-//! | 5 | promising | `node`, `voter` |
-//! | 6, 7, 8 | round one, round two, choosing | `candidate` |
-//! | 9, 10, 11 | installing, and being confirmed | `common`, `backup` |
-//! | 12 | committing and reading | `primary`, `reads` |
-//! | 13, 14 | body, record, ack; a damaged superblock | `log_state`, and the owner's log |
-//! | 15 | no progress means a view change | `primary`, `election_timer` |
+//! | 1, 2 | A replica starts as suspect, or as empty if its disk is blank | `common` |
+//! | 3 | Which sets of reports can be trusted | `quorum` |
+//! | 4 | A reply names the process that asked | `message`, `node` |
+//! | 5 | Promising a view | `node`, `voter` |
+//! | 6, 7, 8 | The two rounds of a view change, and choosing the log | `candidate` |
+//! | 9, 10, 11 | Installing a view, and being confirmed | `common`, `backup` |
+//! | 12 | Committing, and the read index | `primary`, `read_index` |
+//! | 13, 14 | Acking only what the superblock records | `log_state`, and the caller |
+//! | 15 | Replacing a primary that makes no progress | `primary`, `election_timer` |
 
 mod ack_tracker;
 mod backup;

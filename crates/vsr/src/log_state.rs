@@ -1,67 +1,81 @@
-//! What the protocol needs to know of this replica's own disk and log.
+//! What the caller tells the protocol about this replica's log and superblock. The superblock is
+//! the small, replicated record on each disk that holds the [`HardState`] and the head of the log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, View};
 
-/// The protocol's part of the superblock.
+/// The protocol state that must survive a restart. The caller stores it in the superblock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HardState {
-    /// The highest view promised or followed.
+    /// The highest view that this replica has promised or followed.
     pub view: View,
-    /// The latest view whose starting log this replica has wholly held.
+    /// The latest view whose whole starting log this replica has held. The VSR paper calls it the
+    /// last normal view.
     pub log_view: View,
-    /// Rule 2: this disk was found blank or unable to vouch for itself, and has not been confirmed
-    /// since.
+    /// Whether the disk was blank or had lost its superblock, and the replica has not been
+    /// confirmed since (rule 2).
     pub empty: bool,
-    /// Rule 14: it is empty only in that it has lost its head, which was at no more than this many
-    /// blocks.
+    /// Set if `empty` is true only because the head of the log was lost. The log then had at most
+    /// this many blocks (rule 14).
     pub ceiling: Option<u64>,
 }
 
-/// What the last flushed superblock says. Promises, reports and acks are made from this and from
-/// nothing newer, which is rule 13.
+/// What the last flushed superblock says. Promises, reports and acks are made only from this (rule
+/// 13).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Durable {
+    /// The flushed hard state.
     pub hard_state: HardState,
+    /// The end of the flushed log.
     pub head: Head,
 }
 
-/// How much of a view's log this replica is known to hold intact.
+/// The prefix of this replica's log that is known to be intact, and the same as a view's log.
 #[derive(Clone, Copy, Debug)]
 pub struct Matched {
+    /// The view whose log it matches.
     pub view: View,
-    /// In memory, at least.
+    /// The end of the prefix, which may still be only in memory.
     pub head: Head,
-    /// With its blocks flushed, though perhaps not yet its superblock.
+    /// How much of the prefix is flushed. The superblock may not record it yet.
     pub flushed: Head,
 }
 
+/// The state of this replica's log, which the caller passes to each
+/// [`Node::poll`](crate::Node::poll) and [`Node::receive`](crate::Node::receive).
 #[derive(Clone, Copy, Debug)]
 pub struct LogState {
+    /// What the superblock on the disk says.
     pub durable: Durable,
-    /// Nothing is on its way to the disk that would change `durable.head`.
+    /// Whether no write is pending that would change `durable.head`.
     pub quiet: bool,
+    /// The most that this replica holds and knows to be committed.
     pub commit: Head,
-    /// For the view of the last [`Effect::InstallView`](crate::Effect::InstallView) carried out.
+    /// How much of the log matches the view of the last
+    /// [`Effect::InstallView`](crate::Effect::InstallView).
     pub matched: Option<Matched>,
-    /// It holds a whole checkpoint, and has checked as much of its log as a replica must before it
-    /// counts.
+    /// Whether the replica has a complete checkpoint, and has verified enough of its log to be
+    /// confirmed.
     pub checked: bool,
-    /// It would make a poor primary just now, so others should stand first.
+    /// Whether the replica would make a poor primary at present, so that others should campaign
+    /// first.
     pub unfit_to_lead: bool,
-    /// It has just started, and is making progress in loading its state. It votes, but does not
-    /// stand.
+    /// Whether the replica is still loading its state machine after a start. It then votes, but
+    /// does not campaign.
     pub loading: bool,
-    /// Writes are stopped for a reason that no new view would cure.
+    /// Whether writes are stopped for a reason that a view change would not cure, such as a lost
+    /// entry or full disks.
     pub halted: bool,
 }
 
 impl LogState {
+    /// The matched prefix, if it is of this view's log.
     pub(crate) fn matched_in(&self, view: View) -> Option<Matched> {
         self.matched.filter(|matched| matched.view == view)
     }
 
-    /// How much of a view's log could be acknowledged: `None` until the view is durably installed.
+    /// How much of a view's log this replica may ack. It is `None` until the superblock says that
+    /// the view is installed.
     pub(crate) fn held_in(&self, view: View) -> Option<Head> {
         let matched = self
             .matched_in(view)

@@ -1,54 +1,61 @@
-//! What replicas say to one another about views. Blocks travel in the owner's own messages.
+//! The protocol's messages. Log blocks travel in the caller's own messages, such as its `Prepare`.
 //!
-//! Rule 4: every reply names the boot of the replica that asked, so that nothing said to an earlier
-//! life can be taken for an answer. A view serves the same end for its primary, which leads it in
-//! one boot only.
+//! Every reply carries the boot ID of the process that asked, so that a reply to an earlier process
+//! is never taken for a new one (rule 4). Acks carry a view instead, which is as good, since only
+//! one process ever leads a view.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, View};
 
-/// Shared by the reads that arrive between two questions. Later reads get higher ones.
+/// Identifies a request for a read index. All reads that arrive between two requests share the ID
+/// of the second.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub struct ReadId(pub(crate) u64);
 
-/// Drawn at random by each start of a replica.
+/// A random number that identifies one start of a replica, and so one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BootId(pub u64);
 
-/// How far a replica's word can be trusted.
+/// How far a replica's account of its own log can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TrustLevel {
-    /// Its disk was blank. It may have acknowledged anything, and knows nothing of it.
+    /// Its disk was blank. It may have acknowledged anything, and remembers none of it.
     Empty,
-    /// Rule 14: a suspect that may have acknowledged more than its head, but no more than this many
-    /// blocks.
+    /// It has lost its newest superblock, so it may have acknowledged more than its head (rule 14).
     Unsure { ceiling: u64 },
-    /// It has restarted, and its disk may be older than it was.
+    /// It has restarted, and its disk may have been rolled back to an earlier state.
     Suspect,
-    /// It holds all that it ever acknowledged, and has forgotten no promise that matters.
+    /// It holds everything that it ever acknowledged, and has forgotten no promise that still
+    /// matters.
     Confirmed,
 }
 
-/// What a replica tells a candidate. The head is reported whether or not its blocks are still
-/// intact.
+/// What a voter tells a candidate about its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
+    /// The voter's process.
     pub boot: BootId,
+    /// How far this report can be trusted.
     pub trust_level: TrustLevel,
+    /// The latest view whose starting log it has held.
     pub log_view: View,
+    /// The end of its log. It is reported even if some blocks are damaged, since they may have been
+    /// acknowledged.
     pub head: Head,
+    /// Its commit point.
     pub commit: Head,
 }
 
 impl Report {
-    /// Rule 8: logs are ranked by log view, and then by length.
+    /// The key by which logs are compared: log view first, and then length (rule 8).
     pub(crate) fn rank(&self) -> (View, u64) {
         (self.log_view, self.head.blocks)
     }
 
-    /// Rule 14: a head that has been lost does not matter if it could not have outranked the best.
+    /// The trust level, given the `best` report. An unsure replica counts as an ordinary suspect if
+    /// its lost head could not have outranked that one (rule 14).
     pub(crate) fn trust_level_beside(&self, best: &Self) -> TrustLevel {
         match self.trust_level {
             TrustLevel::Unsure { ceiling } if (self.log_view, ceiling) <= best.rank() => {
@@ -59,86 +66,124 @@ impl Report {
     }
 }
 
-/// What a backup can say to its primary.
+/// What a backup reports in [`Message::PrepareOk`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Progress {
-    /// Rule 1: a suspect neither acks nor vouches. It only says which round it is answering.
+    /// The backup is suspect, so it does not ack (rule 1).
     Suspect { boot: BootId, round: u64 },
-    /// It vouches for the view as of this round and, once it has installed the view, acks a head.
+    /// The backup is confirmed, and was in this view when the heartbeat arrived.
     Confirmed { round: u64, ack: Option<Head> },
 }
 
+/// A message of the protocol.
+///
+/// | Here | In *Viewstamped Replication Revisited* | Difference |
+/// |---|---|---|
+/// | `PreVote`, `PreVoteOk` | | Added, as in Raft |
+/// | `StartViewChange` | StartViewChange | Only the new primary sends it, like a Paxos prepare |
+/// | `DoViewChange` | DoViewChange | Follows a flushed promise, and names the log by hash instead of carrying it |
+/// | `ConfirmViewChange`, `ConfirmViewChangeOk` | | Added, since a voter can lose its promise with its disk |
+/// | `Heartbeat` | StartView, Commit | One message, repeated for the whole view |
+/// | `PrepareOk` | PrepareOk | Cumulative, sent only after a flush, and also answers heartbeats |
+/// | `Recovery`, `RecoveryResponse` | The same | The nonce is the boot ID, and the log is pulled separately |
+/// | `ReadIndex`, `ReadIndexOk` | | Added, as in Raft |
+/// | `Refuse`, `Resign`, `Ack` | | Added |
+///
+/// The paper's Prepare, GetState and NewState are the caller's `Prepare`, `Pull` and `Pulled`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
-    /// The pre-vote: "have you lost your primary too?" It binds nobody.
+    /// Asks whether the receiver has lost the primary too. It changes no state.
     PreVote { asker: BootId, sent: u64 },
+    /// Grants a pre-vote.
     PreVoteOk {
+        /// The process that asked.
         asker: BootId,
+        /// The `sent` of the request.
         sent: u64,
+        /// The primary's view.
         view: View,
+        /// The read index.
         commit: Head,
     },
 
-    /// Round one.
+    /// From a candidate: asks the receiver to promise to follow no lower view (rule 5).
     StartViewChange { asker: BootId, view: View },
+    /// From a voter, once its promise is flushed.
     DoViewChange {
         asker: BootId,
         view: View,
+        /// The voter's log, which must not have changed.
         report: Report,
     },
-    /// Round two.
+    /// From a candidate that has fetched the chosen log: asks whether the promise still stands
+    /// (rule 7).
     ConfirmViewChange { asker: BootId, view: View },
+    /// From a voter whose promise still stands.
     ConfirmViewChangeOk {
         asker: BootId,
         view: View,
         report: Report,
     },
-    /// "I cannot help with `view`, having seen `seen`."
+    /// Tells a view's owner that the sender will neither promise nor follow that view.
     Refuse { view: View, seen: View },
 
-    /// A heartbeat. It repeats all that is needed to join the view, and so is also VSR's StartView.
+    /// From the primary. Each one has all that is needed to join the view.
     Heartbeat {
         view: View,
+        /// The log that the view started from.
         start: Head,
+        /// The processes that took part in the view change (rule 10).
         counted: Vec<BootId>,
+        /// The end of the primary's log.
         head: Head,
         commit: Head,
+        /// The number of this heartbeat.
         round: u64,
-        /// The primary has not heard from a majority within the suspicion timeout, so the backups
-        /// may replace it.
+        /// Whether the primary has heard no majority within the suspicion timeout, so that the
+        /// backups may replace it.
         isolated: bool,
     },
-    /// `received` is how many blocks of the view's log the backup has, durable or not.
+    /// From a backup, after each heartbeat and whenever its ack advances.
     PrepareOk {
         view: View,
+        /// How many blocks of the view's log it has, flushed or not.
         received: u64,
+        /// Its ack, if it may give one.
         progress: Progress,
     },
-    /// The view's owner has given it up, so nobody need wait for a timeout.
+    /// From a primary or candidate that has given up its view, so that the others need not wait for
+    /// a timeout.
     Resign { view: View },
 
-    /// Rule 11.
+    /// From a suspect backup: asks for the receiver's view, in order to become confirmed (rule 11).
     Recovery { asker: BootId },
+    /// From a confirmed replica, in answer to `Recovery`.
     RecoveryResponse {
         asker: BootId,
         view: View,
+        /// The end of the sender's log, if it is the primary.
         leading: Option<Head>,
     },
 
-    /// Rule 12: "what must I have applied to answer the reads that came before this?"
+    /// Asks the primary how much must be applied before the reads that have arrived so far are
+    /// answered (rule 12).
     ReadIndex { asker: BootId, read: ReadId },
+    /// The primary's answer to `ReadIndex`.
     ReadIndexOk {
         asker: BootId,
+        /// The request that this answers.
         read: ReadId,
         view: View,
         commit: Head,
     },
 
-    /// The ack of a confirmed replica, for backups that are far from the primary to count.
+    /// A confirmed replica's ack, broadcast so that backups far from the primary can count acks
+    /// themselves.
     Ack { view: View, head: Head },
 }
 
 impl Message {
+    /// A short name, for traces, metrics and tests.
     pub fn kind(&self) -> &'static str {
         match self {
             Self::PreVote { .. } => "pre-vote",
@@ -159,8 +204,8 @@ impl Message {
         }
     }
 
-    /// What its sender holds for committed, if it says. The owner compares that with its own log
-    /// (rule 17).
+    /// The sender's commit point, if the message has it. The caller compares it with its own log to
+    /// detect a fork (rule 17).
     pub fn commit(&self) -> Option<Head> {
         match *self {
             Self::PreVoteOk { commit, .. }
@@ -173,8 +218,8 @@ impl Message {
         }
     }
 
-    /// The head that it acknowledges, if any. Acks are counted by length, so the owner must check
-    /// its hash first.
+    /// The head that the message acks, if any. Acks are counted by length, so the caller must check
+    /// the hash first.
     pub fn ack(&self) -> Option<Head> {
         match *self {
             Self::PrepareOk {
@@ -186,7 +231,7 @@ impl Message {
         }
     }
 
-    /// For a reply, the boot that it is meant for.
+    /// For a reply, the process that it is meant for.
     pub(crate) fn addressee(&self) -> Option<BootId> {
         match *self {
             Self::PreVoteOk { asker, .. }

@@ -1,4 +1,5 @@
-//! One replica's part in the protocol: which role it has, and what makes it change to another.
+//! The protocol's state machine for one replica. It holds the current role, routes messages to it,
+//! and changes role.
 
 use std::time::Duration;
 
@@ -13,22 +14,27 @@ use crate::read_index::ReadIndexRequests;
 use crate::voter::Voter;
 use crate::{BootId, Effect, HardState, LogState, Message, Quorums, ReadId, Reason, Timing};
 
+/// One replica's part in the protocol.
+///
+/// Call [`tick`](Self::tick) whenever time has passed, [`receive`](Self::receive) for each message,
+/// and then [`poll`](Self::poll). After each, carry out what [`take_effects`](Self::take_effects)
+/// returns.
 pub struct Node {
     common: Common,
     role: Role,
     election_timer: ElectionTimer,
     reads: ReadIndexRequests,
-    /// The owner's clock when we last looked.
+    /// The caller's clock at the last tick.
     ticked_at: Instant,
     retired: bool,
-    /// Whether it was far from a majority when it last resigned as primary.
+    /// Whether [`is_remote`](Self::is_remote) held when this replica last resigned as primary.
     was_remote: bool,
     /// The hard state when the invariants were last checked.
     checked_state: HardState,
 }
 
 enum Role {
-    /// Just started, or just out of office.
+    /// It has just started or resigned, and follows no view.
     Idle,
     Voter(Voter),
     Candidate(Candidate),
@@ -36,26 +42,36 @@ enum Role {
     Primary(Box<Primary>),
 }
 
-/// The role, as the owner needs to know it.
+/// A replica's current role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RoleInfo {
+    /// It follows no view. It may have promised one to a candidate.
     None,
+    /// It is running a view change.
     Candidate,
-    /// `goal` is the end of the primary's log, as last heard.
+    /// It follows a primary.
     Backup {
+        /// The view that it leads.
         view: View,
+        /// That view's primary.
         primary: ReplicaId,
+        /// The end of the primary's log, as last heard.
         goal: Head,
     },
-    /// It is `established` once it is confirmed, and a majority has acked the starting log.
+    /// It is the primary.
     Primary {
         view: View,
+        /// The log that the view started from.
         start: Head,
+        /// Whether it is confirmed and a majority has acked the starting log. Only then may it add
+        /// entries.
         established: bool,
     },
 }
 
 impl Node {
+    /// A node that starts from the `hard_state` in its superblock. It is suspect until it has been
+    /// confirmed (rule 1).
     pub fn new(
         me: ReplicaId,
         quorums: Quorums,
@@ -92,27 +108,29 @@ impl Node {
         }
     }
 
-    /// What the superblock should say.
+    /// The hard state that the caller should flush to the superblock.
     pub fn hard_state(&self) -> HardState {
         self.common.hard_state
     }
 
-    /// Call when a replica that belonged to no cluster has joined one. It is `empty` unless it
-    /// helped to found it. Turns to stand for election are counted from now.
+    /// Call when a replica on a new or blank disk has joined a cluster. It is `empty` unless it
+    /// helped to found the cluster. Turns to campaign are counted from now.
     pub fn join(&mut self, empty: bool) {
         self.common.hard_state.empty |= empty;
         self.election_timer = ElectionTimer::expired(&self.common);
     }
 
-    /// How far this replica's word counts.
+    /// How far this replica's report can be trusted.
     pub fn trust_level(&self) -> crate::TrustLevel {
         self.common.trust_level()
     }
 
+    /// Whether this replica has been confirmed since it started, so that its acks count.
     pub fn is_confirmed(&self) -> bool {
         self.common.confirmed
     }
 
+    /// The current role.
     pub fn role_info(&self) -> RoleInfo {
         match &self.role {
             Role::Idle | Role::Voter(_) => RoleInfo::None,
@@ -130,7 +148,7 @@ impl Node {
         }
     }
 
-    /// The view whose primary, we or another, is believed to be at work.
+    /// The view that this replica leads, or whose primary it has heard within the timeout.
     pub fn active_view(&self) -> Option<View> {
         match &self.role {
             Role::Backup(backup) if !self.election_timer.has_expired(&self.common) => {
@@ -141,7 +159,7 @@ impl Node {
         }
     }
 
-    /// For a primary, the backups that last had at least this many blocks.
+    /// On a primary, the backups that last reported at least this many blocks of its log.
     pub fn audience(&self, blocks: u64) -> ReplicaSet {
         match &self.role {
             Role::Primary(primary) => primary.audience(&self.common, blocks),
@@ -149,13 +167,13 @@ impl Node {
         }
     }
 
-    /// For a primary, whether its backups are counting acks, and so learn of a commit before it
+    /// On a primary, whether the backups are counting acks, and so learn of a commit before it
     /// could tell them.
     pub fn backups_count(&self) -> bool {
         matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_far(&self.common))
     }
 
-    /// For a primary, the time in which a majority last answered a heartbeat.
+    /// On a primary, how long a majority took to answer the last timed heartbeat.
     pub fn round_trip(&self) -> Option<Duration> {
         let Role::Primary(primary) = &self.role else {
             return None;
@@ -163,36 +181,40 @@ impl Node {
         primary.quorum_rtt.round_trip
     }
 
-    /// For a primary, whether it has long been more than a timeout away from a majority. If it was
-    /// last time too, and the lead has come back to it, then nobody is nearer.
+    /// On a primary, whether a majority has long been more than a timeout away. It is false if the
+    /// replica resigned in that state before and was elected again, since no other replica is then
+    /// nearer.
     pub fn is_remote(&self) -> bool {
         !self.was_remote
             && matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_remote(&self.common))
     }
 
-    /// Call when a read arrives, and answer it once [`read_point`](Self::read_point) has been
+    /// Call when a read arrives. Answer the read once its [`read_index`](Self::read_index) has been
     /// applied.
     pub fn begin_read(&mut self) -> ReadId {
         self.reads.begin()
     }
 
+    /// How much of the log must be applied before a read is answered, once the primary has said.
     pub fn read_point(&self, read: ReadId) -> Option<Head> {
         self.reads.granted(read)
     }
 
+    /// Returns the effects since the last call, in the order in which to carry them out.
     pub fn take_effects(&mut self) -> Vec<Effect> {
         std::mem::take(&mut self.common.effects)
     }
 
-    /// Call before anything else, whenever time has passed.
+    /// Advances the clock. Call it before any other method whenever time has passed.
     pub fn tick(&mut self, now: Instant) {
         self.common.now =
             self.common.now + (now - self.ticked_at).min(self.common.timing.max_tick());
         self.ticked_at = self.ticked_at.max(now);
     }
 
+    /// Handles a message from a peer, or one that this replica sent to itself.
     pub fn receive(&mut self, from: ReplicaId, message: Message, log_state: &LogState) {
-        // Rule 4.
+        // Drop a reply that was meant for an earlier process of this replica (rule 4).
         if message
             .addressee()
             .is_some_and(|boot| boot != self.common.boot)
@@ -204,7 +226,7 @@ impl Node {
         }
     }
 
-    /// The pre-vote and the two rounds. Gives back a message that it has no use for.
+    /// Handles the messages of the pre-vote and the view change. Returns any other message.
     fn receive_in_view_change(
         &mut self,
         from: ReplicaId,
@@ -264,7 +286,7 @@ impl Node {
         None
     }
 
-    /// Heartbeats, acks, polls and reads.
+    /// Handles the messages of normal operation and of recovery.
     fn receive_in_view(&mut self, from: ReplicaId, message: Message, log_state: &LogState) {
         let (quorums, common) = (self.common.quorums, &mut self.common);
         match (message, &mut self.role) {
@@ -304,7 +326,8 @@ impl Node {
             (Message::Resign { view }, _) if view == common.hard_state.view => {
                 self.election_timer.lose_leader(common)
             }
-            // Rule 1: a suspect answers no polls.
+            // Only a confirmed replica answers, since a suspect one may have forgotten a later view
+            // (rule 1).
             (Message::Recovery { asker }, role) if common.confirmed => {
                 let leading = if let Role::Primary(primary) = role {
                     Some(primary.head(log_state))
@@ -339,7 +362,8 @@ impl Node {
         }
     }
 
-    /// Blocks have come from a view's primary. Gives whether they are for the view being followed.
+    /// Call when a view's primary has sent a batch that ends at `head`. Returns whether this
+    /// replica follows that view, and so should take the batch.
     pub fn hear_prepare(&mut self, view: View, head: Head, commit: Head) -> bool {
         let Role::Backup(backup) = &mut self.role else {
             return false;
@@ -353,8 +377,8 @@ impl Node {
         true
     }
 
-    /// For a candidate, what each peer that it counts holds for committed. Logs are chosen by
-    /// length, so the owner must check that the fetched one has these hashes (rule 17).
+    /// On a candidate, each voter's commit point. Logs are chosen by length, so the caller must
+    /// check that the fetched log has these hashes (rule 17).
     pub fn voters_commits(&self) -> Vec<(ReplicaId, Head)> {
         let Role::Candidate(candidate) = &self.role else {
             return Vec::new();
@@ -365,21 +389,23 @@ impl Node {
             .collect()
     }
 
-    /// The answer to an [`Effect::Fetch`].
+    /// Reports the result of an [`Effect::Fetch`].
     pub fn fetched(&mut self, head: Head, intact: bool) {
         if let Role::Candidate(candidate) = &mut self.role {
             candidate.on_fetched(&mut self.common, head, intact);
         }
     }
 
-    /// A hint that a peer is gone.
+    /// Call when a peer's connection has closed. If that peer is the leader, the election timer
+    /// expires at once.
     pub fn disconnected(&mut self, peer: ReplicaId) {
         if self.common.quorums.owner(self.common.hard_state.view) == peer {
             self.election_timer.lose_leader(&self.common);
         }
     }
 
-    /// Gives up leading or standing, and tells the others so.
+    /// Stops being the primary or a candidate, and tells the others so that they need not wait for
+    /// a timeout.
     pub fn resign(&mut self, reason: Reason) {
         let view = self.common.hard_state.view;
         match &self.role {
@@ -397,7 +423,7 @@ impl Node {
         self.election_timer = ElectionTimer::expired(&self.common);
     }
 
-    /// For a candidate: ends the attempt, and leaves the next to others.
+    /// On a candidate, abandons the view change, and lets other replicas try first next time.
     pub fn give_up(&mut self, reason: Reason) {
         if let Role::Candidate(_) = self.role {
             self.resign(reason);
@@ -405,34 +431,35 @@ impl Node {
         }
     }
 
-    /// How long one step of a view change may take. It grows with each that comes to nothing.
+    /// How long one step of a view change may take. It grows with each failed view change.
     pub fn patience(&self) -> Duration {
         self.common.patience()
     }
 
-    /// How much longer than the timeout a peer may be silent.
+    /// What is currently added to every timeout.
     pub fn extra_timeout(&self) -> Duration {
         self.common.extra_timeout
     }
 
+    /// Sets what is added to every timeout.
     pub fn set_extra_timeout(&mut self, extra_timeout: Duration) {
         self.common.extra_timeout = extra_timeout;
     }
 
-    /// Sets a silence, shorter than the timeout, after which a backup takes part in a pre-vote, and
-    /// a primary that hears no majority asks its backups to. A backup still follows its primary
-    /// until the timeout, or until it promises.
+    /// Sets the suspicion timeout, which is shorter than the timeout. After that much silence, a
+    /// backup takes part in a pre-vote, and a primary that hears no majority tells its backups to.
+    /// A backup still follows its primary until the timeout, or until it promises a later view.
     pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
         self.common.suspicion_timeout = timeout;
     }
 
-    /// Resigns, and never stands again.
+    /// Resigns, and never campaigns again. It is for a clean shutdown.
     pub fn retire(&mut self) {
         self.retired = true;
         self.resign(Reason::Shutdown);
     }
 
-    /// Does what can be done now, and says by when to call again.
+    /// Does whatever is due, and returns the time by which to call it again.
     pub fn poll(&mut self, log_state: &LogState) -> Instant {
         let leads = matches!(self.role, Role::Candidate(_) | Role::Primary(_));
         if !leads
@@ -539,9 +566,9 @@ impl Node {
     fn on_start_view_change(&mut self, view: View, asker: BootId) {
         match &mut self.role {
             Role::Voter(voter) if voter.is_for(view, asker) => voter.asked_again(),
-            // A backup of this very view refuses too. Its primary takes that for an echo of the
-            // view change, but an owner that has been rolled back, and is standing for the view
-            // again, must hear it.
+            // Even a backup of this same view refuses. A working primary ignores that as a late
+            // reply. But an owner whose disk was rolled back, and which is campaigning for the view
+            // a second time, must be stopped by it.
             _ => {
                 let Some(voter) = Voter::promise(&mut self.common, view, asker) else {
                     return self.refuse(view);
@@ -552,7 +579,8 @@ impl Node {
         self.election_timer.hear_leader(&self.common);
     }
 
-    /// Rule 9: follow any started view that is not below our own, but start following it only once.
+    /// Follows any started view that is not below this replica's own (rule 9). Later heartbeats of
+    /// the same view change nothing.
     fn follow(&mut self, view: View, start: Head, counted: &[BootId]) {
         if view < self.common.hard_state.view {
             self.refuse(view);
@@ -562,6 +590,8 @@ impl Node {
         }
     }
 
+    /// Changes role because of a later view, and reports it if that ends a term as primary or
+    /// candidate.
     fn take_role(&mut self, role: Role) {
         let reason = Reason::LaterView;
         self.common
@@ -579,6 +609,7 @@ impl Node {
             });
     }
 
+    /// Tells a view's owner that this replica will not support that view.
     fn refuse(&mut self, view: View) {
         self.common.send(
             self.common.quorums.owner(view),
@@ -589,8 +620,8 @@ impl Node {
         );
     }
 
-    /// A refusal ends an attempt (rule 6). It ends a started view only if the refuser has seen a
-    /// later one, for then it could never follow this one.
+    /// Any refusal ends a campaign (rule 6). It deposes a primary only if the sender has seen a
+    /// later view, since it could then never follow this one.
     fn on_refuse(&mut self, view: View, seen: View) {
         self.common.seen = self.common.seen.max(seen);
         if view == self.common.hard_state.view

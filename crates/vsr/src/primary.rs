@@ -1,7 +1,8 @@
-//! Leading a view: counting acks, vouching for reads, and knowing when to go.
+//! The primary's role: sending heartbeats, counting acks, and granting read indexes (rule 12).
 //!
-//! A primary judges its own health (rule 15). If it cannot hear enough replicas, or hears them but
-//! nothing commits, it says so and stops, and a deaf primary is replaced as fast as a dead one.
+//! A primary also checks its own progress (rule 15). If it cannot hear a majority, or nothing
+//! commits, it resigns. So a primary that can send but not receive is replaced as quickly as a dead
+//! one.
 
 use std::collections::VecDeque;
 
@@ -13,53 +14,63 @@ use crate::common::Common;
 use crate::config::{MAX_PENDING_READS, NO_PROGRESS_STEPS};
 use crate::{BootId, Effect, LogState, Message, Progress, ReadId, Reason};
 
+/// The state of the primary of one view.
 pub(crate) struct Primary {
     pub view: View,
+    /// The log that the view started from.
     pub start: Head,
     pub commit: Head,
+    /// The processes that took part in the view change. They are confirmed by installing the view
+    /// (rule 10).
     counted: Vec<BootId>,
     peers: [Peer; ReplicaId::LIMIT as usize],
     ack_tracker: AckTracker,
     pub quorum_rtt: QuorumRtt,
-    /// Our own last ack to the backups. One of them may have committed this far without our
-    /// knowing.
+    /// The last ack that the primary broadcast. A backup that counts acks may have committed this
+    /// far before the primary knows.
     shared: Head,
-    /// Every heartbeat begins a round.
+    /// The number of the last heartbeat. Backups echo it, which shows when they were last in this
+    /// view.
     round: u64,
     round_began: Instant,
-    /// What the last heartbeat said of [`is_isolated`](Self::is_isolated).
+    /// What the last heartbeat said about [`is_isolated`](Self::is_isolated).
     isolated: bool,
     reads: VecDeque<WaitingRead>,
-    /// When we last had no cause for complaint.
+    /// When the view last made progress, or had a good reason not to.
     progressed_at: Instant,
     /// Whether a majority has acked the starting log in this view.
     pub established: bool,
 }
 
+/// What the primary knows about one backup.
 #[derive(Clone, Copy)]
 struct Peer {
     heard_at: Instant,
+    /// How many blocks of the view's log it has, flushed or not.
     received: u64,
-    /// Confirmed, or sure to be once it has the starting log.
+    /// Whether it is confirmed, or will be once it has the starting log.
     counts: bool,
     /// The latest round that it has answered, whether confirmed or not.
     answered: u64,
+    /// The latest round that it has answered while confirmed.
     acked_round: u64,
-    /// The most blocks that any boot of it has acked. Unlike the tally, this is never forgotten.
+    /// The most blocks that it has ever acked. Unlike `ack_tracker`, this survives its restart.
     acked: u64,
 }
 
+/// A request for a read index that has not been answered.
 struct WaitingRead {
     from: ReplicaId,
     asker: BootId,
     read: ReadId,
-    /// The first round begun after it arrived.
+    /// The first round of heartbeats that began after the request arrived.
     round: u64,
-    /// What we had shared by then.
+    /// The length of `shared` when the request arrived.
     blocks: u64,
 }
 
 impl Primary {
+    /// Starts a view after a successful view change.
     pub fn become_primary(common: &mut Common, view: View, election: Election) -> Self {
         let Election {
             start,
@@ -102,6 +113,7 @@ impl Primary {
         }
     }
 
+    /// Records a backup's progress.
     pub fn on_prepare_ok(
         &mut self,
         common: &Common,
@@ -110,8 +122,7 @@ impl Primary {
         progress: Progress,
     ) {
         let peer = &mut self.peers[from.index()];
-        // A backup that is still copying what is committed may be the one that the next commit
-        // needs.
+        // A backup that is catching up counts as progress, since the next commit may need its ack.
         if received > peer.received && peer.received < self.commit.blocks {
             self.progressed_at = common.now;
         }
@@ -135,6 +146,7 @@ impl Primary {
         }
     }
 
+    /// Queues a request for a read index until the next round of heartbeats has been answered.
     pub fn on_read(&mut self, from: ReplicaId, asker: BootId, read: ReadId) {
         if self.reads.len() == MAX_PENDING_READS {
             self.reads.pop_front();
@@ -148,13 +160,14 @@ impl Primary {
         });
     }
 
-    /// Gives the reason to resign, if there is one.
+    /// Advances the commit point, sends a heartbeat if one is due, and grants reads. An error is a
+    /// reason to resign.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) -> Result<(), Reason> {
         common.install(self.view, self.start, log_state);
         common.confirm(self.view, self.start, log_state);
         self.count_acks(common, log_state);
         let head = self.head(log_state);
-        // With nothing to commit, a view is still of no use if it could not vouch for a read.
+        // An idle view counts as healthy only if it has enough confirmed replicas to grant a read.
         let confirmed = self
             .in_touch(common)
             .filter(|&(id, _)| self.ack_tracker.of(id).is_some())
@@ -165,15 +178,15 @@ impl Primary {
             .reads
             .front()
             .is_some_and(|read| read.blocks > self.commit.blocks);
-        // A halt excuses no view that has yet to be installed: another primary may be able to give
-        // its log.
+        // Halted writes excuse a lack of commits, but only in an established view. Otherwise
+        // another primary might succeed in starting one, and reads need that.
         if log_state.halted && self.established && !holds_up_a_read
             || is_idle && confirmed >= common.quorums.witnesses()
         {
             self.progressed_at = common.now;
         }
-        // Before the heartbeat, which could overtake a resignation and make the backups wait on us
-        // again.
+        // Check before sending the heartbeat. It could overtake the `Resign` message, and the
+        // backups would then wait for this primary again.
         self.judge(common)?;
         let isolated = self.is_isolated(common);
         if self.round == 0 || common.now >= self.deadline(common) || isolated != self.isolated {
@@ -227,6 +240,7 @@ impl Primary {
         );
     }
 
+    /// When the next heartbeat is due. Waiting reads bring it forward.
     pub fn deadline(&self, common: &Common) -> Instant {
         let reads_wait = self
             .reads
@@ -240,14 +254,15 @@ impl Primary {
             }
     }
 
+    /// The end of the view's log.
     pub fn head(&self, log_state: &LogState) -> Head {
         log_state
             .matched_in(self.view)
             .map_or(self.start, |matched| matched.head.max(self.start))
     }
 
-    /// The backups that last had at least this many blocks, and so could use the next batch. One
-    /// that is silent for a moment is not left out, or it would come back needing to pull.
+    /// The backups that last reported at least this many blocks. Briefly silent ones are included,
+    /// or they would miss batches and have to pull them.
     pub fn audience(&self, common: &Common, blocks: u64) -> ReplicaSet {
         common
             .peers()
@@ -256,7 +271,8 @@ impl Primary {
             .collect()
     }
 
-    /// Rule 12: a majority of acks, all from confirmed replicas that have installed this view.
+    /// Commits what a majority has acked (rule 12). Only confirmed replicas that have installed
+    /// this view ack.
     fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
         if let Some(own) = log_state.held_in(self.view).filter(|_| common.confirmed) {
             self.ack_tracker.note(common.me, own);
@@ -275,6 +291,8 @@ impl Primary {
         }
     }
 
+    /// Broadcasts the primary's own ack if the backups are far away, which tells them to count
+    /// acks.
     fn share_ack(&mut self, common: &mut Common) {
         let vouchers = |round| {
             self.peers
@@ -301,9 +319,11 @@ impl Primary {
         }
     }
 
-    /// Rule 12: if enough confirmed replicas were still in this view after a read arrived, no later
-    /// view had committed anything by then, so our commit point covers every acknowledged write,
-    /// once it has caught up with any that a backup can have counted.
+    /// Answers requests for a read index with the commit point (rule 12).
+    ///
+    /// If a quorum was still in this view after a request arrived, no later view had committed
+    /// anything by then. So the commit point covers every acknowledged write, provided that it has
+    /// caught up with whatever a backup can have committed by counting acks.
     fn grant_reads(&mut self, common: &mut Common, log_state: &LogState) {
         while let Some(&WaitingRead {
             from,
@@ -348,14 +368,15 @@ impl Primary {
         confirmed >= common.quorums.witnesses() && answered >= common.quorums.majority()
     }
 
-    /// Whether a majority can have acked more than we know to be committed, by the time that a
-    /// round began. Not if enough have answered it with no such ack, as those with full disks would
-    /// for ever.
+    /// Whether a backup may have committed more than the primary has, by the time that a round
+    /// began. It cannot have if every majority includes a backup that answered the round without
+    /// acking more. That keeps reads going when full disks have left a batch uncommitted.
     fn may_be_outrun(&self, common: &Common, round: u64) -> bool {
         let short = |peer: &&Peer| peer.acked_round >= round && peer.acked <= self.commit.blocks;
         self.peers.iter().filter(short).count() < common.quorums.witnesses()
     }
 
+    /// Returns a reason to resign, if there is one (rule 15).
     fn judge(&self, common: &Common) -> Result<(), Reason> {
         if self.in_touch(common).count() + 1 < common.quorums.majority() {
             Err(Reason::QuorumLost)
@@ -374,10 +395,10 @@ impl Primary {
         }
     }
 
-    /// Whether a majority has been silent for the suspicion timeout. That is too little to resign
-    /// on: if every link has just become slow, a view change would cost more than the wait. The
-    /// backups' pre-vote decides, as it finishes before the next heartbeat only if their own links
-    /// are quick.
+    /// Whether a majority has been silent for the suspicion timeout. The primary only reports that
+    /// and does not resign: if every link has just become slow, a view change would cost more than
+    /// waiting. The backups' pre-vote decides, since it can finish before the next heartbeat only
+    /// if their own links are fast.
     fn is_isolated(&self, common: &Common) -> bool {
         common.suspicion_timeout.is_some_and(|timeout| {
             let heard = self
@@ -387,6 +408,7 @@ impl Primary {
         })
     }
 
+    /// The backups that have been heard within the timeout.
     fn in_touch(&self, common: &Common) -> impl Iterator<Item = (ReplicaId, Peer)> {
         let (now, patience) = (common.now, common.patience());
         let peers = common.peers().iter().map(|id| (id, self.peers[id.index()]));

@@ -1,38 +1,42 @@
-//! How many replicas it takes.
+//! Quorum sizes, and which replica owns each view.
 
 use mendlog_base::{ReplicaId, ReplicaSet, View};
 
 use crate::TrustLevel;
 
+/// The quorums of a cluster of a given size.
 #[derive(Clone, Copy, Debug)]
 pub struct Quorums {
     replicas: u8,
 }
 
 impl Quorums {
+    /// The quorums for this many replicas.
     pub fn of(replicas: u8) -> Self {
         assert!((1..=ReplicaId::LIMIT).contains(&replicas));
         Self { replicas }
     }
 
+    /// All the replicas.
     pub fn everyone(self) -> ReplicaSet {
         ReplicaSet::all(self.replicas)
     }
 
-    /// Acks to commit, and promises to change view: four of six.
+    /// How many acks commit an entry, and how many promises change the view: four of six.
     pub fn majority(self) -> usize {
         usize::from(self.replicas) / 2 + 1
     }
 
-    /// Enough that one of them is in every majority: three of six.
+    /// The fewest replicas that are sure to include a member of every majority: three of six.
     pub fn witnesses(self) -> usize {
         usize::from(self.replicas) - self.majority() + 1
     }
 
-    /// Rule 3: whether one of these replicas is sure to report every acknowledged entry.
+    /// Whether at least one of these replicas is sure to report every acknowledged entry (rule 3).
     ///
-    /// A confirmed replica has forgotten nothing. A suspect may have, so it takes more of them, and
-    /// only once better witnesses have had time to speak. An empty replica knows nothing at all.
+    /// A confirmed replica has forgotten nothing. A suspect one may have an old disk, so it takes a
+    /// majority of those, and only after a grace period in which more replicas can answer. An empty
+    /// replica does not count.
     pub fn trust(
         self,
         trust_levels: impl Iterator<Item = TrustLevel> + Clone,
@@ -49,11 +53,12 @@ impl Quorums {
         confirmed >= self.witnesses() || grace_over && non_empty >= self.majority()
     }
 
+    /// The only replica that can be a view's primary.
     pub fn owner(self, view: View) -> ReplicaId {
         ReplicaId((view.0 % u64::from(self.replicas)) as u8)
     }
 
-    /// The lowest view above `view` that a replica owns.
+    /// The lowest view above `view` that `owner` owns.
     pub(crate) fn next_view(self, view: View, owner: ReplicaId) -> View {
         View(
             view.0
@@ -61,7 +66,8 @@ impl Quorums {
         )
     }
 
-    /// How many replicas come between `last` and `replica`, going round. `last` itself comes last.
+    /// How many replicas come between `last` and `replica` in round-robin order. `last` itself
+    /// comes last.
     pub fn turn(self, last: ReplicaId, replica: ReplicaId) -> u8 {
         (replica.0 + self.replicas - 1 - last.0) % self.replicas
     }

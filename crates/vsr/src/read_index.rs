@@ -1,29 +1,40 @@
-//! The asking side of a linearizable read. Reads are answered where they arrive; the primary only
-//! says how much must have been applied first. One answer serves every read that came before the
-//! question.
+//! The requesting side of the read index, which makes reads linearizable without logging them (rule
+//! 12).
+//!
+//! A read is answered by the replica that received it. That replica asks the primary for a *read
+//! index*: a commit point that covers every write acknowledged before the read arrived. It answers
+//! once it has applied that much. One request serves all the reads that arrived before it was sent.
+//!
+//! The primary's side is `Primary::grant_reads`, and the reads wait in the replica's `Frontend`.
 
 use mendlog_base::{Head, Instant, View};
 
 use crate::ReadId;
 use crate::common::Common;
 
+/// This replica's requests for a read index.
 #[derive(Default)]
 pub(crate) struct ReadIndexRequests {
+    /// The ID of the newest read.
     wanted: ReadId,
+    /// The ID of the last request sent, with the view and the time at which it was sent.
     asked: ReadId,
     asked_in: View,
     asked_at: Instant,
+    /// The ID of the newest request that has been answered, and its read index.
     granted: ReadId,
     commit: Head,
 }
 
 impl ReadIndexRequests {
+    /// Registers a read. It needs a request that has not been sent yet, since an earlier one could
+    /// miss a write.
     pub fn begin(&mut self) -> ReadId {
         self.wanted = ReadId(self.asked.0 + 1);
         self.wanted
     }
 
-    /// The question to put to this view's primary now, if any.
+    /// The request to send to this view's primary now, if one is due.
     pub fn question(&mut self, common: &Common, view: View) -> Option<ReadId> {
         let due = self
             .deadline(common)
@@ -36,6 +47,7 @@ impl ReadIndexRequests {
         })
     }
 
+    /// When the next request or retry is due, if any read is waiting.
     pub fn deadline(&self, common: &Common) -> Option<Instant> {
         let wait = if self.wanted > self.asked {
             common.timing.read_gap
@@ -45,6 +57,7 @@ impl ReadIndexRequests {
         (self.wanted > self.granted).then_some(self.asked_at + wait)
     }
 
+    /// Records the primary's answer.
     pub fn on_grant(&mut self, read: ReadId, commit: Head) {
         if read > self.granted && read <= self.asked {
             self.granted = read;
@@ -52,6 +65,7 @@ impl ReadIndexRequests {
         }
     }
 
+    /// The read index for a read, once it has one.
     pub fn granted(&self, read: ReadId) -> Option<Head> {
         (read <= self.granted).then_some(self.commit)
     }

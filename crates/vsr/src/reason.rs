@@ -1,5 +1,5 @@
-//! Why a primary resigned or a candidate gave up. Every such decision names one of these, which the
-//! owner counts and logs, so that an operator can tell what caused each view change.
+//! The reasons why a primary resigns or a candidate gives up. The caller counts and logs them, so
+//! that an operator can tell what caused each view change.
 
 use std::fmt;
 
@@ -10,7 +10,7 @@ pub enum Reason {
     QuorumLost,
     /// So many replicas have restarted that only a view change can confirm them.
     TooFewConfirmed,
-    /// The backups are in touch, but nothing commits.
+    /// The primary hears its backups, but nothing commits.
     NoProgress,
     /// This replica or another has joined a later view.
     LaterView,
@@ -26,13 +26,13 @@ pub enum Reason {
     Slow,
     /// A voter refused the candidate's view.
     Refused,
-    /// Too few replicas promised in time, or those that did are not a trusted set.
+    /// Too few replicas promised in time, or their reports are not enough to be trusted (rule 3).
     TooFewPromises,
     /// The candidate could not fetch the chosen log in time.
     FetchTimeout,
-    /// A voter did not answer round two in time.
+    /// A voter did not answer `ConfirmViewChange` in time.
     ConfirmTimeout,
-    /// A voter's report in round two was not the one that it gave in round one.
+    /// A voter's `ConfirmViewChangeOk` did not repeat the report in its `DoViewChange`.
     ReportChanged,
     /// The candidate's log is so short that another replica should lead.
     TooFarBehind,

@@ -1,22 +1,23 @@
-//! A replica that has promised a view to its owner, and whose log stands still until some view
-//! starts.
+//! The voter's side of a view change. A voter has promised a view to its candidate, and its log
+//! does not change until some view starts.
 
 use mendlog_base::View;
 
 use crate::common::Common;
 use crate::{BootId, LogState, Message};
 
+/// A promise to one candidate process.
 pub(crate) struct Voter {
     pub view: View,
     candidate: BootId,
-    /// The candidate has asked, and we have yet to answer.
+    /// Whether a `StartViewChange` has yet to be answered.
     owes_promise: bool,
 }
 
 impl Voter {
-    /// Rule 5: only a view strictly above our own, so that no view is promised twice. Not even to
-    /// its owner, who may have been rolled back and be about to fill the same places with other
-    /// entries.
+    /// Promises a view if it is strictly above this replica's own (rule 5). No view is promised
+    /// twice, even to its owner: that replica's disk may have been rolled back, and it would then
+    /// put different entries at the same positions.
     pub fn promise(common: &mut Common, view: View, candidate: BootId) -> Option<Self> {
         (view > common.hard_state.view).then(|| {
             common.set_view(view);
@@ -28,17 +29,19 @@ impl Voter {
         })
     }
 
-    /// Whether this is the very request that we promised to. It is remembered in memory only, so
-    /// that after a restart we refuse both a repeat of round one and round two.
+    /// Whether this is the view and the process that were promised. That is kept only in memory, so
+    /// after a restart the replica refuses both a repeated `StartViewChange` and a
+    /// `ConfirmViewChange`.
     pub fn is_for(&self, view: View, candidate: BootId) -> bool {
         (self.view, self.candidate) == (view, candidate)
     }
 
+    /// Notes a repeated `StartViewChange`, whose answer may have been lost.
     pub fn asked_again(&mut self) {
         self.owes_promise = true;
     }
 
-    /// Rule 7, from the other side.
+    /// Answers `ConfirmViewChange` with the current report (rule 7).
     pub fn confirm_view_change(&self, common: &mut Common, log_state: &LogState) {
         if let Some(report) = common.report(log_state) {
             let message = Message::ConfirmViewChangeOk {
@@ -50,6 +53,7 @@ impl Voter {
         }
     }
 
+    /// Sends `DoViewChange` once the promise is flushed.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) {
         if let Some(report) = common.report(log_state).filter(|_| self.owes_promise) {
             self.owes_promise = false;

@@ -1,5 +1,6 @@
-//! The life of the state machine: read the manifest, fetch what of the checkpoint is missing, load
-//! it, and from then on apply the log and keep each new checkpoint.
+//! The applier owns the state machine. It reads the checkpoint's manifest, waits for any missing
+//! tables, and opens the state machine. From then on it applies the log and installs each new
+//! checkpoint.
 
 use std::io;
 
@@ -25,6 +26,7 @@ use crate::repair::{Cause, Repairer, StepId};
 use crate::superblock::Critical;
 use crate::{CallToken, CatchUp, Effect, Event, Lane, Reply};
 
+/// The state machine's life cycle, and the background work on its tables.
 pub(crate) struct Applier {
     pub checkpoints: CheckpointSet,
     generation: Generation,
@@ -33,22 +35,26 @@ pub(crate) struct Applier {
     check: Check,
     state_sync: StateSync,
     file_gc: FileGc,
-    /// While recomputing, the blocks that must be applied again.
+    /// While a table is being recomputed, how many blocks of the log must be replayed.
     replay_through: Option<u64>,
-    /// The blocks that were committed at the start, unless the state machine has been put away
-    /// since.
+    /// How many blocks were committed at the start. It is cleared if the state machine is restarted
+    /// from another checkpoint.
     load_through: Option<u64>,
-    /// When a job last came back, or the state machine was put away.
+    /// When a job last made progress, or the state machine was last restarted.
     worked_at: Instant,
-    /// Calls for the state hash that the scan under way, if any, began too early for.
+    /// Calls for the state hash that must wait for the next scan, because the current one began
+    /// before them.
     hash_calls: Vec<CallToken>,
+    /// The calls that the current scan will answer.
     hashing_for: Vec<CallToken>,
 }
 
+/// How far the state machine is from being open.
 enum Stage {
-    /// The manifest is to be read, once this block has been mended.
+    /// The manifest has to be read, after this block of it has been repaired.
     Unread(Option<BlockRef>),
     Reading,
+    /// The manifest has been read, and the checkpoint's tables may still be being fetched.
     Read,
     Opening(Stepper<StateMachine>),
     Open(Box<Open>),
@@ -58,12 +64,15 @@ struct Open {
     state_machine: StateMachine,
     pipeline: ApplyPipeline,
     maintenance: MaintenanceRunner,
-    /// A checkpoint that is written, but is ahead of our own log's flushes.
+    /// A checkpoint that has been written, but cannot be installed until the local log is flushed
+    /// that far.
     pending: Option<Manifest>,
     hashing: Option<Stepper<(Position, Hash)>>,
 }
 
 impl Applier {
+    /// An applier that will open the checkpoint that the superblock names. `seed` seeds the state
+    /// machine's hash tables.
     pub fn new(critical: &Critical, log: &Log, seed: u64) -> Self {
         let (current, previous, gap) = (critical.checkpoint, critical.previous, critical.gap);
         Self {
@@ -82,11 +91,12 @@ impl Applier {
         }
     }
 
+    /// The current generation of the state machine.
     pub fn generation(&self) -> Generation {
         self.generation
     }
 
-    /// `None` until the state machine is open.
+    /// How much of the log has been applied, or `None` until the state machine is open.
     pub fn applied(&self) -> Option<Head> {
         if let Stage::Open(open) = &self.stage {
             Some(open.pipeline.applied())
@@ -104,36 +114,40 @@ impl Applier {
         }
     }
 
-    /// Whether the state machine is still being opened and replayed after a start, and that is
-    /// getting somewhere.
+    /// Whether the state machine is still being opened and replayed after a start, and is making
+    /// progress.
     pub fn is_loading(&self, cx: &Context) -> bool {
         let is_behind = |blocks| self.applied().is_none_or(|applied| applied.blocks < blocks);
         self.load_through.is_some_and(is_behind) && !self.is_stuck(cx)
     }
 
-    /// Whether enough has been checked for this replica to count. One that is rebuilding, because
-    /// its disk `was_empty` or it has a gap, must have the whole log after its checkpoint. Any
-    /// other had that already, and need only check the end: bad blocks before that are damage like
-    /// any other, and change nothing that it acknowledges or reports.
+    /// Whether enough of the disk has been verified for this replica to be confirmed.
+    ///
+    /// A replica that is rebuilding, because its disk `was_empty` or it has a gap, needs the whole
+    /// log after its checkpoint. Any other had that before, and verifies only the end. A bad block
+    /// before that is ordinary damage, and changes nothing that the replica acks or reports.
     pub fn may_count(&self, cx: &Context, was_empty: bool) -> bool {
         let is_rebuilding = was_empty || self.checkpoints.gap.is_some();
         self.checkpoints.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
     }
 
+    /// Whether the log is being replayed to recreate a lost table.
     pub fn is_recomputing(&self) -> bool {
         self.replay_through.is_some()
     }
 
-    /// For state machine that have work to do: whether none has been done for far longer than a
-    /// step takes.
+    /// Whether no job has made progress for far longer than one takes. It is meaningful only while
+    /// there is work to do.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         cx.now - self.worked_at > cx.tuning.apply_stall_timeout()
     }
 
+    /// How many blocks a state transfer has yet to fetch.
     pub fn missing_blocks(&self) -> u64 {
         self.state_sync.missing_blocks(&self.checkpoints)
     }
 
+    /// How many maintenance tasks are running.
     pub fn maintenance(&self) -> usize {
         if let Stage::Open(open) = &self.stage {
             open.maintenance.count()
@@ -142,20 +156,24 @@ impl Applier {
         }
     }
 
+    /// The progress of the state transfer, if one is under way.
     pub fn catch_up(&self, cx: &Context) -> Option<CatchUp> {
         self.state_sync.status(cx, &self.checkpoints)
     }
 
+    /// Queues a call for the state hash.
     pub fn request_hash(&mut self, token: CallToken) {
         self.hash_calls.push(token);
     }
 
+    /// Forgets batches beyond the commit point, which a new view may replace.
     pub fn drop_uncommitted(&mut self, commit: Head) {
         if let Stage::Open(open) = &mut self.stage {
             open.pipeline.drop_uncommitted(commit);
         }
     }
 
+    /// Advances the verification of the log after the checkpoint.
     pub fn poll_check(&mut self, cx: &mut Context, repairer: &Repairer) {
         self.check.poll(cx, repairer, self.generation);
         self.checkpoints.log_checked = self.check.is_settled(repairer);
@@ -169,7 +187,8 @@ impl Applier {
         }
     }
 
-    /// What a client may be waiting for.
+    /// Advances the work that clients may be waiting for: opening the state machine, and applying
+    /// the log.
     pub fn poll_state_machine(
         &mut self,
         cx: &mut Context,
@@ -189,7 +208,8 @@ impl Applier {
                     .into_finished(generation)
                 });
             }
-            // Replay may write a file anew that is being removed.
+            // Wait for any deletion to finish, since the replay may write a file with the same
+            // name.
             Stage::Read if checkpoints.has_whole_checkpoint() && !self.file_gc.removing => {
                 self.stage = Stage::Opening(Stepper::new(StateMachine::open(
                     &cx.store,
@@ -215,7 +235,7 @@ impl Applier {
         }
     }
 
-    /// What takes up room on the disk.
+    /// Advances the work that uses up disk space: state transfer and maintenance.
     pub fn poll_growth(&mut self, cx: &mut Context, repairer: &Repairer, budget: &mut Budget) {
         self.state_sync
             .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
@@ -228,6 +248,7 @@ impl Applier {
         }
     }
 
+    /// Deletes obsolete tables, once the `recorded` superblock no longer refers to them.
     pub fn poll_file_gc(
         &mut self,
         cx: &mut Context,
@@ -252,7 +273,7 @@ impl Applier {
         cx.wake = cx.now;
     }
 
-    /// Gives the batches that have been applied.
+    /// Takes the result of a job. Returns the batches that it applied, if any.
     pub fn on_finished(
         &mut self,
         cx: &mut Context,
@@ -260,7 +281,8 @@ impl Applier {
         log: &mut Log,
         repairer: &mut Repairer,
     ) -> Vec<Applied> {
-        // New batches keep being resolved for state machine that will never apply them.
+        // Loading and resolving do not count as progress, since they continue even when applying is
+        // stuck.
         if !matches!(&finished, StateMachineFinished::ApplyPipeline(progress) if !progress.has_applied())
         {
             self.worked_at = cx.now;
@@ -305,8 +327,8 @@ impl Applier {
                 return applied;
             }
             (StateMachineFinished::MaintenanceTask(number, stepped), Stage::Open(open)) => {
-                // Jobs end in any order, and what an older checkpoint lists may already have been
-                // removed.
+                // Keep only the newest checkpoint. Jobs finish in any order, and an older
+                // checkpoint's tables may already have been deleted.
                 let made = open
                     .maintenance
                     .on_stepped(cx, number, stepped, checkpoints, repairer);
@@ -338,6 +360,7 @@ impl Applier {
         Vec::new()
     }
 
+    /// Passes the result of a sweep's step to the state transfer.
     pub fn on_swept(
         &mut self,
         cx: &mut Context,
@@ -349,6 +372,7 @@ impl Applier {
             .on_swept(cx, id, swept, repairer, &self.checkpoints);
     }
 
+    /// Takes a listing of the disk, and deletes the obsolete tables in it.
     pub fn on_listed(
         &mut self,
         cx: &mut Context,
@@ -361,11 +385,13 @@ impl Applier {
             .on_listed(cx, files, &self.checkpoints, recorded, wanted, removable);
     }
 
+    /// Notes that the deletion has finished.
     pub fn on_removed(&mut self) {
         self.file_gc.removing = false;
     }
 
-    /// The repairer finds what this writes when it next reads our own disk.
+    /// Writes a lost account table again from memory. The repairer will find it when it next
+    /// rereads the local disk.
     pub fn write_again(&mut self, cx: &mut Context, account_table: TableName) {
         if let Stage::Open(open) = &mut self.stage
             && let Some(task) = open.state_machine.write_again(account_table)
@@ -376,7 +402,8 @@ impl Applier {
         }
     }
 
-    /// Puts the state machine away, and begins again from a checkpoint that the log has reached.
+    /// Closes the state machine, and starts again from another checkpoint. The log must already
+    /// reach that checkpoint.
     pub fn start_over(
         &mut self,
         cx: &mut Context,
@@ -437,6 +464,7 @@ impl Applier {
         }));
     }
 
+    /// Makes a newly written checkpoint the current one.
     fn keep(&mut self, cx: &mut Context, manifest: Manifest, log: &mut Log) {
         let (checkpoints, checkpoint) = (&mut self.checkpoints, manifest.checkpoint);
         let previous = checkpoints

@@ -15,17 +15,19 @@ use crate::context::Context;
 use crate::job::Finished;
 use crate::superblock::Critical;
 
+/// Lists the disk after each new checkpoint, and deletes what is obsolete.
 #[derive(Default)]
 pub(super) struct FileGc {
-    /// The number of segments in the checkpoint that it last tidied up after.
+    /// How many segments the checkpoint had at the last collection.
     after: u32,
     /// The floor that it last removed history up to.
     removed: Floor,
     /// For each horizon of the ID window, the segments of the first checkpoint seen to have it.
     horizons: BTreeMap<u32, u32>,
     listing: bool,
-    /// When a listing that failed may be tried again.
+    /// When a failed listing may be retried.
     not_before: Instant,
+    /// Whether a job is deleting files.
     pub removing: bool,
 }
 
@@ -81,7 +83,8 @@ impl FileGc {
             first_seen.or_insert(checkpoints.segments());
         }
         let client_tables: Vec<TableName> = files.iter().filter_map(as_client_table).collect();
-        // A manifest that could not be read is not known to be lost, so what it must list is kept.
+        // If the previous manifest could not be read it may still be repaired, so keep whatever it
+        // must include.
         let manifests = checkpoints.manifests.as_ref();
         let unread = checkpoints
             .previous
@@ -106,7 +109,7 @@ impl FileGc {
         self.after = checkpoints.segments();
         self.removing = true;
         cx.run(Lane::Background, "remove files", move |store| {
-            // If a removal fails, the next checkpoint is another chance.
+            // A file that cannot be deleted is tried again after the next checkpoint.
             files
                 .into_iter()
                 .for_each(|file| _ = store.disk().remove(file));
@@ -136,7 +139,8 @@ fn is_unmerged(name: TableName, segments: u32, all: &[TableName]) -> bool {
     name.end <= segments && !all.iter().any(replaces)
 }
 
-/// Not until the superblock on the disk has stopped speaking of them.
+/// Whether the superblock on the disk names the current checkpoints. Until it does, a restart would
+/// need the older ones' tables.
 fn is_safe(checkpoints: &CheckpointSet, recorded: Option<&Critical>) -> bool {
     checkpoints.state_machine.is_some()
         && recorded.is_some_and(|critical| checkpoints.is_recorded(critical))
@@ -147,8 +151,8 @@ fn is_spent(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bool 
         .manifests
         .as_ref()
         .and_then(|manifests| manifests.previous.as_ref());
-    // A checkpoint that has been written, but not yet reported, may list what the state machine has
-    // let go.
+    // Keep what a checkpoint that is written but not installed yet may include, even if the state
+    // machine no longer uses it.
     let may_be_listed = match name.kind {
         TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
         TableKind::Run => {
@@ -177,7 +181,7 @@ fn is_part(name: TableName, segments: u32, geometry: Geometry) -> bool {
 mod tests {
     use super::*;
 
-    /// To list its runs, for each file, would hold up the replica's loop for many seconds.
+    /// Listing such a checkpoint's runs for each file would block the replica for many seconds.
     #[test]
     fn a_peer_that_claims_to_be_fetching_billions_of_segments_costs_no_more_than_any_other() {
         let run = TableName {

@@ -1,8 +1,8 @@
-//! Checking the committed log after a start, back to the checkpoint. It learns the hashes that
-//! replay will need, and has each damaged block mended as it comes to it.
+//! Verifies the committed log after a start, back to the checkpoint. It learns the hashes that the
+//! replay needs, and has each damaged block repaired as it reaches it.
 //!
-//! It goes newest first, a window of blocks at a time. The first window is the *end* of the log,
-//! which is all that a restarted replica must check before it counts again.
+//! It goes newest first, one window of blocks at a time. A restarted replica needs only the first
+//! window verified before it can be confirmed.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::BlockRef;
@@ -16,19 +16,23 @@ use crate::log::Tail;
 use crate::repair::{Cause, Repairer};
 use crate::walk::{ReadAhead, Walked, last_block, walk_back};
 
+/// The progress of that check.
 pub(crate) struct Check {
+    /// The next block to verify.
     next: BlockRef,
+    /// The lowest block to verify.
     floor: u64,
-    /// Blocks still to check, `next` among them.
+    /// How many blocks are left, including `next`.
     left: u64,
-    /// Blocks that have been found intact.
+    /// How many blocks have been found intact.
     checked: u64,
     running: bool,
     read_ahead: ReadAhead,
 }
 
 impl Check {
-    /// History is left alone if there may be a gap in it.
+    /// A check from the commit point backward. With `spare_history` it stops at the checkpoint,
+    /// since the log before that may be in a gap.
     pub fn new(commit: Head, tail: &Tail, spare_history: bool) -> Self {
         let floor = tail.base().min(if spare_history {
             u64::MAX
@@ -46,20 +50,22 @@ impl Check {
         }
     }
 
+    /// Whether every block has been verified.
     pub fn is_done(&self) -> bool {
         self.left == 0
     }
 
-    /// Whether the last window of blocks is known to be intact.
+    /// Whether the last window of the log is known to be intact.
     pub fn has_checked_end(&self, cx: &Context) -> bool {
         self.checked >= cx.tuning.window_blocks
     }
 
-    /// Finished, or gone as far as it can until a lost block is found.
+    /// Whether the check is done, or cannot continue until a lost block is found.
     pub fn is_settled(&self, repairer: &Repairer) -> bool {
         self.is_done() || repairer.is_lost(&self.next)
     }
 
+    /// Starts a job for the next window, unless a repair is pending.
     pub fn poll(&mut self, cx: &mut Context, repairer: &Repairer, generation: Generation) {
         if !self.running && cx.store.floor().covers(self.next.address) {
             self.left = 0;
@@ -75,6 +81,7 @@ impl Check {
         });
     }
 
+    /// Takes the result of that job, and starts a repair if it stopped at damage.
     pub fn on_walked(
         &mut self,
         cx: &mut Context,

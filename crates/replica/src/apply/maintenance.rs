@@ -1,5 +1,9 @@
-//! The state machine's background work, at the budget's pace, and four times faster for each
-//! segment that it is behind.
+//! Runs the state machine's maintenance tasks: flushing finished segments, compacting the ID index
+//! (merging its runs), and writing checkpoints.
+//!
+//! `mendlog_state` decides which tasks there are. This module runs them a step at a time, at the
+//! rate that the [`Budget`] allows. For each segment that the flushes are behind, it runs them four
+//! times faster.
 
 use std::collections::BTreeMap;
 
@@ -14,34 +18,39 @@ use crate::context::Context;
 use crate::job::Generation;
 use crate::repair::Repairer;
 
-/// About what one step reads or writes, unless whole segments are smaller.
+/// About how many blocks one step reads or writes, unless a whole segment is smaller.
 const STEP_BLOCKS: u64 = 256;
 
+/// The maintenance tasks that are running, by number.
 #[derive(Default)]
 pub(super) struct MaintenanceRunner {
     running: BTreeMap<u64, (MaintenanceKind, Stepper<Option<Manifest>>)>,
     numbered: u64,
-    /// Whose step was last, so that they take turns.
+    /// The task that took the last step, so that they take turns.
     last: u64,
 }
 
 impl MaintenanceRunner {
+    /// How many tasks are running.
     pub fn count(&self) -> usize {
         self.running.len()
     }
 
+    /// Takes any new tasks from the state machine.
     pub fn collect(&mut self, state_machine: &StateMachine) {
         while let Some(task) = state_machine.next_maintenance_task() {
             self.add(task);
         }
     }
 
+    /// Starts a task.
     pub fn add(&mut self, task: MaintenanceTask) {
         self.numbered += 1;
         self.running
             .insert(self.numbered, (task.kind, Stepper::new(task.work)));
     }
 
+    /// Starts the next step of each task that is ready and within its budget.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -78,8 +87,8 @@ impl MaintenanceRunner {
             };
             let backlog = state_machine.backlog();
             let cost = cost >> (2 * backlog).min(8);
-            // The pace is there to protect payments. Once they are waiting for a segment, it only
-            // delays them.
+            // The rate limit exists to protect payments. Once they are waiting for this flush, it
+            // would only delay them.
             let blocks_apply = *kind == MaintenanceKind::SegmentIndex && backlog >= MOST_BACKLOG;
             if stepper.is_ready(cx, repairer) && (blocks_apply || allowance.spend(cx, cost)) {
                 let name = match kind {
@@ -97,7 +106,7 @@ impl MaintenanceRunner {
         }
     }
 
-    /// Gives the manifest, if that finished a checkpoint.
+    /// Takes the result of a step. Returns the manifest if that finished a checkpoint.
     pub fn on_stepped(
         &mut self,
         cx: &mut Context,

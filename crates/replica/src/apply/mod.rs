@@ -1,9 +1,16 @@
-//! What this replica holds that was computed from the log: its checkpoints, and the state machine
-//! on top of them.
+//! The state machine and its checkpoints: everything that this replica derives from the log.
 //!
-//! The [`CheckpointSet`] only knows; the [`Applier`] acts. It opens the state machine, feeds them
-//! the log, does their maintenance tasks, fills gaps, and starts over from another checkpoint when
-//! that is the way out of a difficulty.
+//! [`CheckpointSet`] records which checkpoints and tables the replica holds. The [`Applier`] does
+//! the work:
+//!
+//! | Module | Purpose |
+//! |---|---|
+//! | `pipeline` | Applies committed batches |
+//! | `maintenance` | Runs flushes, compactions and checkpoints |
+//! | `state_sync` | State transfer: fetches a peer's checkpoint, and then the history |
+//! | `recovery_action` | Decides when to restart from another checkpoint |
+//! | `log_check` | Verifies the log after the checkpoint, at a start |
+//! | `file_gc` | Deletes obsolete tables |
 
 mod applier;
 mod file_gc;
@@ -34,10 +41,11 @@ use crate::repair::{Cause, Repairer};
 use crate::superblock::{Critical, Gap};
 use crate::walk::Walked;
 
+/// The manifests of the two checkpoints. A manifest lists a checkpoint's tables.
 #[derive(Default)]
 pub(crate) struct Manifests {
     pub current: Option<Manifest>,
-    /// `None` too if it cannot be read, since nothing needs it.
+    /// This is also `None` if it is damaged, since nothing depends on it.
     pub previous: Option<Manifest>,
 }
 
@@ -65,9 +73,9 @@ impl Manifests {
         })
     }
 
-    /// All the damage that can be seen in the tables of a checkpoint's epochs, after the `first`
-    /// that was met. A replica that has adopted the checkpoint lacks them all, and would otherwise
-    /// fetch one block at a time.
+    /// All the damage that can be seen in a checkpoint's epoch tables, starting with the `first`
+    /// that was met. After a state transfer they are all missing, and would otherwise be fetched
+    /// one block at a time.
     fn all_damage(store: &Store, checkpoint: Option<Checkpoint>, first: Damage) -> Box<Unread> {
         let mut found = vec![first];
         let listing = checkpoint.and_then(|it| Manifest::read_listing(store, it).ok());
@@ -84,13 +92,15 @@ impl Manifests {
     }
 }
 
-/// A checkpoint's tables, segments aside. Those that peers will drop soonest come first.
+/// A checkpoint's tables, except the segment indexes. Those that peers will delete soonest come
+/// first.
 pub(crate) fn tables_of(manifest: &Manifest) -> impl Iterator<Item = Table> {
     manifest
         .tables()
         .chain(manifest.epochs.iter().map(|epoch| epoch.table))
 }
 
+/// Whether a checkpoint includes a table.
 fn lists(manifest: &Manifest, name: TableName) -> bool {
     match name.kind {
         TableKind::SegmentIndex | TableKind::Epoch => {
@@ -100,24 +110,29 @@ fn lists(manifest: &Manifest, name: TableName) -> bool {
     }
 }
 
+/// How many segments a checkpoint covers.
 fn segments_in(checkpoint: Option<Checkpoint>) -> u32 {
     checkpoint.map_or(0, |checkpoint| checkpoint.manifest.name.end)
 }
 
+/// The checkpoints that this replica holds, and the state machine that is open on top of the
+/// newest.
 pub(crate) struct CheckpointSet {
-    /// `None` stands for the empty log.
+    /// The newest checkpoint, or `None` if the state starts from the empty log.
     pub current: Option<Checkpoint>,
-    /// Kept for peers that are fetching it, and to recompute the current one from.
+    /// The one before. It is kept for peers that are fetching it, and for recomputing the current
+    /// one.
     pub previous: Option<Checkpoint>,
+    /// What a state transfer has yet to fetch.
     pub gap: Option<Gap>,
     /// History before this is only in the archive. It is never past either checkpoint.
     pub floor: Floor,
     /// See [`Unread::listing`].
     listing: Option<Manifest>,
-    /// `None` until they have been read.
+    /// `None` until the manifests have been read.
     manifests: Option<Manifests>,
     state_machine: Option<StateMachine>,
-    /// Whether the log has been checked back to the checkpoint, as far as it can be.
+    /// Whether the log has been verified back to the checkpoint, or up to a lost block.
     log_checked: bool,
 }
 
@@ -236,38 +251,43 @@ impl CheckpointSet {
         }
     }
 
+    /// The state machine, if it is open.
     pub fn state_machine(&self) -> Option<&StateMachine> {
         self.state_machine.as_ref()
     }
 
+    /// The current checkpoint's manifest, once it has been read.
     pub fn manifest(&self) -> Option<&Manifest> {
         self.manifests.as_ref()?.current.as_ref()
     }
 
+    /// How many segments the current checkpoint covers.
     pub fn segments(&self) -> u32 {
         segments_in(self.current)
     }
 
+    /// Whether all the current checkpoint's own tables have been fetched.
     pub fn has_whole_checkpoint(&self) -> bool {
         self.gap.is_none_or(|gap| !gap.checkpoint)
     }
 
-    /// Whether it is known what there is to scrub.
+    /// Whether enough is known to list the blocks for a scrub.
     pub fn can_list(&self) -> bool {
         self.log_checked && self.manifests.is_some()
     }
 
-    /// Whether the hashes of the log after the checkpoint have been learned, as far as they can be.
+    /// Whether the hashes of the log after the checkpoint have been learned, as far as possible.
     pub fn knows_tail(&self) -> bool {
         self.log_checked
     }
 
-    /// The rule on history: a whole checkpoint, and the log from there on.
+    /// Whether the replica has a complete checkpoint and has verified the log after it, as it must
+    /// before a rebuilt replica is confirmed.
     pub fn is_checked(&self) -> bool {
         self.log_checked && self.has_whole_checkpoint()
     }
 
-    /// Whether a table is in use.
+    /// Whether the current checkpoint or the state machine uses a table.
     pub fn keeps(&self, name: TableName) -> bool {
         if self.floor.covers_table(name) {
             return false;
@@ -303,14 +323,14 @@ impl CheckpointSet {
         }
     }
 
-    /// Has a block mended that something is waiting for.
+    /// Starts an urgent repair of a block that something is waiting for.
     pub fn report(&self, cx: &mut Context, repairer: &mut Repairer, damage: Damage) {
         if let Some(cause) = self.cause(damage.block.address, true) {
             repairer.want(cx, damage, cause, 0);
         }
     }
 
-    /// The checkpoint's segments from this one on, with their log, but for those in the gap.
+    /// The ranges to scrub for the segments from number `from` on, leaving out those in the gap.
     pub fn segment_pieces(&self, from: u32) -> Vec<ScanRange> {
         let held = |segment: &&SegmentIndex| self.gap.is_none_or(|gap| !gap.has_segment(segment));
         self.history()
@@ -322,7 +342,7 @@ impl CheckpointSet {
             .collect()
     }
 
-    /// Everything else.
+    /// The ranges to scrub for all other tables, and for the log's tail.
     pub fn other_pieces(&self, log: &Log) -> Vec<ScanRange> {
         let mut pieces: Vec<ScanRange> = self
             .other_tables()
@@ -333,7 +353,7 @@ impl CheckpointSet {
         pieces
     }
 
-    /// The piece that a block is in. Of the tail, only the blocks `around` it.
+    /// The range that contains a block. For the log's tail, it has only the blocks `around`.
     pub fn piece_around(
         &self,
         address: Address,
@@ -357,7 +377,7 @@ impl CheckpointSet {
         }
     }
 
-    /// In the checkpoint's tables. The log is not counted.
+    /// How many blocks the checkpoint's tables have. The log is not counted.
     pub fn stored_blocks(&self) -> u64 {
         let segments = self.history().iter().map(|segment| segment.table);
         let others = self
@@ -404,7 +424,7 @@ impl CheckpointSet {
     }
 }
 
-/// Those of these blocks that are in the tail, committed, and on the disk.
+/// The range of those of these blocks that are in the log's tail, committed and flushed.
 fn tail_piece(log: &Log, indexes: Range<u64>) -> ScanRange {
     let indexes = indexes.start.max(log.tail().base())
         ..indexes.end.min(log.commit().min(log.flushed()).blocks);

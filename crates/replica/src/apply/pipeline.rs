@@ -1,8 +1,9 @@
-//! Feeding the log to the state machine.
+//! The pipeline that applies the log to the state machine, in three steps.
 //!
-//! A batch is resolved, which may read the disk, as soon as it is matched and while it is still
-//! being replicated. By the time that it commits, only the work in memory is left, and that alone
-//! is serial.
+//! 1. *Load* a batch, from memory or from the disk.
+//! 2. *Resolve* it, which means looking its IDs up in the index. That may read the disk, so it runs
+//!    in parallel, and starts while the batch is still being replicated.
+//! 3. *Apply* it, once it is committed. Only this step is serial, and it works entirely in memory.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,23 +19,27 @@ use crate::log::Log;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
 
+/// How many resolve jobs run at once.
 const RESOLVERS: usize = 8;
-/// A job takes batches up to this many blocks, unless its first has more. A job's results come all
-/// at once, so a payment must not share one with a file that was sealed after it.
+/// A resolve job takes batches up to this many blocks, unless its first has more. A job's results
+/// arrive together, so a single payment should not share one with a later bulk request.
 const RESOLVE_BLOCKS: usize = 32;
-/// Applying stops between two jobs, for a trip through the replica's loop. So when it has fallen
-/// behind, a job takes many batches. Only one that is larger than `APPLY_JOIN_BLOCKS`, as a full
-/// request's is, must begin a job.
+/// An apply job takes batches up to this many blocks. Applying pauses between jobs, so a backlog is
+/// cleared faster in large ones.
 const APPLY_BLOCKS: usize = 384;
+/// A batch of more blocks than this, such as a full request, starts a new apply job, so that it
+/// does not delay the answers to earlier batches.
 const APPLY_JOIN_BLOCKS: usize = 100;
 /// A job of up to this many blocks (about 400 transfers) may run on the replica's own thread. A
-/// larger one would keep acknowledgments waiting for longer than it takes to wake another thread.
+/// larger one would delay acks for longer than it takes to wake another thread.
 const INLINE_BLOCKS: usize = 8;
-/// How far resolving runs ahead. Resolved batches take several times their size in memory.
+/// How many blocks resolving may run ahead of applying. A resolved batch takes several times its
+/// size in memory.
 const AHEAD_BLOCKS: u64 = 1024;
-/// With the maintenance tasks this many segments behind, applying waits for them.
+/// Applying waits while this many finished segments have yet to be flushed.
 pub(super) const MOST_BACKLOG: usize = 2;
 
+/// The batches on their way from the log to the state machine.
 pub(super) struct ApplyPipeline {
     state_machine: StateMachine,
     generation: Generation,
@@ -44,16 +49,17 @@ pub(super) struct ApplyPipeline {
     loading: bool,
     resolving: usize,
     applying: bool,
+    /// A damaged block that must be repaired before the pipeline can continue.
     blocked: Option<BlockRef>,
 }
 
-/// What the state machine is wanted for.
+/// How urgently batches must be applied.
 #[derive(Clone, Copy)]
 pub(crate) enum Need {
-    /// Callers are waiting for them.
+    /// Callers are waiting for the results.
     Answers,
-    /// A backup's ack is wanted sooner than its state machine, so their reads wait until its
-    /// flushes are done.
+    /// Nobody is. A backup's ack is more urgent, so batches are not resolved until they are
+    /// `durable` or committed.
     ToKeepUp { durable: Head },
 }
 
@@ -63,7 +69,7 @@ struct Slot {
 }
 
 impl Slot {
-    /// Whether this batch may join a job that has `taken` blocks so far.
+    /// Whether this batch may join a job that already has `taken` blocks.
     fn fits(&self, taken: usize, limit: usize) -> bool {
         taken == 0 || taken + self.batch.blocks().len() <= limit
     }
@@ -75,13 +81,14 @@ enum State {
     Resolved(Arc<Resolved>),
 }
 
-/// A batch that has been applied, and what came of its requests if they were asked for.
+/// An applied batch's head, and its requests' results if they were needed.
 pub(crate) type Applied = (Head, Vec<RequestResult>);
 
-/// What a job got done, and the damage that stopped it.
+/// What a job did, and the damage that stopped it, if any.
 pub(crate) struct Progress(Step, Option<Damage>);
 
 impl Progress {
+    /// Whether it was an apply job.
     pub fn has_applied(&self) -> bool {
         matches!(self.0, Step::Applied(_))
     }
@@ -89,12 +96,13 @@ impl Progress {
 
 enum Step {
     Loaded(Vec<Batch>),
-    /// The start and hash of each batch that it was given.
+    /// For each batch: its first block's index, its hash, and the result unless it met damage.
     Resolved(Vec<(u64, Hash, Option<Resolved>)>),
     Applied(Vec<Applied>),
 }
 
 impl ApplyPipeline {
+    /// A pipeline for a state machine that has applied the log up to `applied`.
     pub fn new(state_machine: StateMachine, generation: Generation, applied: Head) -> Self {
         Self {
             state_machine,
@@ -108,12 +116,13 @@ impl ApplyPipeline {
         }
     }
 
+    /// How much of the log has been applied.
     pub fn applied(&self) -> Head {
         self.applied
     }
 
-    /// The position of an entry that this version cannot apply, once it is committed and its batch
-    /// is next.
+    /// The position of an entry that this version cannot apply, if its batch is committed and is
+    /// next.
     pub fn unknown_entry(&self, commit: Head) -> Option<Position> {
         match self
             .slots
@@ -126,7 +135,7 @@ impl ApplyPipeline {
         }
     }
 
-    /// A new view may replace whatever is not committed.
+    /// Forgets batches beyond the commit point, which a new view may replace.
     pub fn drop_uncommitted(&mut self, commit: Head) {
         self.slots.truncate(
             self.slots
@@ -134,6 +143,7 @@ impl ApplyPipeline {
         );
     }
 
+    /// Starts whichever jobs can run.
     pub fn poll(&mut self, cx: &mut Context, log: &Log, repairer: &Repairer, need: Need) {
         self.blocked
             .take_if(|block| !repairer.blocks_reads_of(cx, block));
@@ -144,6 +154,7 @@ impl ApplyPipeline {
         }
     }
 
+    /// Takes the result of a job. Returns the batches that it applied, if any.
     pub fn on_progress(
         &mut self,
         cx: &mut Context,
@@ -191,6 +202,7 @@ impl ApplyPipeline {
         Vec::new()
     }
 
+    /// The end of the last batch in the pipeline.
     fn fed(&self) -> Head {
         self.slots
             .back()
@@ -206,6 +218,7 @@ impl ApplyPipeline {
         follows
     }
 
+    /// Takes batches from the log's memory, or starts a job to read them from the disk.
     fn feed(&mut self, cx: &mut Context, log: &Log, need: Need) {
         let mut matched = log.matched().map_or(log.commit(), |matched| matched.head);
         if let Need::ToKeepUp { durable } = need {
@@ -316,8 +329,8 @@ impl ApplyPipeline {
                     ))
                 };
                 let done: Vec<_> = batches.iter().map(Arc::as_ref).map_while(apply).collect();
-                // Once a batch has been applied, the job must not be run as well. The rest go in
-                // the next job.
+                // Once one batch has been applied inline, the job must not run as well. The
+                // remaining batches go in the next job.
                 (!done.is_empty()).then(|| finished(generation, Step::Applied(done), None))
             });
         }

@@ -1,20 +1,20 @@
-//! When to put the state machine away and start from another checkpoint.
+//! Decides when to close the state machine and restart it from another checkpoint.
 //!
-//! | Trouble | Remedy |
+//! | Problem | Action |
 //! |---|---|
-//! | The log is so far behind that a snapshot is the shorter way | take a peer's checkpoint |
-//! | Our checkpoint differs from a majority's | take theirs, and check all history against it |
-//! | Nobody has a block of a snapshot or run, and peers have moved on | take a peer's checkpoint |
-//! | Nobody has a block of an account table, and our state machine work | keep them, and write it again from memory |
-//! | Nobody has a derived block at all | replay the log from before it was made |
+//! | The log is so far behind that fetching a checkpoint is quicker than pulling it | State transfer from a peer's checkpoint |
+//! | The local checkpoint differs from a majority's | Adopt theirs, and verify all history against it |
+//! | A block of a snapshot or run is lost, and the peers have a newer checkpoint | Adopt that one |
+//! | A block of an account table is lost, and the state machine works | Rewrite the table from memory |
+//! | Any other block of a table is lost | Replay the log from before the table was written |
 //!
-//! A replay begins at one of our own checkpoints if it can. Otherwise it begins at the start of the
-//! log or, once that has been pruned, at a base checkpoint from the archive. The floor goes down to
-//! there if it must.
+//! A replay starts at a local checkpoint if it can. Otherwise it starts at the beginning of the log
+//! or, if that has been pruned, at a base checkpoint from the archive. The floor is lowered to
+//! there if necessary.
 //!
-//! Replaying writes the same files again, so it needs no code of its own. It takes this replica's
-//! state machine out of service, though not its vote, so only one replica does it and the others
-//! mend from that one.
+//! Replaying writes the same tables again, so recomputing needs no code of its own. The replica
+//! still acks meanwhile, but answers no reads. So only one replica replays, and the others repair
+//! their copies from it.
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_state::Checkpoint;
@@ -29,14 +29,19 @@ use crate::message::Gossip;
 use crate::repair::Repairer;
 use crate::superblock::Gap;
 
+/// A way to restart the state machine from another checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecoveryAction {
+    /// Fetch a peer's newer checkpoint. This is state transfer.
     Adopt(Checkpoint),
+    /// Replace this replica's checkpoint with the majority's at the same position, which differs.
     Conform(Checkpoint),
+    /// Replay the log from an earlier local checkpoint, or from the beginning.
     Recompute(Option<Checkpoint>),
 }
 
 impl RecoveryAction {
+    /// The checkpoint to restart from, or `None` for the empty log.
     pub fn checkpoint(self) -> Option<Checkpoint> {
         match self {
             Self::Adopt(checkpoint) | Self::Conform(checkpoint) => Some(checkpoint),
@@ -44,11 +49,13 @@ impl RecoveryAction {
         }
     }
 
+    /// The end of the log that the checkpoint covers.
     pub fn head(self) -> Head {
         self.checkpoint()
             .map_or(Head::GENESIS, |checkpoint| checkpoint.head)
     }
 
+    /// The event that reports it.
     pub(super) fn event(self) -> Event {
         let position = self.head().position;
         match self {
@@ -58,7 +65,8 @@ impl RecoveryAction {
         }
     }
 
-    /// The shelf to start again from: what it keeps of the old one, and what it has yet to fetch.
+    /// The checkpoint set to restart with: what is kept of the `old` one, and what has to be
+    /// fetched.
     pub(super) fn applied_to(self, old: &CheckpointSet) -> CheckpointSet {
         let (checkpoint, until) = (self.checkpoint(), segments_in(self.checkpoint()));
         let lacking = |from| {
@@ -123,34 +131,38 @@ impl RecoveryAction {
     }
 }
 
+/// Decides on recovery actions, and remembers what has been tried.
 #[derive(Default)]
 pub(crate) struct RecoveryActions {
-    /// When a peer was last seen to be recomputing.
+    /// When a peer last said that it was recomputing.
     peer_recomputed_at: Instant,
-    /// A lost block that we took a newer checkpoint to be rid of, and the segments that we had
-    /// then.
+    /// A lost block that a newer checkpoint was adopted to get rid of, and how many segments the
+    /// checkpoint before it had.
     adopted_for: Option<(BlockRef, u32)>,
-    /// The account table that was last written again, and when.
+    /// The account table that was last rewritten, and when.
     rewrote: Option<(TableName, Instant)>,
     /// The archived base checkpoints, from the first, once a table has been lost. If one turns out
     /// not to be in the archive, no manifest is left to name the one before it.
     bases: Vec<Checkpoint>,
 }
 
-/// What the choice of a remedy for a lost block depends on, apart from the block.
+/// The facts, apart from the block itself, that decide what to do about a lost block of a table.
 pub(crate) struct Situation {
     pub primary: ReplicaId,
     pub has_open_state_machine: bool,
     /// Whether this replica is already replaying the log to recompute a table.
     pub is_recomputing: bool,
-    /// How much of the log is both committed and flushed here. No checkpoint beyond it can be taken
-    /// yet.
+    /// How much of the local log is both committed and flushed. A checkpoint beyond it cannot be
+    /// adopted yet.
     pub held: Head,
 }
 
 impl RecoveryActions {
-    /// For a backup. A peer that has seen a later view may have committed what is not in this one's
-    /// log. `is_ours` says whether a peer's log continues our own log.
+    /// For a backup: starts a state transfer if a peer's checkpoint is so far ahead that fetching
+    /// it beats pulling the log, or if no peer can supply the log (`starved`).
+    ///
+    /// `is_ours` says whether a peer's log extends this replica's. Peers in a later view are not
+    /// used, since they may have committed entries that this view does not have.
     pub fn for_lag(
         cx: &Context,
         peers: &Peers,
@@ -180,6 +192,7 @@ impl RecoveryActions {
             .map(RecoveryAction::Adopt)
     }
 
+    /// Replaces a local checkpoint if a majority has a different one at the same head.
     pub fn for_divergence(
         cx: &Context,
         peers: &Peers,
@@ -193,8 +206,8 @@ impl RecoveryActions {
             let mut ours = [checkpoints.current, checkpoints.previous]
                 .into_iter()
                 .flatten();
-            // With another head it is not our state machine that are wrong, but the log itself,
-            // which is never overwritten.
+            // Compare only equal heads. If the heads differ it is the log that has forked, and a
+            // forked log is never overwritten.
             ours.any(|own| own.head == other.head && own != *other)
         };
         let agreed = |other: &Checkpoint| {
@@ -207,9 +220,9 @@ impl RecoveryActions {
             .map(RecoveryAction::Conform)
     }
 
-    /// An account table is usually older than both checkpoints, so a replay would have to begin at
-    /// the start of the log. Each loss gets one try at sparing that, in case it is our memory that
-    /// is wrong.
+    /// Returns a lost account table that should be rewritten from memory. It is usually older than
+    /// both checkpoints, so a replay would have to start from the beginning of the log. Each loss
+    /// gets only one attempt, in case it is the memory that is wrong.
     pub fn for_lost_account_table(
         &mut self,
         cx: &Context,
@@ -235,6 +248,8 @@ impl RecoveryActions {
         Some(name)
     }
 
+    /// Decides what to do about a block of a table that no replica has: adopt a newer checkpoint
+    /// that does not need it, or recompute it.
     pub fn for_loss(
         &mut self,
         cx: &Context,
@@ -269,20 +284,21 @@ impl RecoveryActions {
             has_open_state_machine,
         };
         if is_recomputing {
-            // The others are waiting for us, and a newer checkpoint would only bring the first loss
-            // back.
+            // The other replicas are waiting for this one, and adopting a newer checkpoint would
+            // only bring back the first loss.
             return self.recompute(checkpoints, name, risk);
         }
         let tried = self
             .adopted_for
             .is_some_and(|(lost, segments)| lost == block && segments < checkpoints.segments());
-        // A peer that gives nothing could go on offering newer checkpoints for ever.
+        // Skip unresponsive peers, which could go on offering newer checkpoints that they never
+        // supply.
         let repair_peers = peers
             .gossip(cx)
             .filter(|&(peer, _)| !peers.detector.unresponsive(cx).contains(peer));
         let offers = repair_peers.filter_map(|(_, gossip)| gossip.checkpoints[0]);
-        // Prefer one that can be taken now. The commit point may not move again until this replica
-        // counts.
+        // Prefer a checkpoint that can be adopted now. The commit point may not advance until this
+        // replica is confirmed.
         let newer = offers
             .filter(|&offer| segments_in(Some(offer)) > checkpoints.segments())
             .max_by_key(|offer| (offer.head.blocks <= held.blocks, offer.head.blocks));
@@ -298,10 +314,11 @@ impl RecoveryActions {
         let since = rewrote.map_or(since, |(_, at)| {
             since.max(at + cx.tuning.table_rewrite_timeout())
         });
-        // In turn, the primary last, and with time to fetch from one that has just finished.
+        // Replicas take turns, with the primary last, and leave time to fetch from one that has
+        // just finished.
         let turn = u32::from(cx.quorums.turn(primary, cx.me));
-        // Books that do not work are no loss, and the cluster may need this replica sooner than
-        // that peer is done.
+        // If the local state machine is not working anyway, wait only briefly for a peer. The
+        // cluster may need this replica sooner than that peer will finish.
         let longest = if has_open_state_machine {
             Instant(u64::MAX)
         } else {
@@ -359,7 +376,7 @@ struct ReplayRisk {
     has_open_state_machine: bool,
 }
 
-/// Our newest checkpoint that does not include a table.
+/// The newest local checkpoint that does not include a table.
 fn own_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
     let Some(manifests) = &checkpoints.manifests else {
         let is_history = matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch);

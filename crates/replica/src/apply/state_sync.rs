@@ -1,4 +1,12 @@
-//! Filling the gap that taking a peer's checkpoint leaves: the checkpoint first, and then history.
+//! State transfer: fetching what is missing after this replica has adopted a peer's checkpoint.
+//!
+//! A replica that is empty or far behind does not pull the whole log. It adopts the newest
+//! checkpoint that a peer gossips (`RecoveryActions::for_lag`), moves its head there
+//! (`Log::skip_to_checkpoint`), and records a [`Gap`] in its superblock. This module then fills the
+//! gap: first the checkpoint's tables, so that the state machine can open, and then the history.
+//!
+//! It is a [`Sweep`] that finds blocks missing and has the repairer fetch them. So every block is
+//! verified by hash, any peer can supply it, and the transfer resumes after a crash.
 
 use mendlog_base::Instant;
 use mendlog_state::Manifest;
@@ -12,20 +20,23 @@ use crate::repair::{Repairer, StepId};
 use crate::superblock::Gap;
 use crate::{CatchUp, Event};
 
+/// The progress of a state transfer.
 #[derive(Default)]
 pub(super) struct StateSync {
     sweep: Option<Sweep>,
-    /// Tables of the checkpoint that have yet to be swept.
+    /// The checkpoint's tables that have yet to be fetched, with the next one last.
     tables: Vec<Table>,
-    /// Tables fetched whole since the gap opened. A newer checkpoint lists many of them again.
+    /// The tables that have been fetched completely. If a newer checkpoint is adopted, it will
+    /// include many of them.
     whole: Vec<Table>,
     began: Option<Instant>,
     fetched: u64,
-    /// Blocks that are in no sweep yet.
+    /// How many blocks are left for later sweeps.
     unswept: u64,
 }
 
 impl StateSync {
+    /// Drops the current sweep, because another checkpoint has been adopted.
     pub fn restart(&mut self, has_gap: bool) {
         if !has_gap {
             *self = Self::default();
@@ -35,11 +46,13 @@ impl StateSync {
         self.unswept = 0;
     }
 
+    /// How many blocks have yet to be fetched. It is at least 1 while there is a gap.
     pub fn missing_blocks(&self, checkpoints: &CheckpointSet) -> u64 {
         let left = self.unswept + self.sweep.as_ref().map_or(0, Sweep::blocks_left);
         checkpoints.gap.map_or(0, |_| left.max(1))
     }
 
+    /// The progress, if a transfer has begun.
     pub fn status(&self, cx: &Context, checkpoints: &CheckpointSet) -> Option<CatchUp> {
         let done = (self.fetched + self.sweep.as_ref().map_or(0, Sweep::blocks_passed)) as f64;
         let (left, spent) = (
@@ -52,6 +65,7 @@ impl StateSync {
         })
     }
 
+    /// Advances the transfer, and shrinks the gap as parts of it are finished.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -68,7 +82,7 @@ impl StateSync {
         }
         let Some(sweep) = &mut self.sweep else { return };
         sweep.poll(cx, repairer, checkpoints, MAX_STATE_SYNC_JOBS, allowance);
-        // The check of the log fetches the tail.
+        // The log check fetches the missing part of the tail, so only wait for that here.
         if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep
                 .segment()
@@ -93,6 +107,7 @@ impl StateSync {
         }
     }
 
+    /// Takes the result of a step.
     pub fn on_swept(
         &mut self,
         cx: &mut Context,
@@ -106,8 +121,8 @@ impl StateSync {
         }
     }
 
-    /// One sweep for each table of the checkpoint, one for all its account tables, and then one for
-    /// all the history.
+    /// Starts the next sweep. There is one for each large table of the checkpoint, then one for all
+    /// its small tables, and then one for all the history.
     fn plan(&mut self, gap: Gap, manifest: &Manifest, floor: Floor) {
         let history = manifest
             .segments
@@ -132,8 +147,8 @@ impl StateSync {
         self.sweep = Some(Sweep::over(now.iter().rev().copied().map(ScanRange::Table)).insisting());
     }
 
-    /// How many of the tables are left for later sweeps. Account tables and epochs' tables are
-    /// many, and too small to keep the source peers busy.
+    /// How many of the tables are left for later sweeps. Account and epoch tables are swept
+    /// together, since one alone is too small to keep the peers busy.
     fn unplanned(&self) -> usize {
         let is_next_alone = self.tables.last().is_some_and(|next| {
             !matches!(next.name.kind, TableKind::AccountTable | TableKind::Epoch)

@@ -1,4 +1,5 @@
-//! Driving the state machine's long work one job at a time, through damage and failed writes.
+//! Runs a long piece of the state machine's work, such as a compaction, as a series of short jobs.
+//! It waits for a repair if a step meets damage, and retries if a write fails.
 
 use mendlog_base::Instant;
 use mendlog_state::BoxedWork;
@@ -10,19 +11,23 @@ use crate::job::Generation;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
 
+/// One piece of work that produces a `T`.
 pub(super) struct Stepper<T> {
-    /// `None` while a job has it.
+    /// `None` while a job is running a step.
     work: Option<BoxedWork<T>>,
+    /// The damaged block that stopped the last step.
     blocked: Option<BlockRef>,
     not_before: Instant,
 }
 
+/// The result of one step. Unfinished work comes back, with the fault that stopped it, if any.
 pub(crate) enum Stepped<T> {
     Done(T),
     Unfinished(BoxedWork<T>, Option<Fault>),
 }
 
 impl<T: 'static> Stepper<T> {
+    /// Wraps work that has not started.
     pub fn new(work: BoxedWork<T>) -> Self {
         Self {
             work: Some(work),
@@ -31,12 +36,14 @@ impl<T: 'static> Stepper<T> {
         }
     }
 
+    /// Whether the next step may start now.
     pub fn is_ready(&self, cx: &mut Context, repairer: &Repairer) -> bool {
         self.work.is_some()
             && self.blocked.is_none_or(|block| !repairer.wants(&block))
             && cx.due(self.not_before)
     }
 
+    /// Starts a job for the next step. `wrap` labels its result.
     pub fn step(
         &mut self,
         cx: &mut Context,
@@ -56,6 +63,7 @@ impl<T: 'static> Stepper<T> {
         cx.effects.push(Effect::Run(job));
     }
 
+    /// Takes the result of a step. Returns the output if the work is finished.
     pub fn on_stepped(
         &mut self,
         cx: &mut Context,

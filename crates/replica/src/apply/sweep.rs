@@ -1,7 +1,7 @@
-//! Going through stored blocks in order, and wanting each that is not intact.
+//! A sweep reads stored blocks in order, and starts a repair of each one that is not intact.
 //!
-//! A scrub is a sweep that expects to find them all, and a catch-up is a sweep that expects to find
-//! none.
+//! A scrub is a sweep that expects every block to be intact. A state transfer is a sweep that
+//! expects them all to be missing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -18,21 +18,24 @@ use crate::job::{Finished, Payload};
 use crate::repair::{Cause, Repairer, StepId};
 use crate::{Lane, ScrubReport};
 
-/// Blocks whose hashes one thing vouches for.
+/// A sequence of blocks whose expected hashes all come from one place.
 #[derive(Clone, Debug)]
 pub(crate) enum ScanRange {
+    /// A table, whose Merkle tree has the hashes.
     Table(Table),
+    /// A segment of the log, whose index has the hashes.
     History(SegmentIndex),
-    /// Committed log blocks that are in no segment yet.
+    /// Committed log blocks that are not in a segment yet.
     Tail(Arc<[BlockRef]>),
 }
 
 impl ScanRange {
-    /// The table first, since it names the log's blocks.
+    /// A segment's index and its log. The index comes first, since it has the log's hashes.
     pub fn of_segment(segment: SegmentIndex) -> [Self; 2] {
         [Self::Table(segment.table), Self::History(segment)]
     }
 
+    /// The indexes of its blocks.
     pub fn indexes(&self) -> Range<u64> {
         match self {
             Self::Table(table) => 0..table.blocks(),
@@ -41,7 +44,8 @@ impl ScanRange {
         }
     }
 
-    /// Reads some of its blocks from the disk. It fails if it cannot even learn their hashes.
+    /// Reads some of its blocks from the disk, and returns the damaged ones. It fails if even their
+    /// hashes cannot be read.
     pub fn check(&self, store: &Store, indexes: Range<u64>) -> Swept {
         Ok(store
             .check(&self.names(store, indexes)?)
@@ -50,8 +54,8 @@ impl ScanRange {
             .collect())
     }
 
-    /// What a catch-up finds already there may be an earlier boot's, which a power cut could still
-    /// take.
+    /// Like `check`, but also flushes the blocks. A state transfer may find blocks that an earlier
+    /// process wrote and never flushed.
     fn check_durable(&self, store: &Store, indexes: Range<u64>) -> Swept {
         Ok(store
             .check_durable(&self.names(store, indexes)?)
@@ -82,16 +86,19 @@ impl ScanRange {
     }
 }
 
+/// The damaged blocks that a step found, or else the damage that kept it from learning their
+/// hashes.
 pub(crate) type Swept = Result<Vec<Damage>, Damage>;
 
+/// The state of one sweep.
 #[derive(Default)]
 pub(crate) struct Sweep {
     todo: VecDeque<(ScanRange, Range<u64>)>,
     steps: Vec<Step>,
-    /// Whether it waits for blocks that are beyond repair to be put back, rather than passing on.
+    /// Whether it waits for blocks that are beyond repair, instead of skipping them.
     insists: bool,
     total: u64,
-    /// Blocks dealt with.
+    /// How many blocks are finished.
     passed: u64,
     pub report: ScrubReport,
 }
@@ -104,7 +111,8 @@ struct Step {
 
 enum State {
     Running(StepId),
-    /// For these to be mended. It is then made `again` if it had not got as far as checking.
+    /// It is waiting for these repairs. If `again` is set, the damage hid the hashes, so the step
+    /// must then be repeated.
     Waiting {
         wants: Vec<(BlockRef, Cause)>,
         again: bool,
@@ -112,6 +120,7 @@ enum State {
 }
 
 impl Step {
+    /// Whether it is waiting for a lost block.
     fn is_stuck(&self, repairer: &Repairer) -> bool {
         let State::Waiting { wants, .. } = &self.state else {
             return false;
@@ -123,6 +132,7 @@ impl Step {
 }
 
 impl Sweep {
+    /// A sweep over all the blocks of these ranges.
     pub fn over(pieces: impl IntoIterator<Item = ScanRange>) -> Self {
         let mut sweep = Self::default();
         for piece in pieces {
@@ -131,6 +141,7 @@ impl Sweep {
         sweep
     }
 
+    /// Makes it wait for every block however long that takes, as a state transfer must.
     pub fn insisting(self) -> Self {
         Self {
             insists: true,
@@ -138,24 +149,28 @@ impl Sweep {
         }
     }
 
+    /// Adds some of a range's blocks to the end of the sweep.
     pub fn add(&mut self, indexes: Range<u64>, piece: ScanRange) {
         self.total += indexes.end.saturating_sub(indexes.start);
         self.todo.push_back((piece, indexes));
     }
 
+    /// Whether every block has been checked or repaired.
     pub fn is_done(&self) -> bool {
         self.todo.is_empty() && self.steps.is_empty()
     }
 
+    /// How many blocks are not finished.
     pub fn blocks_left(&self) -> u64 {
         self.total - self.passed
     }
 
+    /// How many blocks are finished.
     pub fn blocks_passed(&self) -> u64 {
         self.passed
     }
 
-    /// The first segment that it has not finished with, if segments are all that is left.
+    /// The first segment that is not finished, if only segments are left.
     pub fn segment(&self) -> Option<u32> {
         let open = self
             .steps
@@ -165,8 +180,8 @@ impl Sweep {
         open.map(ScanRange::segment).min()?
     }
 
-    /// Keeps up to `width` full steps going, or as much in short ones, as far as the allowance lets
-    /// it.
+    /// Starts steps, as far as the rate limit allows. It keeps `width` full-sized steps running, or
+    /// as many blocks in smaller steps.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -183,7 +198,8 @@ impl Sweep {
             full
         };
         let width = width * (full / blocks) as usize;
-        // Steps that wait for lost blocks must not stop the rest, nor be allowed to pile up.
+        // Steps that wait for lost blocks do not count toward the width, but their number is
+        // limited too.
         while self
             .steps
             .iter()
@@ -224,7 +240,8 @@ impl Sweep {
         }
     }
 
-    /// Does nothing if the step is another sweep's.
+    /// Takes the result of a step and starts its repairs. It does nothing if the step belongs to
+    /// another sweep.
     pub fn on_swept(
         &mut self,
         cx: &mut Context,
@@ -258,6 +275,7 @@ impl Sweep {
         };
     }
 
+    /// Finishes the steps whose repairs have ended.
     fn reap(&mut self, repairer: &Repairer) {
         let Self {
             steps,
@@ -281,7 +299,8 @@ impl Sweep {
             }
             let blocks = step.indexes.end - step.indexes.start;
             if *again {
-                // In order, since all before the first are taken to be done.
+                // Keep the queue in order, since the segments before its first one are assumed to
+                // be finished.
                 let earlier = todo
                     .iter()
                     .take_while(|(piece, _)| piece.segment() < step.piece.segment());

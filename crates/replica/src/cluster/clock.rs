@@ -1,13 +1,15 @@
-//! What time it is, when a minority of the clocks may be wrong.
+//! The cluster's clock, which times holds even when a minority of the replicas' clocks are wrong.
 //!
-//! A hold expires early if it is stamped too early, or if it is found due too soon. No one guess at
-//! the time is safe against both, so this gives two bounds instead. If two of six may be wrong,
-//! then one of any three clocks is right: it is no earlier than the third fastest says, and no
-//! later than the third slowest. Holds are stamped by the later bound, and expire by the earlier.
+//! A hold expires early if it is stamped too early, or if it is found due too soon. No single
+//! estimate of the time prevents both, so this module computes two bounds. If two of six clocks may
+//! be wrong, one of any three is right. So the time is no earlier than the third fastest clock
+//! says, and no later than the third slowest. Holds are stamped with the upper bound, and expire by
+//! the lower.
 //!
-//! Given five clocks, the bounds meet. Given four, they are apart if two are wrong in the same
-//! direction, and then nothing need show which two. To stamp by the later bound could drag the
-//! log's time into the future for good, so holds wait, and all else is stamped by the earlier.
+//! With five clocks known, the bounds meet. With four, they are apart if two are wrong in the same
+//! direction, and nothing may show which two. Stamping with the upper bound could then move the
+//! log's time into the future for good. So holds wait, and other entries are stamped with the lower
+//! bound. See `docs/design/time.md`.
 
 use std::time::Duration;
 
@@ -20,39 +22,43 @@ use crate::{ClockBounds, Now, PeerClockStatus};
 
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
 
+/// Bounds on the true time.
 #[derive(Clone, Copy)]
 pub(crate) struct Time {
-    /// It is at least this late.
+    /// The lower bound.
     pub earliest: Timestamp,
-    /// It is no later than this. `None` while that is in doubt.
+    /// The upper bound, or `None` while it is unknown or too far from the lower one.
     pub latest: Option<Timestamp>,
 }
 
+/// This replica's own clocks, and its readings of each peer's.
 pub(crate) struct Clocks {
     own: Now,
-    /// Our monotonic clock has not stood still since.
+    /// Since when the monotonic clock has shown no sign of having been suspended.
     steady_since: Instant,
     peers: [PeerClock; REPLICAS],
 }
 
-/// A message may have taken any time, so it bounds a clock on one side only. Each side keeps the
-/// last few.
+/// The last few readings of a peer's clock. A message can be delayed by any amount, so each reading
+/// bounds the clock on only one side.
 ///
-/// Both our own clocks may have stood still, with nothing here to show it. That leaves lower
-/// readings true, but not upper ones. So those count only while they are new, and the peer is in
-/// touch and has not belied them.
+/// Both local clocks may have been suspended together, which nothing here would show. Lower bounds
+/// stay true in that case, but upper bounds do not. So an upper bound counts only while it is
+/// recent, its peer is reachable, and no later reading contradicts it.
 #[derive(Default)]
 struct PeerClock {
+    /// The peer's last ping, to be echoed back.
     echo: Option<(Ping, Timestamp)>,
-    /// What it said, and when that arrived.
+    /// Lower bounds: what its clock said, and when that message arrived.
     at_least: [Option<Now>; 8],
-    /// What it said on getting a ping, and when we sent that.
+    /// Upper bounds: what its clock said when a ping arrived, and when that ping was sent.
     at_most: [Option<Now>; 8],
-    /// For metrics only.
+    /// The round trip and offset, which are only for metrics.
     status: Option<PeerClockStatus>,
 }
 
 impl Clocks {
+    /// Starts with no readings of any peer.
     pub fn new(own: Now) -> Self {
         Self {
             own,
@@ -61,6 +67,8 @@ impl Clocks {
         }
     }
 
+    /// Takes the local time. If the wall clock has jumped, the upper bounds can no longer be
+    /// trusted and are dropped.
     pub fn tick(&mut self, now: Now) {
         let expected = self.own.wall + (now.instant - self.own.instant);
         if now.wall - expected > CLOCK_JUMP_THRESHOLD || expected - now.wall > CLOCK_JUMP_THRESHOLD
@@ -78,6 +86,7 @@ impl Clocks {
         self.own.wall
     }
 
+    /// The sample to put in the next gossip.
     pub fn clock_sample(&self, cx: &Context) -> ClockSample {
         let ping = Ping {
             boot: cx.boot,
@@ -90,6 +99,7 @@ impl Clocks {
         }
     }
 
+    /// Takes the sample in a peer's gossip.
     pub fn on_clock_sample(&mut self, cx: &Context, from: ReplicaId, clock_sample: ClockSample) {
         let keep = |readings: &mut [Option<Now>], instant, wall| {
             readings.rotate_right(1);
@@ -103,7 +113,7 @@ impl Clocks {
             && Instant(sent) >= self.steady_since
         {
             keep(&mut peer.at_most, Instant(sent), wall);
-            // As in NTP: the time for which the peer held our ping is not part of the round trip.
+            // As in NTP, the time for which the peer held the ping is not part of the round trip.
             let round_trip = (cx.now - Instant(sent)).saturating_sub(clock_sample.wall - wall);
             let offset =
                 seconds_ahead(clock_sample.wall, self.own.wall) + round_trip.as_secs_f64() / 2.0;
@@ -120,7 +130,7 @@ impl Clocks {
         self.peers.iter().filter_map(|peer| peer.status).collect()
     }
 
-    /// The bounds of [`Self::time`], relative to our own clock.
+    /// The bounds of [`Self::time`], relative to the local wall clock.
     pub fn bounds(
         &self,
         cx: &Context,
@@ -135,7 +145,8 @@ impl Clocks {
         })
     }
 
-    /// There is none to be had until the clocks of a majority that is in touch are known.
+    /// The bounds on the time, or `None` until the clocks of a reachable majority are known.
+    /// `logged` is the timestamp at the end of the log.
     pub fn time(&self, cx: &Context, in_touch: ReplicaSet, logged: Timestamp) -> Option<Time> {
         let is_known = |peer: &ReplicaId| self.peers[peer.index()].at_least[0].is_some();
         if in_touch.iter().filter(is_known).count() + 1 < cx.quorums.majority() {
@@ -152,7 +163,8 @@ impl Clocks {
 }
 
 impl PeerClock {
-    /// Runs its readings on by our monotonic clock, allowing for that one's drift.
+    /// Bounds the peer's clock now, by advancing each reading by the local monotonic clock, with an
+    /// allowance for its drift.
     fn read(&self, cx: &Context, in_touch: bool) -> Option<Time> {
         let run_on = |reading: &Now, drift: fn(u64, u64) -> u64| {
             let age = cx.now.0.saturating_sub(reading.instant.0);
@@ -180,18 +192,19 @@ impl PeerClock {
     }
 }
 
-/// Negative if `time` is the earlier.
+/// How far `time` is ahead of `reference`, which is negative if it is behind.
 fn seconds_ahead(time: Timestamp, reference: Timestamp) -> f64 {
     (time - reference).as_secs_f64() - (reference - time).as_secs_f64()
 }
 
-/// What can be told from more than `wrong` clocks, of which no more than `wrong` are.
+/// Combines the bounds of several clocks, of which at most `wrong` are wrong. There must be more
+/// clocks than that.
 fn bound(mut clocks: Vec<Time>, wrong: usize, logged: Timestamp) -> Time {
     let mut latest: Vec<_> = clocks.iter().filter_map(|clock| clock.latest).collect();
     latest.sort_unstable();
 
-    // The log is never far ahead, so it shows up clocks that are far behind. If too many are, it is
-    // itself wrong.
+    // The log's time is never far ahead of the truth, so a clock far behind it is wrong and is left
+    // out. If too many are that far behind, it is the log that is wrong.
     let floor = Timestamp(
         logged
             .0

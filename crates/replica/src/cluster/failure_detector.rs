@@ -33,23 +33,25 @@ use crate::message::WantedTimeouts;
 
 const PEERS: usize = ReplicaId::LIMIT as usize;
 
-/// Measures silences, and works out the suspicion timeout and the slack.
+/// Tracks when each peer was last heard, and computes the adaptive timeouts.
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     peers: [Peer; PEERS],
-    /// The working view, and since when it has been.
+    /// The active view, and since when it has been active.
     view: Option<(View, Instant)>,
-    /// When we were last the primary.
+    /// When this replica was last the primary.
     led_at: Instant,
-    /// When we had last heard from a majority, counting ourselves.
+    /// When it had last heard from a majority, counting itself.
     majority_heard_at: Option<Instant>,
-    /// When this process last woke late. It cannot blame its peers for a silence from before then.
+    /// When this process last woke up late. Its peers are not blamed for a silence that began
+    /// before then.
     resumed_at: Instant,
-    /// Short silences of the primary that we were following.
+    /// False alarms: short silences of the primary, while this replica was a backup.
     primary_silences: Silences,
-    /// Short silences of a majority, while we were the primary.
+    /// False alarms: short silences of a majority, while this replica was the primary.
     majority_silences: Silences,
-    /// The wait that the cluster has agreed on. Zero until the first [`update`](Self::update).
+    /// The timeout that results from all replicas' requests. It is zero until the first
+    /// [`update`](Self::update).
     agreed: Duration,
 }
 
@@ -60,11 +62,11 @@ struct Peer {
     /// False if its connection has closed since then.
     connected: bool,
     requests: RequestHistory,
-    /// When it was last our primary.
+    /// When it was last this replica's primary.
     followed_at: Instant,
-    /// Silences that were long even for a peer that sends only gossip.
+    /// Its silences that were long even for a peer that sends only gossip.
     stalls: Silences,
-    /// What it last asked for, and when.
+    /// The timeouts that it last asked for, and when.
     wanted: Option<(WantedTimeouts, Instant)>,
 }
 
@@ -164,18 +166,19 @@ impl FailureDetector {
         }
     }
 
-    /// A peer's connection has closed, so its silence from now on is no false alarm.
+    /// Records that a peer's connection has closed. It is unreachable until it is heard again, and
+    /// that silence does not count as a stall.
     pub fn disconnected(&mut self, peer: ReplicaId) {
         self.peers[peer.index()].connected = false;
     }
 
-    /// Takes what a peer asks for in its gossip.
+    /// Records the timeouts that a peer asks for.
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, wanted: WantedTimeouts) {
         self.peers[from.index()].wanted = Some((wanted, cx.now));
     }
 
-    /// Works out the waits afresh, and gives what to gossip. A primary passes its `round_trip` to a
-    /// majority.
+    /// Recomputes the timeouts, and returns this replica's own request for its gossip. A primary
+    /// passes its `round_trip` to a majority.
     pub fn update(&mut self, cx: &Context, round_trip: Option<Duration>) -> WantedTimeouts {
         self.peers
             .iter_mut()
@@ -197,14 +200,14 @@ impl FailureDetector {
         own
     }
 
-    /// How much longer than the timeout a peer may be silent.
+    /// What to add to the configured timeout, because of recurring stalls.
     pub fn extra_timeout(&self, cx: &Context) -> Duration {
         self.agreed
             .saturating_sub(cx.tuning.timeout)
             .min(cx.tuning.max_extra_timeout())
     }
 
-    /// The silence after which the working view is given up early, unless it must have the whole
+    /// The shorter silence after which to suspect the primary, or `None` if it must get the full
     /// timeout.
     pub fn suspicion_timeout(&self, cx: &Context) -> Option<Duration> {
         let (_, since) = self.view?;
@@ -213,7 +216,8 @@ impl FailureDetector {
         (is_settled && has_been_listening && self.agreed < cx.tuning.timeout).then_some(self.agreed)
     }
 
-    /// Twice the silences that keep recurring, and no less than a view change would take.
+    /// This replica's own request: twice the silences that keep recurring, and no less than a view
+    /// change would take.
     fn wanted(&self, cx: &Context, round_trip: Duration) -> WantedTimeouts {
         let stalls = self
             .peers
@@ -345,7 +349,7 @@ pub(crate) fn is_recent(cx: &Context, heard_at: Instant) -> bool {
     cx.now - heard_at < cx.tuning.peer_timeout()
 }
 
-/// Counts from one, and gives zero if there are too few.
+/// The nth longest span, counting from 1, or zero if there are too few.
 fn nth_longest(nth: usize, spans: impl Iterator<Item = Duration>) -> Duration {
     let mut spans: Vec<_> = spans.collect();
     spans.sort_unstable();

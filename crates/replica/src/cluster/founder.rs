@@ -1,19 +1,16 @@
-//! Which ledger a replica belongs to, and how it finds out (rule 16).
-//!
-//! A cluster's name does not identify its ledger, since a rehearsal or a staging cluster may have
-//! had the same one. So each [`Founding`] gets a random identity, which is in the superblock, in
-//! every block and in every message.
+//! Founding a cluster, joining one, and detecting a disk of another ledger (rule 16). See
+//! `docs/design/foundings.md`.
 //!
 //! | The superblock says | The replica hears | So it |
 //! |---|---|---|
-//! | formatted | all others say, since it started, that they belong to no founding | records replica 0's proposal |
-//! | proposed | that all have recorded the proposal, or that one is a member of it | is a founding member |
-//! | anything but member | enough members of one founding to rebuild from | joins it, and counts as empty |
-//! | member | a majority of another founding, and too few of its own | stops, having written nothing |
+//! | Formatted | Every peer say, since it started, that it belongs to no founding | Records replica 0's proposal for a [`Founding`] |
+//! | Proposed | That all have recorded the proposal, or that one is a member of it | Becomes a founding member |
+//! | Anything but member | From enough members of one founding to rebuild from | Joins it, and counts as empty |
+//! | Member | From a majority of another founding, and too few of its own | Stops, having written nothing |
 //!
-//! Founding takes all replicas, so a single survivor keeps mistakenly formatted ones from starting
-//! a second ledger. The recorded proposal tells a founder that crashed halfway from a disk that was
-//! formatted later.
+//! Founding takes every replica, so a single survivor keeps mistakenly formatted ones from starting
+//! a second ledger. The recorded proposal distinguishes a founder that crashed halfway from a disk
+//! that was formatted later.
 //!
 //! A copy of the cluster has the same founding, and may be given a real replica's address by
 //! mistake. It can then send to that replica, but receives nothing from it. So announcements also
@@ -54,7 +51,7 @@ pub(crate) enum Decision {
 /// What is known of one peer.
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    /// Its latest claim, and when that arrived.
+    /// What it last said about its own disk, and when that arrived.
     claim: Option<(Claim, Instant)>,
     /// Whether that claim was made after this replica started.
     is_fresh: bool,
@@ -92,12 +89,13 @@ pub(crate) struct Founder {
     running: bool,
     announced: Option<Claim>,
     announce_at: Instant,
-    /// Since when a majority has been of another founding.
+    /// Since when a majority of the replicas has belonged to another founding.
     outvoted_since: Option<Instant>,
 }
 
 impl Founder {
-    /// `logged` is read from the disk if that has no superblock, and is otherwise the default.
+    /// A founder for a replica on standby. `logged` describes the log of a disk that has no
+    /// superblock, and is otherwise the default.
     pub fn new(membership: Membership, logged: LogOrigin) -> Self {
         Self {
             membership,
@@ -115,7 +113,7 @@ impl Founder {
         self.membership
     }
 
-    /// Whether the disk has a log, and no superblock to say what that log is worth.
+    /// Whether the disk has a log but no superblock.
     pub fn has_only_a_log(&self) -> bool {
         self.membership.founding().is_none() && self.logged.ledger() != LedgerId::NONE
     }
@@ -126,8 +124,8 @@ impl Founder {
         self.running
     }
 
-    /// Notes what a message shows of its sender's founding, and replies if the sender is waiting to
-    /// hear ours.
+    /// Records what a message shows about its sender's founding and process, and sends an
+    /// announcement if one is needed.
     pub fn observe(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
         let was_foreign = self.is_foreign(cx, from);
         let peer = &mut self.peers[from.index()];
@@ -197,8 +195,8 @@ impl Founder {
         }
     }
 
-    /// For a replica on standby. `recorded` is what its superblock durably says, and `empty`
-    /// whether it counts as empty.
+    /// Announces this replica, and decides whether it joins a founding, leaves standby or stops.
+    /// `recorded` is what its flushed superblock says, and `empty` whether it counts as empty.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -244,10 +242,10 @@ impl Founder {
             .collect()
     }
 
-    /// Why no view can form, in an operator's words, if the replicas' foundings are to blame.
+    /// Explains to an operator why no view can form, if the replicas' foundings are the cause.
     ///
-    /// None of this may suggest formatting: a disk that is not mounted looks empty, and formatting
-    /// the last such replica would let a second ledger be founded.
+    /// The text must never suggest formatting. A disk that is not mounted looks empty, and
+    /// formatting the last such replica would let a second ledger be founded.
     pub fn obstacle(&self, cx: &Context, empty: bool) -> Option<String> {
         let foreign: ReplicaSet = self
             .members(cx)
@@ -310,9 +308,9 @@ impl Founder {
         }
     }
 
-    /// The founding to agree to, once every replica has said since we started that it belongs to
-    /// none. That also shows that this replica cannot have acknowledged anything before it was
-    /// formatted.
+    /// The founding to agree to, once every peer has said, since this replica started, that it
+    /// belongs to none. That also shows that this replica cannot have acknowledged anything before
+    /// it was formatted.
     fn proposal(&self, cx: &Context) -> Option<Founding> {
         let is_unfounded = |&(peer, claim): &(ReplicaId, Claim)| {
             self.peers[peer.index()].is_fresh
@@ -336,14 +334,14 @@ impl Founder {
         {
             return Some((proposal, false));
         }
-        // Fewer members could be stray disks, and could not confirm us anyway. No two foundings can
-        // have so many.
+        // Fewer members could be stray disks, and could not confirm this replica anyway. Two
+        // foundings cannot both have this many.
         let (founding, _) = self.founding_with(cx, cx.quorums.witnesses())?;
         (!self.excludes(founding)).then_some((founding, true))
     }
 
-    /// Whether a member may leave standby. Waiting for its own founding's peers keeps a stray disk
-    /// unchanged.
+    /// Whether a member may leave standby. It first waits for peers of its own founding, so that a
+    /// disk mounted by mistake is not written to.
     fn may_run(&self, cx: &mut Context) -> bool {
         let matched = self
             .peers
@@ -354,8 +352,7 @@ impl Founder {
             || self.foreign_peers(cx).is_empty() && cx.due(cx.started + cx.tuning.standby_timeout())
     }
 
-    /// Gives a reason once a majority has been of another founding for long enough, with none of
-    /// ours to be heard.
+    /// Returns a reason to stop once a majority has belonged to another founding for long enough.
     pub fn reason_to_stop(&mut self, cx: &mut Context) -> Option<StopReason> {
         let majority = self
             .founding_with(cx, cx.quorums.majority())
@@ -387,8 +384,8 @@ impl Founder {
         matches!(self.claim_of(cx, peer), Some((Claim::Member(founding), _)) if self.excludes(founding))
     }
 
-    /// A peer's latest claim. If two processes speak under one number, the one of our own founding
-    /// counts.
+    /// A peer's latest claim. If two processes use its number, the claim of the one in this
+    /// replica's founding wins.
     fn claim_of(&self, cx: &Context, peer: ReplicaId) -> Option<(Claim, Instant)> {
         let Peer {
             claim, matched_at, ..
@@ -401,7 +398,7 @@ impl Founder {
         }
     }
 
-    /// The claims of the peers that are in touch.
+    /// The claims of the peers that have been heard recently.
     fn claims(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Claim)> {
         cx.peers().iter().filter_map(move |peer| {
             let (claim, at) = self.claim_of(cx, peer)?;
@@ -423,7 +420,7 @@ impl Founder {
         })
     }
 
-    /// A founding that at least so many peers are members of, and those peers.
+    /// A founding of which at least `least` peers are members, and those peers.
     fn founding_with(&self, cx: &Context, least: usize) -> Option<(Founding, ReplicaSet)> {
         let with_peers = |(_, founding)| (founding, self.claiming(cx, Claim::Member(founding)));
         self.members(cx)

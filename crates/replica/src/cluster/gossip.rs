@@ -1,6 +1,8 @@
-//! What replicas tell one another of their condition, outside the protocol. Nothing that is safe
-//! depends on it being true or fresh; it decides whom to ask, and when to refuse or to step aside.
-//! What they say of their clocks travels with it, and is weighed in `clocks`.
+//! Gossip: each replica regularly tells every peer its condition, outside the VSR protocol.
+//!
+//! This module times the sending, and keeps each peer's latest gossip. That decides which peer to
+//! ask for data, when to halt writes and when to resign. Safety never depends on gossip being fresh
+//! or true. The contents are in `message/gossip.rs`.
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 
@@ -9,15 +11,18 @@ use crate::cluster::failure_detector::{FailureDetector, is_recent};
 use crate::context::Context;
 use crate::message::{Alarms, Body, Gossip};
 
+/// What this replica knows about its peers.
 #[derive(Default)]
 pub(crate) struct Peers {
     /// Says which peers are alive. Only their gossip counts.
     pub detector: FailureDetector,
     peers: [Peer; ReplicaId::LIMIT as usize],
+    /// The alarms in the last gossip sent.
     told: Alarms,
+    /// When the next gossip is due.
     tell_at: Instant,
-    /// The segments in the checkpoints that we last offered. A peer may have begun to fetch any of
-    /// them.
+    /// The checkpoints in the last three gossips sent, by their numbers of segments. A peer may
+    /// have started to fetch any of them without having said so yet.
     offered: [Option<u32>; 3],
 }
 
@@ -28,6 +33,7 @@ struct Peer {
 }
 
 impl Peers {
+    /// Records that a message of any kind has arrived from a peer.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         if !self.detector.reachable(cx).contains(from) {
             // The peer has missed our gossip, and may need our clock sample before it can lead.
@@ -36,6 +42,7 @@ impl Peers {
         self.detector.hear(cx, from);
     }
 
+    /// Stores a peer's gossip.
     pub fn on_gossip(&mut self, cx: &Context, from: ReplicaId, gossip: Gossip) {
         self.detector.on_gossip(cx, from, gossip.timeouts);
         let peer = &mut self.peers[from.index()];
@@ -43,11 +50,12 @@ impl Peers {
         peer.gossiped_at = cx.now;
     }
 
-    /// Whether it is time to gossip, as it always is when an alarm has changed.
+    /// Whether gossip is due, as it always is when an alarm has changed.
     pub fn should_tell(&self, cx: &mut Context, alarms: Alarms) -> bool {
         cx.due(self.tell_at) || alarms != self.told
     }
 
+    /// Sends gossip to every peer.
     pub fn tell(&mut self, cx: &mut Context, gossip: Gossip) {
         self.told = gossip.alarms;
         self.tell_at = cx.now + cx.tuning.gossip_period();
@@ -56,13 +64,13 @@ impl Peers {
         cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));
     }
 
-    /// Our own alarms, as we last told them.
+    /// This replica's own alarms, as last sent.
     pub fn told(&self) -> Alarms {
         self.told
     }
 
-    /// The latest from each peer that is in touch. Old news is left out, even if other messages
-    /// arrive.
+    /// The latest gossip from each reachable peer. Stale gossip is left out, even if other messages
+    /// still arrive.
     pub fn gossip(
         &self,
         cx: &Context,
@@ -76,7 +84,7 @@ impl Peers {
             .filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
     }
 
-    /// The checkpoints that peers may be fetching, each by the number of its segments.
+    /// The checkpoints that peers may be fetching, by their numbers of segments.
     pub fn fetching(&self, cx: &Context) -> Vec<u32> {
         self.gossip(cx)
             .map(|(_, gossip)| gossip.alarms.fetching)
@@ -85,6 +93,7 @@ impl Peers {
             .collect()
     }
 
+    /// The status of each peer that has sent gossip.
     pub fn statuses(&self, cx: &Context) -> Vec<PeerStatus> {
         let status = |replica: ReplicaId| {
             let Gossip {

@@ -1,5 +1,4 @@
-//! This replica's own vital signs: whether its disk has room and keeps up, and whether its state
-//! machine do.
+//! Tracks the free space on this replica's disk.
 
 use std::io;
 use std::time::Duration;
@@ -10,23 +9,25 @@ use crate::context::Context;
 use crate::job::Finished;
 use crate::{Event, Lane};
 
+/// The last measurement of free space.
 #[derive(Default)]
 pub(crate) struct Health {
     free_bytes: Option<u64>,
     free_space_probe: FreeSpaceProbe,
 }
 
-/// The measuring of free space. It is done in the lane of reads, so it also shows whether that lane
-/// moves.
+/// The job that measures free space. It runs in [`Lane::Read`], so it also shows whether that lane
+/// is stuck.
 #[derive(Default)]
 struct FreeSpaceProbe {
     running_since: Option<Instant>,
     next_at: Instant,
-    /// How much the store had written when it was last begun.
+    /// How many bytes the store had written when the last measurement began.
     written: u64,
 }
 
 impl Health {
+    /// Starts a measurement if one is due.
     pub fn poll(&mut self, cx: &mut Context) {
         let (free_space_probe, written) = (&mut self.free_space_probe, cx.store.written_bytes());
         let stride = cx.tuning.free_space_probe_bytes();
@@ -40,6 +41,7 @@ impl Health {
         }
     }
 
+    /// Takes a measurement, and reports it if the disk has become full or has room again.
     pub fn on_measured(&mut self, cx: &mut Context, free_bytes: io::Result<u64>) {
         let was_full = self.is_full(cx);
         self.free_bytes = free_bytes.ok().or(self.free_bytes);
@@ -65,14 +67,15 @@ impl Health {
         self.free_bytes
     }
 
-    /// Into its reserve: new writes should not count on this replica, but those under way can
-    /// finish.
+    /// Whether free space is below the reserve. New writes should then not rely on this replica,
+    /// but those in progress can finish.
     pub fn is_full(&self, cx: &Context) -> bool {
         self.free_bytes
             .is_some_and(|free| free < cx.tuning.reserve_bytes)
     }
 
-    /// Half way through its reserve. The rest is for repairs and view changes.
+    /// Whether half the reserve is gone too. The log and the tables then stop growing, which leaves
+    /// the rest for repairs and view changes.
     pub fn must_not_grow(&self, cx: &Context) -> bool {
         self.free_bytes
             .is_some_and(|free| free < cx.tuning.hard_reserve_bytes())

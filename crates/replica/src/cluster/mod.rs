@@ -1,5 +1,5 @@
-//! What a replica knows about its cluster: which ledger each member holds, which members are
-//! alive and healthy, and what time it is.
+//! What a replica knows about its cluster: which ledger each member holds, which members are alive
+//! and healthy, whether this one is fit to lead, and what time it is.
 
 pub(crate) mod clock;
 pub(crate) mod failure_detector;

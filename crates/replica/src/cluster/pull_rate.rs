@@ -1,32 +1,34 @@
-//! Whether a primary's batches keep failing to arrive.
+//! Detects that a primary's batches keep failing to arrive.
 //!
-//! Links that come and go faster than a timeout look alive, and a primary behind them looks merely
-//! busy, though it serves a small part of what another could. What gives it away is that its
-//! backups have to pull what it pushed.
+//! Links that flap faster than the timeout look alive. A primary behind them looks merely busy,
+//! though it achieves a fraction of what another could. The symptom is that its backups keep
+//! pulling batches that it has already sent.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 
 use crate::config::{LOSSY_LINK_MEMORY_PERIODS, LOSSY_LINK_PERIODS};
 
+/// Counts the gossip periods in which too many backups had to pull.
 #[derive(Default)]
 pub(crate) struct PullRate {
-    /// In this period.
+    /// The backups that have pulled in the current period.
     pulling: ReplicaSet,
     bad_periods: u32,
     chronic: bool,
-    /// If everyone's links are as bad, giving way only adds view changes, so each time it takes
-    /// longer.
+    /// How often the losses have become chronic. The threshold rises each time, since resigning
+    /// only adds view changes if every replica's links are as bad.
     times: u32,
     good_in_a_row: u32,
 }
 
 impl PullRate {
+    /// Records a pull from a backup.
     pub fn on_pull(&mut self, from: ReplicaId) {
         self.pulling.insert(from);
     }
 
-    /// It takes as many pullers as `witnesses` to make a period bad. Fewer leave a majority that
-    /// needs no pull.
+    /// Ends a gossip period. It was bad if at least `witnesses` backups pulled, since with fewer a
+    /// majority still needed no pull.
     pub fn end_period(&mut self, witnesses: usize) {
         let is_bad = std::mem::take(&mut self.pulling).len() >= witnesses;
         self.bad_periods = if is_bad {
@@ -48,6 +50,7 @@ impl PullRate {
         }
     }
 
+    /// Whether so many periods have been bad that the primary should resign.
     pub fn are_chronic(&self) -> bool {
         self.chronic
     }
@@ -57,7 +60,8 @@ impl PullRate {
 mod tests {
     use super::*;
 
-    /// Counts the bad periods that it takes, and then lets so many good ones pass.
+    /// Returns how many bad periods it takes for the losses to become chronic, and then lets
+    /// `good_after` good ones pass.
     fn spell(pull_rate: &mut PullRate, good_after: u32) -> u32 {
         let mut bad = 0;
         while !pull_rate.are_chronic() {

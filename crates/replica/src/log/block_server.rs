@@ -1,5 +1,7 @@
-//! Giving blocks to peers. Even a suspect or an empty replica does this, since the asker trusts
-//! hashes and not the giver. Being asked for a block never sets off a repair of it here.
+//! Serves peers' requests for blocks, and their pulls of the log.
+//!
+//! Even a suspect or empty replica serves blocks, because the requester verifies each against its
+//! hash. A request for a block by name never starts a repair here, so repairs cannot cascade.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -19,6 +21,7 @@ use crate::job::{Finished, Payload};
 use crate::message::{Blocks, Body, RequestBlocks};
 use crate::walk::walk_back;
 
+/// The peers' requests that are waiting or being read from the disk.
 #[derive(Default)]
 pub(crate) struct BlockServer {
     waiting: VecDeque<(ReplicaId, Request)>,
@@ -27,6 +30,8 @@ pub(crate) struct BlockServer {
 
 enum Request {
     Blocks(RequestBlocks),
+    /// A pull, with the segment indexes and the hashes that are needed to verify the blocks in
+    /// `range`.
     Log {
         view: View,
         range: Range<u64>,
@@ -36,23 +41,27 @@ enum Request {
     },
 }
 
+/// A response that is ready to send.
 pub(crate) struct Served {
     to: ReplicaId,
     reply: Body,
-    /// Met while reading our own committed log.
+    /// Damage that was found while reading this replica's committed log.
     damage: Option<Damage>,
 }
 
 impl BlockServer {
+    /// Queues a request for blocks by name.
     pub fn on_ask(&mut self, from: ReplicaId, mut ask: RequestBlocks) {
         ask.blocks.truncate(MAX_RESPONSE_BLOCKS);
         self.enqueue(from, Request::Blocks(ask));
     }
 
-    /// We give only what we know to be in the log of the asker's view. That is what we have
-    /// matched, if we follow it too, or else what is committed; but not if we have seen a later
-    /// view, whose commits the asker would take for its own primary's. Nor do we give a log that
-    /// could have forked (rule 17).
+    /// Queues a pull of a view's log. `ours` is this replica's own view.
+    ///
+    /// It serves only blocks that are known to be in that view's log: those matched in the same
+    /// view, or else committed ones. A replica in a later view serves nothing, since the requester
+    /// would ack later commits to a deposed primary. Nor does one whose log may have forked (rule
+    /// 17).
     #[allow(
         clippy::too_many_arguments,
         reason = "three are the request, and the rest describe this replica"
@@ -96,6 +105,7 @@ impl BlockServer {
         );
     }
 
+    /// Starts jobs for the waiting requests.
     pub fn poll(&mut self, cx: &mut Context) {
         while self.running < MAX_SERVE_JOBS
             && let Some((to, request)) = self.waiting.pop_front()
@@ -112,6 +122,7 @@ impl BlockServer {
         }
     }
 
+    /// Sends a response. Returns any damage that was found, for the caller to have repaired.
     pub fn on_served(&mut self, cx: &mut Context, served: Served) -> Option<Damage> {
         self.running -= 1;
         cx.send(served.to, served.reply);
@@ -170,6 +181,7 @@ impl Request {
     }
 }
 
+/// Reads the requested blocks, with their ancestors or damaged copies if those are wanted.
 fn give(store: &Store, ask: &RequestBlocks) -> Blocks {
     let mut give = Blocks {
         asker: ask.asker,
@@ -213,7 +225,8 @@ fn give(store: &Store, ask: &RequestBlocks) -> Blocks {
     give
 }
 
-/// The whole batches at the start of a range, and the damage that cut them short.
+/// Reads the whole batches at the start of a range. Also returns the damage that stopped it, if
+/// any.
 fn read_log(
     store: &Store,
     range: &Range<u64>,

@@ -1,7 +1,8 @@
-//! Rule 8: getting the log that a candidate has chosen, by hash, from its own disk or anyone's.
+//! Fetches the log that a candidate has chosen in a view change, by hash, from its own disk or any
+//! peer's (rule 8).
 //!
-//! It is gathered in memory, back to this replica's commit point. Our own log is not touched until
-//! the view starts, since the choice may yet be set aside.
+//! The blocks are gathered in memory, newest first, back to this replica's commit point. The local
+//! log is not changed until the view starts, since the choice may still be set aside.
 
 use std::time::Duration;
 
@@ -15,14 +16,16 @@ use crate::job::Finished;
 use crate::repair::{Cause, Repairer};
 use crate::walk::{ReadAhead, Walked, last_block, walk_back};
 
+/// One fetch of a chosen log.
 pub(crate) struct Fetch {
     head: Head,
+    /// This replica's commit point, where the fetch stops.
     floor: Head,
     began: Instant,
     next: BlockRef,
-    /// Newest first.
+    /// The blocks gathered so far, newest first.
     blocks: Vec<Block>,
-    /// What could not be read from this disk, newest first.
+    /// The blocks that could not be read from the local disk, newest first.
     borrowed: Vec<Damage>,
     stage: Stage,
     read_ahead: ReadAhead,
@@ -30,13 +33,16 @@ pub(crate) struct Fetch {
 
 enum Stage {
     Ready,
-    /// Since when.
+    /// A job has been reading the local disk since this time.
     Reading(Instant),
+    /// The repairer is asking the peers for `next`.
     Asking,
+    /// The fetch has ended, with the batches if it succeeded.
     Over(Option<Vec<Batch>>),
 }
 
 impl Fetch {
+    /// A fetch of the log that ends at `head`.
     pub fn new(head: Head, commit: Head, began: Instant) -> Self {
         let (next, read_ahead) = (last_block(head), ReadAhead::default());
         Self {
@@ -51,7 +57,8 @@ impl Fetch {
         }
     }
 
-    /// Says, once, whether the whole log could be had.
+    /// Advances the fetch. When it ends, returns the head and whether the whole log was obtained,
+    /// once.
     pub fn poll(&mut self, cx: &mut Context, repairer: &mut Repairer) -> Option<(Head, bool)> {
         if let Stage::Asking = self.stage {
             match repairer.collect(&self.next)? {
@@ -82,6 +89,8 @@ impl Fetch {
         None
     }
 
+    /// Takes what a job read from the local disk, and asks the peers for the block at which it
+    /// stopped.
     pub fn on_walked(
         &mut self,
         cx: &mut Context,
@@ -103,8 +112,8 @@ impl Fetch {
         }
     }
 
-    /// Whether our own disk or our own links have kept it waiting for so long, and another would do
-    /// better.
+    /// Whether this replica's own disk or links have stalled the fetch for longer than `limit`, so
+    /// that another candidate would do better.
     pub fn is_hung(&self, cx: &Context, detector: &FailureDetector, limit: Duration) -> bool {
         match self.stage {
             Stage::Reading(since) => cx.now - since > limit,
@@ -115,7 +124,7 @@ impl Fetch {
         }
     }
 
-    /// Whether the log that has been fetched has another block where this one ends.
+    /// Whether the fetched log has a different block where `head` ends.
     pub fn contradicts(&self, head: Head) -> bool {
         let Stage::Over(Some(batches)) = &self.stage else {
             return false;
@@ -128,10 +137,12 @@ impl Fetch {
         names.any(|ours| ours.address == theirs.address && ours != theirs)
     }
 
+    /// The blocks that had to come from peers, newest first.
     pub fn borrowed(&self) -> &[Damage] {
         &self.borrowed
     }
 
+    /// The fetched batches, oldest first.
     pub fn into_batches(self) -> Vec<Batch> {
         if let Stage::Over(Some(batches)) = self.stage {
             batches

@@ -1,14 +1,16 @@
-//! This replica's log, and how it comes to match a view's.
+//! This replica's log, and how it is brought to match the log of the current view.
 //!
 //! ```text
-//!   checkpoint            commit          matched           head
-//! ──────┼───────────────────┼────────────────┼────────────────┼
-//!  history: hashes  committed: never   known to be the    left from an earlier
-//!  are in segments  changes again      view's, and intact view; may be cut
+//!          checkpoint            commit                matched                 head
+//! ─────────────┼───────────────────┼──────────────────────┼──────────────────────┼
+//!  history, with   committed, and     intact, and known to    left from an earlier
+//!  its hashes in   never changed      be in the view's log    view, and may be
+//!  segment indexes                                            truncated
 //! ```
 //!
-//! Every batch enters by [`Log::accept`], whether it was sealed here, pushed by the primary, pulled
-//! from a peer or fetched for a view change. That is the only place where anything is overwritten.
+//! Every batch enters through [`Log::accept`], whether it was sealed here, pushed by the primary,
+//! pulled from a peer or fetched in a view change. That is the only place where blocks are
+//! overwritten with different ones.
 
 mod block_server;
 mod fetch;
@@ -38,67 +40,71 @@ use crate::superblock::{LogActivity, State};
 use crate::walk::{Walked, last_block, walk_durably};
 use crate::{Event, Lane};
 
-/// The time that a write takes is averaged over about this many, so that one slow write changes it
-/// little.
+/// The time that a write takes is averaged over about this many writes, so that one slow write
+/// changes it little.
 const WRITE_TIME_SMOOTHING: u32 = 16;
 
+/// This replica's log: its marks, and the batches that are still in memory.
 pub(crate) struct Log {
     head: Head,
     commit: Head,
-    /// Committed according to a primary, though perhaps not held here yet.
+    /// The highest commit point that a primary has announced. This replica may not have those
+    /// blocks yet.
     heard_commit: Head,
     tail: Tail,
     uncommitted: Uncommitted,
     copy: Option<Copying>,
-    /// Whether some view since the start has been proved to continue the committed log, and none
-    /// not to.
+    /// Whether a view since the start has been shown to extend the committed log, and none has been
+    /// shown not to.
     was_anchored: bool,
-    /// Accepted batches, until they are both written and applied.
+    /// Accepted batches, which are kept until they are both flushed and applied.
     recent: VecDeque<Recent>,
-    /// How many of those are flushed.
+    /// How many of the `recent` batches are flushed.
     written: usize,
     writing: bool,
-    /// Where the last write that was begun ends.
+    /// The block index at which the last write that was started ends.
     writing_end: u64,
     writing_since: Instant,
-    /// A moving average, once there has been a write.
+    /// A moving average of how long a write takes, once there has been one.
     write_time: Option<Duration>,
     not_before: Instant,
     truncations: u64,
-    /// Beyond the head and up to this index, the files may hold damage or the remains of an
-    /// interrupted write.
+    /// Between the head and this index, the files may hold *debris*: damaged blocks, or what an
+    /// interrupted write left.
     debris_end: u64,
-    /// Whether the last write failed. Its blocks may then read back whole, and yet not be on the
+    /// Whether the last write failed. Its blocks may then read back intact without being on the
     /// disk.
     failed: bool,
 }
 
-/// The state of the blocks that were found beyond the commit point at the start.
+/// What the start found in the blocks between the commit point and the head.
 enum Uncommitted {
     Unchecked,
     Intact,
-    /// The last block of the hole is damaged, so nothing vouches for the rest of it. They are
-    /// neither dropped nor trusted until some view's log says what belongs there.
+    /// The last block of this range is damaged, so the hashes of the others are unknown. They may
+    /// have been acknowledged, so they are neither truncated nor trusted until a view's log says
+    /// what belongs there.
     Hole(Range<u64>, Damage),
 }
 
 struct Copying {
     view: View,
     matched: Head,
-    /// The view's starting log, until we have it and have cut off whatever we had beyond.
+    /// The view's starting log. It is cleared once the local log has reached it, and anything
+    /// beyond has been truncated.
     start: Option<Head>,
-    /// A head that is known to be in the view's log. If ours has it too, nothing up to it need be
-    /// copied.
+    /// A head that is known to be in the view's log. If the local log has it too, nothing before it
+    /// need be copied.
     shortcut: Option<Head>,
     ancestry: Ancestry,
-    /// A head of the view's log, whose hash we will compare with ours once we have matched that
-    /// far.
+    /// A head of the view's log, to be compared with the local log once that has matched so far.
     expected: Option<Head>,
 }
 
-/// Rule 17: whether the view's log is known to include what this replica holds for committed. The
-/// protocol sees to it that it does, but a disk from a copy of the cluster has not been through the
-/// same protocol. Until a hash proves it, nothing is cut, committed, acknowledged or read.
+/// Whether the view's log is known to extend this replica's committed log (rule 17).
+///
+/// The protocol guarantees that it does, but not for a disk from a copy of the cluster that has run
+/// on its own. Until a hash proves it, nothing is truncated, committed, acked or read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Ancestry {
     Unproven,
@@ -109,11 +115,12 @@ enum Ancestry {
 struct Recent {
     parent: Head,
     batch: Batch,
-    /// False where it fills a hole.
+    /// Whether it lengthens the log, rather than filling a hole.
     extends: bool,
 }
 
 impl Log {
+    /// Opens the log that a start has `found`, and starts verifying its uncommitted blocks.
     pub fn open(cx: &mut Context, found: &State, debris_end: u64) -> Self {
         let (head, commit) = (found.head, found.hints.commit);
         let mut tail = Tail::unknown(
@@ -151,6 +158,7 @@ impl Log {
         }
     }
 
+    /// Takes the result of verifying the uncommitted blocks.
     pub fn on_checked(&mut self, cx: &mut Context, walked: &Walked<Hash>) {
         self.tail.learn_walk(walked);
         self.uncommitted = Uncommitted::Intact;
@@ -160,33 +168,40 @@ impl Log {
             cx.counters.found_damaged_blocks += 1;
             cx.event(Event::Damaged(damage));
         } else if walked.next.hash != self.commit.hash {
-            // A crash came while a hole was being filled, and what is left does not follow from it.
+            // A crash interrupted the filling of a hole, and the remaining blocks do not chain to
+            // the commit point.
             self.tail.learn_head(self.commit);
             self.truncate(cx, self.commit);
         }
         self.settle(cx);
     }
 
+    /// The end of the log, including batches that are not flushed yet.
     pub fn head(&self) -> Head {
         self.head
     }
 
+    /// The most that this replica holds and knows to be committed.
     pub fn commit(&self) -> Head {
         self.commit
     }
 
+    /// The highest commit point that a primary has announced.
     pub fn heard_commit(&self) -> Head {
         self.heard_commit
     }
 
+    /// The hashes of the blocks after the checkpoint.
     pub fn tail(&self) -> &Tail {
         &self.tail
     }
 
+    /// The same, for recording hashes and moving the checkpoint.
     pub fn tail_mut(&mut self) -> &mut Tail {
         &mut self.tail
     }
 
+    /// How many times the head has moved other than by appending.
     pub fn truncations(&self) -> u64 {
         self.truncations
     }
@@ -200,14 +215,14 @@ impl Log {
         }
     }
 
-    /// Everything accepted up to here is flushed.
+    /// The head up to which every accepted batch is flushed.
     pub fn flushed(&self) -> Head {
         self.recent
             .get(self.written)
             .map_or(self.head, |recent| recent.parent)
     }
 
-    /// The head for the superblock.
+    /// The head to put in the superblock. It includes any hole that is still being filled.
     pub fn recordable(&self) -> Head {
         self.recent
             .range(self.written..)
@@ -215,16 +230,17 @@ impl Log {
             .map_or(self.head, |recent| recent.parent)
     }
 
+    /// Whether the start's check is done and every accepted batch is flushed.
     pub fn is_idle(&self) -> bool {
         self.is_checked() && !self.writing && self.written == self.recent.len()
     }
 
-    /// Whether a write is under way.
+    /// Whether a write is in flight.
     pub fn is_writing(&self) -> bool {
         self.writing
     }
 
-    /// About how long its recent writes took.
+    /// The average time that recent writes took.
     pub fn usual_write_time(&self) -> Duration {
         self.write_time.unwrap_or_default()
     }
@@ -237,10 +253,12 @@ impl Log {
         }
     }
 
+    /// Whether the start has verified the uncommitted blocks.
     pub fn is_checked(&self) -> bool {
         !matches!(self.uncommitted, Uncommitted::Unchecked)
     }
 
+    /// How many accepted blocks are waiting to be flushed.
     pub fn unwritten_blocks(&self) -> u64 {
         self.recent.back().map_or(0, |last| {
             last.batch
@@ -250,6 +268,7 @@ impl Log {
         })
     }
 
+    /// How much of the log is known to match the current view's.
     pub fn matched(&self) -> Option<Matched> {
         let copy = self.copy.as_ref().filter(|_| self.is_checked())?;
         Some(Matched {
@@ -273,9 +292,9 @@ impl Log {
         found.ok().map(|nth| &self.recent[nth].batch)
     }
 
-    /// A new primary's own copies of these were not intact, so it will write them again from what
-    /// it fetched. Nothing else mends a block that is not committed, and the backups must pull them
-    /// from here.
+    /// For a new primary: turns its log into a hole up to the newest of these damaged blocks, so
+    /// that it is rewritten from what was fetched. Nothing else repairs uncommitted blocks, and the
+    /// backups must be able to pull them from here.
     pub fn distrust(&mut self, cx: &mut Context, newest_first: &[Damage]) {
         let is_ours =
             |damage: &&Damage| self.tail.name(damage.block.address.index()) == Some(damage.block);
@@ -293,7 +312,8 @@ impl Log {
         }
     }
 
-    /// Rule 9. What is committed is in every view's log, so matching starts from there.
+    /// Starts matching the log to a view's (rule 9). Every view's log has what is committed, so
+    /// matching starts at the commit point.
     pub fn begin_copy(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
         let shortcut = Some(if installed { self.head } else { start });
         self.copy = Some(Copying {
@@ -311,7 +331,7 @@ impl Log {
         self.settle(cx);
     }
 
-    /// Takes the end of the primary's log, to compare with ours.
+    /// Takes the end of the primary's log, to be compared with the local log.
     pub fn hear_head(&mut self, cx: &mut Context, head: Head) {
         if let Some(copy) = &mut self.copy
             && copy.expected.is_none()
@@ -322,20 +342,20 @@ impl Log {
         }
     }
 
-    /// Whether a hash has proved that the view being copied continues our committed log.
+    /// Whether a hash has proved that the current view's log extends this replica's committed log.
     pub fn is_anchored(&self) -> bool {
         self.copy
             .as_ref()
             .is_some_and(|copy| copy.ancestry == Ancestry::Proven)
     }
 
-    /// Whether peers may take this log on trust, as they do when they pull from it or leap to its
-    /// checkpoint.
+    /// Whether this log has been shown not to have forked, so that peers may pull from it or adopt
+    /// its checkpoint.
     pub fn may_be_copied(&self) -> bool {
         self.was_anchored
     }
 
-    /// The name of one of our blocks, if that is known without reading history.
+    /// The address and hash of a block, if the hash is known without reading history.
     pub fn name(&self, index: u64) -> Option<BlockRef> {
         let last_committed = last_block(self.commit);
         if last_committed.address.index() == index {
@@ -345,8 +365,8 @@ impl Log {
         }
     }
 
-    /// Whether a log with this head is known to differ from what we have committed, or matched in
-    /// this view.
+    /// Whether a log with this head is known to differ from what this replica has committed, or has
+    /// matched in this view.
     pub fn contradicts(&self, head: Head) -> bool {
         let theirs = last_block(head);
         head.blocks
@@ -360,12 +380,14 @@ impl Log {
                 .is_some_and(|ours| ours != theirs)
     }
 
+    /// Takes a commit point from the protocol, and commits as much of it as has been matched.
     pub fn hear_commit(&mut self, cx: &mut Context, commit: Head) {
         self.heard_commit = self.heard_commit.max(commit);
         self.settle(cx);
     }
 
-    /// Takes the next batch of the view's log. False if it is not the next.
+    /// Accepts the next batch of the view's log, and truncates the local log first if it differs.
+    /// Returns false if the batch is not the next one.
     pub fn accept(&mut self, cx: &mut Context, batch: &Batch) -> bool {
         let Some(parent) = self
             .matched()
@@ -383,8 +405,8 @@ impl Log {
             Ancestry::Disproven => return false,
             ancestry => *ancestry = Ancestry::Proven,
         }
-        // Only a mismatch that we are sure of lets us cut. Cutting at mere damage would turn it
-        // into a gap.
+        // Truncate only where a known hash differs. Truncating at damage could drop an acknowledged
+        // entry.
         let differs = |name: BlockRef| {
             self.tail
                 .name(name.address.index())
@@ -435,8 +457,8 @@ impl Log {
         true
     }
 
-    /// Leaps to a checkpoint beyond the head. All that we held is committed or dead, and is history
-    /// now.
+    /// Moves the head forward to a peer's checkpoint, for a state transfer. Each block that this
+    /// replica held is then either part of that checkpoint's history or was never committed.
     pub fn skip_to_checkpoint(&mut self, cx: &mut Context, to: Head) {
         assert!(self.is_idle() && to.blocks >= self.head.blocks);
         self.forget(cx, u64::MAX);
@@ -452,17 +474,20 @@ impl Log {
         self.settle(cx);
     }
 
-    /// Starts a write if one is due. `recorded_truncations` is `None` until the superblock has been
-    /// written in this boot, and while it is being written.
+    /// Starts a write if one is due. `recorded_truncations` is the count in the superblock on the
+    /// disk. It is `None` until this process has written a superblock, and while one is being
+    /// written.
     pub fn poll(&mut self, cx: &mut Context, recorded_truncations: Option<u64>, applied: u64) {
-        // A replica whose state machine is far behind will read these back from the disk.
+        // If the state machine is far behind, drop old batches from memory anyway. It will read
+        // them from the disk.
         let keep_from = self
             .commit
             .blocks
             .saturating_sub(cx.tuning.max_lag_blocks());
         self.forget(cx, applied.max(keep_from));
 
-        // Nothing is overwritten while the superblock on the disk still speaks of it.
+        // After a truncation, wait until the superblock records it. Until then its head refers to
+        // the blocks that would be overwritten.
         let may_write = !self.writing && recorded_truncations == Some(self.truncations);
         if !may_write || self.written == self.recent.len() || !cx.due(self.not_before) {
             return;
@@ -487,13 +512,14 @@ impl Log {
         if first.extends {
             return cx.write(cx.store.plan_write(&blocks), Purpose::Append(hashes));
         }
-        // Filling a hole reads what is there first, and may save a copy, so it is a job.
+        // Filling a hole first reads the old blocks and may save a copy, so it needs a job.
         let after_failure = self.failed;
         cx.run(Lane::Log, "append", move |store| {
             Finished::Appended(store.repair(&blocks, after_failure).map(|()| hashes))
         });
     }
 
+    /// Takes the result of a write. A failed one is retried after a pause.
     pub fn on_appended(&mut self, cx: &mut Context, result: io::Result<Vec<Hash>>) {
         self.writing = false;
         let took = cx.now - self.writing_since;
@@ -502,7 +528,7 @@ impl Log {
         self.write_time = Some((usual * (WRITE_TIME_SMOOTHING - 1) + took) / WRITE_TIME_SMOOTHING);
         self.failed = result.is_err();
         match result {
-            // Some of them may have been cut off meanwhile.
+            // Some of these batches may have been truncated during the write.
             Ok(hashes) => {
                 let pairs = self.recent.range(self.written..).zip(hashes);
                 self.written += pairs
@@ -542,7 +568,8 @@ impl Log {
         }
     }
 
-    /// Draws whatever conclusions the last change allows.
+    /// Advances the matched prefix and the commit point after any change. Once the view's starting
+    /// log is matched, it truncates whatever lies beyond.
     fn settle(&mut self, cx: &mut Context) {
         let intact = match &self.uncommitted {
             Uncommitted::Unchecked => return,
@@ -585,8 +612,8 @@ impl Log {
         }
     }
 
-    /// Compares a head of the view's log with ours. A leap may have left no hash to compare it
-    /// with.
+    /// Compares a head of the view's log with the local log, to prove or disprove the ancestry.
+    /// After a state transfer there may be no hash to compare with.
     fn compare(&mut self, expected: Head) {
         let theirs = last_block(expected);
         let (Some(ours), Some(copy)) = (self.name(theirs.address.index()), &mut self.copy) else {
@@ -637,7 +664,7 @@ impl Log {
         self.recent.push_back(recent);
     }
 
-    /// Lets go of the written batches that end by this block.
+    /// Drops from memory the flushed batches that end at or before this block.
     fn forget(&mut self, cx: &mut Context, blocks: u64) {
         while self.written > 0
             && let Some(recent) = self

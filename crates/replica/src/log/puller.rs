@@ -1,5 +1,5 @@
-//! Keeping a backup's log up with its primary's: taking batches as they are pushed, and pulling the
-//! ones that it missed. Long pulls go to other backups, to spare the primary.
+//! Keeps a backup's log up with the primary's. It accepts the batches that are pushed to it, and
+//! pulls any that it missed. Long pulls go to other backups, to spare the primary.
 
 use std::collections::BTreeMap;
 
@@ -12,32 +12,34 @@ use crate::cluster::gossip::Peers;
 use crate::context::Context;
 use crate::message::Body;
 
-/// Of one view.
+/// A backup's state for receiving the log of one view.
 #[derive(Default)]
 pub(crate) struct LogPuller {
-    /// Batches that came before their turn, by their first block.
+    /// Batches that have not been accepted yet, by the index of their first block.
     early: BTreeMap<u64, Batch>,
     early_blocks: u64,
+    /// The batches that a relay is expected to bring.
     pub expected: PendingRelays,
     pull: Option<Pull>,
     pulls: usize,
-    /// Pulls in a row that brought nothing.
+    /// How many pulls in a row have brought nothing.
     failures: u32,
 }
 
 struct Pull {
-    /// `None` once it has answered with nothing.
+    /// The peer that was asked, or `None` once it has answered with nothing.
     source_peer: Option<ReplicaId>,
     from: u64,
     over_at: Instant,
 }
 
 impl LogPuller {
-    /// Whether every peer has had its chance to supply the next block, and none has.
+    /// Whether every peer has been asked for the next block, and none has supplied it.
     pub fn is_starved(&self, cx: &Context) -> bool {
         self.failures as usize > 2 * cx.peers().len()
     }
 
+    /// Buffers a pushed batch until the next poll, unless the buffer is full.
     pub fn offer(&mut self, cx: &Context, batch: Batch) {
         let blocks = batch.blocks().len() as u64;
         if self.early_blocks <= cx.tuning.max_lag_blocks()
@@ -47,6 +49,7 @@ impl LogPuller {
         }
     }
 
+    /// Takes the response to a pull.
     pub fn on_pulled(
         &mut self,
         cx: &mut Context,
@@ -74,6 +77,8 @@ impl LogPuller {
         }
     }
 
+    /// Accepts the buffered batches in order, and pulls the next one if the log is still short of
+    /// the `target`.
     pub fn poll(&mut self, cx: &mut Context, log: &mut Log, peers: &Peers, view: View, goal: Head) {
         while let Some(matched) = log.matched().map(|matched| matched.head.blocks) {
             if log.unwritten_blocks() > cx.tuning.max_lag_blocks() {
@@ -118,8 +123,8 @@ impl LogPuller {
             })
             .filter(|(_, gossip)| gossip.hears.contains(cx.me))
             .map(|(peer, _)| peer)
-            // The primary has the next try after a far pull fails, lest it give up on us for lack
-            // of progress.
+            // After one failed long pull, ask the primary next. It might otherwise resign because
+            // this backup is making no progress.
             .filter(|_| {
                 if far {
                     self.failures != 1

@@ -1,13 +1,13 @@
-//! Getting a large batch to five backups without sending it five times.
+//! Relaying, which gets a large batch to all the backups while the primary sends it only once.
 //!
-//! The primary's link would otherwise be the cluster's ceiling. So it sends one copy, to each
-//! backup in turn, and that *relay* passes it on. The others are only told to expect it, so that
-//! they do not take it for lost when later batches overtake it. Small batches go straight to all,
-//! which saves them a hop.
+//! The primary's link would otherwise limit the cluster's throughput. So it sends the batch to one
+//! backup, chosen in turn, and that *relay* passes it on. The others are told to expect it, so that
+//! they do not pull it when later batches overtake it. Small batches go directly to every backup,
+//! which saves a hop.
 //!
-//! No promise rests on a relay. Its word is taken as a source peer's is, and acks go to the primary
-//! as ever. A backup that waits too long pulls the batch instead; the log then commits past a relay
-//! that is dead or slow, and only a backup that has all that is committed is chosen.
+//! Safety does not depend on the relay: a batch is accepted only if its hash chains to the log, and
+//! acks go directly to the primary. A backup that waits too long pulls the batch instead. Commits
+//! then leave a dead or slow relay behind, and it is not chosen again until it has caught up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,20 +19,21 @@ use crate::cluster::gossip::Peers;
 use crate::context::Context;
 use crate::message::Body;
 
-/// A primary's part: choosing each batch's way.
+/// The primary's side: chooses how each batch is sent.
 #[derive(Default)]
 pub(crate) struct RelayPicker {
     last: Option<ReplicaId>,
 }
 
-/// The backups that a batch is for.
+/// The backups that a batch is sent to.
 pub(crate) struct Audience {
     pub all: ReplicaSet,
-    /// Those that have all that is committed.
+    /// Those that have everything committed, and so may be the relay.
     pub abreast: ReplicaSet,
 }
 
 impl RelayPicker {
+    /// Sends a new batch to the backups, through a relay if it is large.
     pub fn send(
         &mut self,
         cx: &mut Context,
@@ -71,7 +72,7 @@ impl RelayPicker {
         });
     }
 
-    /// A relay, and the backups that can hear it.
+    /// Picks the next relay in turn, with the backups that can hear it.
     fn choose(
         &mut self,
         cx: &Context,
@@ -99,7 +100,7 @@ impl RelayPicker {
     }
 }
 
-/// A relay's part.
+/// The relay's side: passes a batch on to the `onward` backups.
 pub(crate) fn pass_on(cx: &mut Context, view: View, batch: &Batch, onward: ReplicaSet) {
     let onward = cx
         .peers()
@@ -116,26 +117,30 @@ fn push(cx: &mut Context, to: ReplicaSet, batch: &Batch, wrap: impl FnOnce(Batch
     }
 }
 
-/// The other backups' part: knowing which batches are on their way, and how long to wait for them.
+/// The other backups' side: tracks which batches are on their way from a relay, and how long to
+/// wait for them.
 #[derive(Default)]
 pub(crate) struct PendingRelays {
-    /// By first block: each one's relay, and when we were told of it.
+    /// Each expected batch's relay and when it was announced, by the index of its first block.
     batches: BTreeMap<u64, (ReplicaId, Instant)>,
-    /// About the longest that a batch has lately taken to come.
+    /// A decaying maximum of how long relayed batches have taken to arrive.
     usual: Duration,
-    /// Relays that were waited for in vain, and have passed nothing on since.
+    /// The relays that have timed out, and have passed nothing on since.
     failed: ReplicaSet,
 }
 
 impl PendingRelays {
+    /// Records that a relay will bring the batch that starts at this block.
     pub fn add(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
         self.batches.insert(start, (relay, cx.now));
-        // Those that were given up on are kept a while, to learn from if they come after all.
+        // Keep entries for a while after they time out, so that a late arrival still lengthens the
+        // timeout.
         self.batches = self
             .batches
             .split_off(&start.saturating_sub(cx.tuning.max_lag_blocks()));
     }
 
+    /// Records that a relayed batch has arrived.
     pub fn on_passed(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
         self.failed = self.failed.without(relay);
         if let Some((_, told_at)) = self.batches.remove(&start) {
@@ -145,8 +150,8 @@ impl PendingRelays {
         }
     }
 
-    /// Whether the batch that starts at this block is still worth waiting for. On links that are
-    /// merely full, a pull would only fill them more.
+    /// Whether the batch that starts at this block is still worth waiting for. If the links are
+    /// only saturated, pulling it would add to their load.
     pub fn is_coming(&mut self, cx: &mut Context, peers: &Peers, start: u64) -> bool {
         let Some(&(relay, told_at)) = self.batches.get(&start) else {
             return false;

@@ -1,4 +1,4 @@
-//! The hashes that the log's blocks must have, from the checkpoint to the head.
+//! The expected hashes of the log's tail, which is its blocks from the checkpoint to the head.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,18 +8,20 @@ use mendlog_store::{Address, BlockRef};
 
 use crate::walk::{Walked, last_block};
 
+/// How many hashes are allocated at a time.
 const PAGE: u64 = 512;
 
-/// After a start these are learned by walking back from the superblock, so for a while some are
-/// unknown. Only those that are known take memory, however long the superblock says that the log
-/// is.
+/// The hashes of the tail, by block index. After a start they are learned by walking back from the
+/// head, so some are unknown for a while. Only pages with known hashes take memory, however long
+/// the superblock says that the log is.
 pub(crate) struct Tail {
     base: u64,
-    /// Zero where unknown.
+    /// A zero hash stands for an unknown one.
     pages: BTreeMap<u64, Vec<Hash>>,
 }
 
 impl Tail {
+    /// A tail that starts at block `base`, with no hashes known.
     pub fn unknown(base: u64) -> Self {
         Self {
             base,
@@ -27,11 +29,12 @@ impl Tail {
         }
     }
 
-    /// The first block that is not history.
+    /// The index of the first block after the checkpoint.
     pub fn base(&self) -> u64 {
         self.base
     }
 
+    /// A block's address and hash, if the hash is known.
     pub fn name(&self, index: u64) -> Option<BlockRef> {
         let hash = self.pages.get(&(index / PAGE))?[(index % PAGE) as usize];
         (hash != Hash::ZERO).then_some(BlockRef {
@@ -40,12 +43,12 @@ impl Tail {
         })
     }
 
-    /// The names of these blocks, as far as they are known without a break.
+    /// The names of these blocks, up to the first that is unknown.
     pub fn names(&self, indexes: Range<u64>) -> Vec<BlockRef> {
         indexes.map_while(|index| self.name(index)).collect()
     }
 
-    /// The names of all of these blocks that are known.
+    /// The names of those of these blocks that are known.
     pub fn known(&self, indexes: Range<u64>) -> impl Iterator<Item = BlockRef> {
         let Range { start, end } = indexes;
         let pages = self
@@ -58,11 +61,12 @@ impl Tail {
             .filter_map(|index| self.name(index))
     }
 
+    /// Whether the log is known to have this head as a prefix.
     pub fn has(&self, head: Head) -> bool {
         head.blocks > 0 && self.name(head.blocks - 1) == Some(last_block(head))
     }
 
-    /// Takes the hash of a block, unless it is history.
+    /// Records a block's hash, unless the block is before the checkpoint.
     pub fn learn(&mut self, name: BlockRef) {
         let index = name.address.index();
         if index >= self.base {
@@ -74,12 +78,14 @@ impl Tail {
         }
     }
 
+    /// Records the hash of a head's last block.
     pub fn learn_head(&mut self, head: Head) {
         if head.blocks > 0 {
             self.learn(last_block(head));
         }
     }
 
+    /// Records the hashes that a backward walk has learned.
     pub fn learn_walk(&mut self, walked: &Walked<Hash>) {
         for (&hash, index) in walked.found.iter().zip((0..=walked.from).rev()) {
             self.learn(BlockRef {
@@ -92,6 +98,7 @@ impl Tail {
         }
     }
 
+    /// Forgets the hashes from block `end` on.
     pub fn truncate(&mut self, end: u64) {
         self.pages.split_off(&(end / PAGE + 1));
         self.pages
@@ -99,7 +106,7 @@ impl Tail {
             .and_modify(|page| page[(end % PAGE) as usize..].fill(Hash::ZERO));
     }
 
-    /// Moves the boundary with history, either way.
+    /// Moves the start of the tail to another checkpoint, earlier or later.
     pub fn rebase(&mut self, base: u64) {
         self.pages = self.pages.split_off(&(base / PAGE));
         self.pages

@@ -10,6 +10,7 @@ use mendlog_vsr::{BootId, TrustLevel};
 
 use crate::{ArchiveConfig, Role};
 
+/// A replica's account of its own condition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gossip {
     pub boot: BootId,
@@ -17,33 +18,33 @@ pub(crate) struct Gossip {
     pub role: Role,
     pub trust_level: TrustLevel,
     pub alarms: Alarms,
-    /// The peers that it is in touch with.
+    /// The peers that are reachable from it.
     pub hears: ReplicaSet,
     /// The peers whose committed log it has found to differ from its own.
     pub diverged: ReplicaSet,
     pub commit: Head,
-    /// Its log view, and the blocks in its log, by which a view change would rank it.
+    /// Its log view and the length of its log, by which a view change would rank it.
     pub rank: (View, u64),
-    /// Whether a view has shown that its committed log has not forked.
+    /// Whether a view has shown that its committed log has not forked (rule 17).
     pub may_be_copied: bool,
     pub applied: Position,
-    /// The checkpoints that it holds whole, newest first, and how much must be read to load the
-    /// newest.
+    /// The complete checkpoints that it holds, newest first.
     pub checkpoints: [Option<Checkpoint>; 2],
+    /// How many blocks must be read to load the newest.
     pub load_blocks: u64,
     /// How many epochs it has pruned.
     pub pruned_epochs: u32,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     pub clock_sample: ClockSample,
-    /// From a primary, the longest that a batch has lately taken to be answered.
+    /// From a primary: the latency of its slowest batch in the last gossip period.
     pub latency_micros: u64,
     /// How long it would wait for a silent peer.
     pub timeouts: WantedTimeouts,
     pub archive: ArchiveGossip,
 }
 
-/// The news that is sent at once when it changes.
+/// The conditions that are gossiped at once when they change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Alarms {
     /// It can get no intact copy of a committed entry.
@@ -53,14 +54,16 @@ pub(crate) struct Alarms {
     pub awaiting_archive: bool,
     /// It has found archived entries to be lost, and the operator has not accepted that.
     pub archive_lost: bool,
+    /// Its disk is full.
     pub full: bool,
-    /// It is replaying the log to make a block that nobody has.
+    /// It is replaying the log to recreate a table that no replica has.
     pub recomputing: bool,
-    /// The segments in the checkpoint that it is fetching, which peers should keep until it has.
+    /// It is fetching the checkpoint with this many segments, which peers should keep until it is
+    /// done.
     pub fetching: Option<u32>,
     /// It would make a poor primary.
     pub unfit_to_lead: bool,
-    /// It is loading its state machine after a start, and will not stand for a view until it has.
+    /// It is loading its state machine after a start, and will not campaign until that is done.
     pub loading: bool,
 }
 
@@ -71,30 +74,31 @@ impl Alarms {
     }
 }
 
-/// What a replica says of its clock, in its gossip.
+/// A reading of the sender's clock, in its gossip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ClockSample {
     pub ping: Ping,
+    /// The sender's wall clock.
     pub wall: Timestamp,
-    /// The last ping from each peer, and the time by this clock when it came.
+    /// The last ping from each peer, and the sender's wall clock when it arrived.
     pub echoes: [Option<(Ping, Timestamp)>; ReplicaId::LIMIT as usize],
 }
 
-/// A moment on its sender's monotonic clock.
+/// A time on the sender's monotonic clock, which peers echo back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Ping {
     pub boot: BootId,
     pub sent: u64,
 }
 
-/// The waits that one replica asks for in its gossip, in microseconds.
+/// The timeouts that one replica asks for in its gossip, in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WantedTimeouts {
-    /// From the silences of its peers. It is honoured once a majority cannot be had without those
-    /// that ask.
+    /// The timeout that its peers' silences call for. It takes effect once every majority includes
+    /// a replica that asks for as much.
     pub as_observer: u64,
-    /// From what only a primary can measure: how quickly a majority answers. One replica is enough
-    /// to ask.
+    /// The timeout that a majority's round trip calls for, which only a primary can measure. One
+    /// replica's request is enough.
     pub as_primary: u64,
 }
 

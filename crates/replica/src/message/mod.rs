@@ -1,4 +1,8 @@
-//! What replicas send one another, and the one place where a peer's bytes become a message.
+//! The messages between replicas, and their encoding. [`Message::decode`] is the only place where a
+//! peer's bytes are parsed.
+//!
+//! The messages of the view change and the read index are defined in `mendlog_vsr`, and wrapped in
+//! `Body::Protocol`.
 
 mod gossip;
 
@@ -19,41 +23,47 @@ pub(crate) use gossip::{
 
 use crate::{Founding, Rejection};
 
-/// What one replica sends another.
+/// A message from one replica to another.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Message {
     pub(crate) body: Body,
-    /// The sender's founding, if it has joined one. A replica acts only on messages of its own.
+    /// The sender's founding, if it has joined one. A replica ignores messages from any other
+    /// founding than its own.
     pub(crate) founding: Option<Founding>,
     /// The sender's boot ID. A replica acts only on messages from a process that has shown that it
     /// hears the replica.
     pub(crate) boot: BootId,
 }
 
+/// The contents of a [`Message`].
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
+    /// A message of the VSR protocol.
     Protocol(mendlog_vsr::Message),
+    /// The sender's condition.
     Gossip(Box<Gossip>),
 
-    /// From a frontend to the primary, and back.
+    /// Clients' writes, from a frontend to the primary. `frontend` is the sender's boot ID.
     Forward {
         frontend: BootId,
         requests: Vec<(CallId, Request)>,
     },
+    /// The primary's answers to those writes.
     Answer {
         frontend: BootId,
         answers: Vec<(CallId, Result<Receipt, Rejection>)>,
     },
 
-    /// From the primary, as it seals each batch.
+    /// A new batch, from the primary. This is the VSR paper's Prepare.
     Prepare {
         view: View,
         commit: Head,
         batch: Batch,
-        /// The backups that it is to be passed on to.
+        /// The backups to which the receiver should relay the batch.
         onward: ReplicaSet,
     },
-    /// From the primary to those backups, in the batch's stead.
+    /// From the primary to each of those backups: the batch that starts at block `start` will come
+    /// from `relay`.
     Expect {
         view: View,
         commit: Head,
@@ -61,38 +71,40 @@ pub(crate) enum Body {
         start: u64,
         head: Head,
     },
-    /// From the relay to them.
-    Passed {
-        view: View,
-        batch: Batch,
-    },
-    /// For the part of a view's log that a backup has missed, from block `from` on.
-    Pull {
-        view: View,
-        from: u64,
-    },
+    /// A batch that a relay passes on.
+    Passed { view: View, batch: Batch },
+    /// Asks for a view's log from block `from` on, which a backup has missed. This is the paper's
+    /// GetState.
+    Pull { view: View, from: u64 },
+    /// The answer to `Pull`, which is empty if the sender has nothing to give. This is the paper's
+    /// NewState.
     Pulled {
         view: View,
         from: u64,
         batches: Vec<Batch>,
     },
 
+    /// Asks for blocks by address and hash, for a repair or a state transfer.
     RequestBlocks(RequestBlocks),
+    /// The answer to `RequestBlocks`.
     Blocks(Blocks),
 
-    /// From the primary to a frontend that is far away, ahead of the batch with this head.
+    /// From the primary to a distant frontend: where its writes are in the batch with this head. It
+    /// is sent before the batch.
     BatchSlots {
         frontend: BootId,
         head: Head,
         places: SlotList,
     },
 
+    /// Which founding the sender belongs to. It is also the handshake that verifies a process.
     Announce(Announcement),
+    /// A hash from the sender's committed log, for detecting forks.
     CommitHash(CommitHash),
 }
 
 impl Body {
-    /// What its sender holds for committed, if it says.
+    /// The sender's commit point, if the message has it.
     pub fn commit(&self) -> Option<Head> {
         match self {
             Self::Protocol(message) => message.commit(),
@@ -102,34 +114,38 @@ impl Body {
     }
 }
 
-/// "Do you have these blocks?"
+/// A request for blocks.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RequestBlocks {
+    /// The process that asks.
     pub asker: BootId,
+    /// Identifies the request. The response repeats it.
     pub number: u64,
     pub blocks: Vec<BlockRef>,
-    /// How many of the log blocks before the first are wanted too. Their hashes are not known yet.
+    /// How many log blocks before the first are wanted as well. The requester does not know their
+    /// hashes yet.
     pub ancestors: u16,
     /// Whether damaged copies are wanted too, for splicing.
     pub damaged_copies: bool,
 }
 
-/// What was asked for and is not here, the source peer does not have.
+/// The response to [`RequestBlocks`]. The sender lacks any requested block that is not here.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Blocks {
     pub asker: BootId,
     pub number: u64,
     pub blocks: Vec<Block>,
-    /// Newest first.
+    /// The log blocks before the first one, newest first.
     pub ancestors: Vec<Block>,
-    /// For each block that is not intact here, what is in its place and its ancestors', by index.
+    /// For each requested block that is damaged at the sender: the raw bytes at its address and at
+    /// its ancestors', by index.
     pub damaged_copies: Vec<(BlockRef, Vec<(u64, Bytes)>)>,
 }
 
-/// What a replica says of its own disk.
+/// What a replica says about its own disk, in an [`Announcement`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Claim {
-    /// It belongs to no founding, and may have lost one's data, so it cannot help to found another.
+    /// It belongs to no founding, but may have lost one's data, so it cannot help to found another.
     Empty,
     Formatted,
     Proposed(Founding),
@@ -141,47 +157,49 @@ pub(crate) enum Claim {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Announcement {
     pub claim: Claim,
-    /// The receiver's boot ID, as the sender last heard it. It shows that the claim was made after
-    /// the receiver started, and is not a delayed message from the time when the cluster was really
-    /// founded.
+    /// The receiver's boot ID, as the sender last heard it. It shows that the sender hears the
+    /// receiver, and that this is not a delayed message from before the receiver started.
     pub echo: Option<BootId>,
     /// Whether the receiver should send its own announcement back.
     pub wants_reply: bool,
 }
 
-/// The hash of one block of the sender's committed log, at the index where the receiver's commit
-/// point was.
+/// The hash of one block of the sender's committed log, at the receiver's commit point.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CommitHash {
     pub boot: BootId,
     pub index: u64,
-    /// `None` if the part of its history that has the hash is damaged, or has yet to be fetched.
+    /// `None` if the part of the sender's history that has the hash is damaged or missing.
     pub hash: Option<Hash>,
 }
 
-/// A call's number at its frontend.
+/// A call's sequence number at the frontend that received it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CallId(pub u64);
 
-/// For some of a batch's requests: which it is, and the call that waits for it.
+/// For some of a batch's requests: the request's index in the batch, and the call that waits for
+/// it.
 pub(crate) type SlotList = Vec<(u32, CallId)>;
 
+/// The bytes were not an intact message from this cluster.
 #[derive(Debug, thiserror::Error)]
 #[error("not a message of this cluster")]
 pub struct Malformed;
 
 impl Message {
-    /// No encoding is longer.
+    /// The largest size of an encoded message, in bytes.
     pub const MAX_SIZE: usize = 8 << 20;
 
-    /// Appends its bytes, which end in a checksum keyed by the cluster.
+    /// Appends the message's encoding to `out`. It ends with a checksum that is keyed by the
+    /// cluster.
     pub fn encode(&self, cluster: ClusterId, out: &mut Vec<u8>) {
         let start = out.len();
         self.serialize(out).expect("a Vec takes any write");
         out.extend(xxh3_64_with_seed(&out[start..], cluster.0).to_le_bytes());
     }
 
-    /// Checks everything, blocks' hashes included, so it is best called where the bytes arrive.
+    /// Parses and verifies a message, including the hashes of its blocks. That takes time, so call
+    /// it on the thread that received the bytes.
     pub fn decode(cluster: ClusterId, bytes: &[u8]) -> Result<Self, Malformed> {
         let (body, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
         if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, cluster.0) {
@@ -190,17 +208,18 @@ impl Message {
         Self::try_from_slice(body).map_err(|_| Malformed)
     }
 
-    /// The founding of the replica that sent it, if that has joined one.
+    /// The sender's founding, if it has joined one.
     pub fn founding(&self) -> Option<Founding> {
         self.founding
     }
 
-    /// Whether it is catch-up or repair, which should travel apart from live traffic.
+    /// Whether it carries blocks for catching up or repair. Those should use a separate connection,
+    /// so that they do not delay commits.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Pulled { .. } | Body::Blocks(_))
     }
 
-    /// A short name, for traces, metrics and tests that drop one kind.
+    /// A short name, for traces, metrics and tests.
     pub fn kind(&self) -> &'static str {
         match &self.body {
             Body::Protocol(message) => message.kind(),

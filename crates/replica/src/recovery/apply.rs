@@ -59,10 +59,11 @@ impl Plan {
         Ok(Applied::Now)
     }
 
-    /// Compares the log on one of the plan's disks with the commit points of those that are behind
-    /// it, and writes nothing. Surveys have too few hashes for that, so a plan may take a disk
-    /// whose log has forked for the most recent. [`apply`](Self::apply) then refuses that disk, and
-    /// no view can form without it.
+    /// Compares the log on one of the plan's disks with the commit points of the disks that are
+    /// behind it. It writes nothing.
+    ///
+    /// Surveys have too few hashes for this, so a plan may mistake a forked disk for the most
+    /// recent one. [`apply`](Self::apply) then refuses that disk, and no view can form without it.
     pub fn compare_commits(
         &self,
         disk: Arc<dyn Disk>,
@@ -104,7 +105,8 @@ impl Plan {
             .ok_or(RecoveryError::NotInPlan(assignment.replica))?;
         let metadata = &step.evidence.metadata;
         let store = metadata.store(&disk, &self.report().cluster)?;
-        // First, so that blocks which a failed flush has dropped show as a change.
+        // Flush before surveying, so that blocks which a failed flush has dropped show up as a
+        // change.
         store.flush_log(step.evidence.links.iter().map(|link| link.index()))?;
         superblock::flush(&*disk)?;
         let survey = Survey::take(disk.clone(), Some(assignment))?;
@@ -118,8 +120,9 @@ impl Plan {
                 self.back_up(&store, step)?;
                 self.recovered_state(step, &current.state)
             }
-            // That run may have left too few copies of the superblock for it to vouch for itself. A
-            // replica that has promised a view since has written them all again.
+            // The earlier run may have written too few copies of the superblock for a start to
+            // trust it, so write it again. A replica that has since promised a view has rewritten
+            // them all.
             Applied::Already if survey.original.is_some() && !has_promised => {
                 let hard_state = self
                     .recovered_state(step, &current.state)
@@ -186,14 +189,15 @@ impl Plan {
         store.disk().flush(file)
     }
 
-    /// The superblock of a replica in a view that started from the kept log, and committed it.
+    /// The state that a replica would have in a view that had started from the kept log and
+    /// committed it.
     fn recovered_state(&self, step: &Step, current: &State) -> State {
         let (report, metadata) = (self.report(), &step.evidence.metadata);
         let mut state = metadata.state;
         let log_view = report.founding.first_view();
-        // A disk with less than the kept log counts in a view change only beside one that has it
-        // all, as if it had lost its head. Otherwise a majority of such disks could start a view
-        // without the end of the log.
+        // A disk with less than the kept log is marked as unsure of its head, so it counts in a
+        // view change only alongside one that has it all. Otherwise a majority of such disks could
+        // start a view without the end of the log.
         let ceiling = (step.head != report.kept).then_some(report.kept.blocks);
         let view = log_view.max(current.critical.hard_state.view);
         state.critical.hard_state = HardState {
@@ -207,8 +211,8 @@ impl Plan {
         state.head = step.head;
         state.hints.commit = step.head;
         if let Some(checkpoint) = metadata.found_checkpoint {
-            // Nothing says how much of it this disk had, so the replica looks at it all, and
-            // fetches what it lacks.
+            // It is not known how much of this checkpoint the disk has, so mark it all as a gap.
+            // The replica will check it and fetch what is missing.
             state.critical.checkpoint = Some(checkpoint);
             state.critical.previous = None;
             state.critical.gap = Some(Gap::all_of(checkpoint, metadata.floor));

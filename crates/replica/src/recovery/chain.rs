@@ -19,6 +19,7 @@ const SPLICE_REACH: u64 = 24;
 /// A log's length in blocks and its last block's hash, which together name it.
 pub(super) type Tip = (u64, Hash);
 
+/// The tip of the log that ends at this head.
 pub(super) fn tip(head: Head) -> Tip {
     (head.blocks, head.hash)
 }
@@ -30,7 +31,8 @@ pub(super) struct BlockTree {
 }
 
 impl BlockTree {
-    /// `root` is the furthest point that is known to be committed.
+    /// Joins the blocks of these disks, splicing damaged ones where it can. `root` is the furthest
+    /// point that is known to be committed.
     pub fn new(ledger: LedgerId, root: Head, disks: &[&Evidence]) -> Self {
         let links = disks
             .iter()
@@ -60,10 +62,10 @@ impl BlockTree {
         tree
     }
 
-    /// The complete logs that begin with this one, itself among them.
+    /// The complete logs that extend `base`, including `base` itself.
     pub fn extensions(&self, base: Head) -> BTreeSet<Tip> {
         let mut complete = BTreeSet::from([tip(base)]);
-        // They are in order of length, so each parent comes before its children.
+        // The links are in order of length, so each parent comes before its children.
         for (&child, link) in &self.links {
             if complete.contains(&parent(link)) {
                 complete.insert(child);
@@ -77,7 +79,8 @@ impl BlockTree {
         std::iter::successors(Some(tip(head)), |child| self.links.get(child).map(parent)).collect()
     }
 
-    /// Puts a block together from damaged copies, as a running replica will do again.
+    /// Rebuilds a block from its damaged copies. The recovered replicas will do the same again when
+    /// they run.
     fn splice(&self, ledger: LedgerId, (blocks, hash): Tip, disks: &[&Evidence]) -> Vec<Block> {
         let index = blocks - 1;
         let damaged = disks.iter().flat_map(|disk| &disk.damaged);

@@ -33,8 +33,8 @@ pub use survey::{Assignment, Survey};
 
 use crate::{Cluster, OpenError};
 
-/// Why a disk cannot be surveyed, a plan made, or a plan applied. Only [`Open`](Self::Open) can
-/// follow a write.
+/// Why a disk could not be surveyed, a plan made, or a plan applied. Only after
+/// [`Open`](Self::Open) can the disk have been written to.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     /// The disk cannot be read or written, or belongs to another replica than the operator said.
@@ -58,7 +58,7 @@ pub enum RecoveryError {
     /// Two disks hold entries of different foundings, or of rival recoveries of one founding.
     #[error("replicas {0} and {1} hold different ledgers, from different foundings under one name")]
     OtherFounding(ReplicaId, ReplicaId),
-    /// A disk dates from before a recovery that another has run after.
+    /// One disk was left out of an earlier recovery, after which another disk went on.
     #[error(
         "replica {stale} was left out of an earlier recovery, after which replica {current} went on"
     )]
@@ -68,10 +68,10 @@ pub enum RecoveryError {
         /// A disk from after it.
         current: ReplicaId,
     },
-    /// Two disks take different entries for committed.
+    /// Two disks have different committed entries at this position.
     #[error("replicas {0} and {1} disagree about the committed entry at position {2}")]
     Conflict(ReplicaId, ReplicaId, Position),
-    /// There is nothing to keep.
+    /// None of the disks holds any entries.
     #[error("none of these disks holds any of a ledger")]
     NoLedger,
     /// The plan has too few disks for the recovered cluster to form a view.

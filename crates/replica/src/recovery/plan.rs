@@ -1,10 +1,10 @@
-//! Choosing the log to keep, and working out what is proven about it. This reads and writes
-//! nothing, so the same surveys give the same plan on every machine.
+//! Chooses the log to keep, and works out what is proven about it. This does no I/O, so the same
+//! surveys give the same plan on every machine.
 //!
-//! The choice is a view change's: the complete log that ranks highest by view and then by length.
-//! It differs in three ways. Logs that no superblock speaks of take part, a damaged log is kept up
-//! to its damage, and a choice that too few replicas vouch for is reported as such instead of being
-//! refused.
+//! It chooses as a view change does: the complete log that ranks highest by view and then by
+//! length. There are three differences. Logs that no superblock mentions take part. A damaged log
+//! is kept up to its damage. And if too few replicas support the choice, that is reported instead
+//! of being refused.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -26,7 +26,7 @@ pub struct Plan {
     pub(super) steps: BTreeMap<ReplicaId, Step>,
 }
 
-/// Names one plan for one state of its disks. The operator gives it back to confirm the plan.
+/// Identifies one plan for one state of its disks. The operator passes it back to confirm the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Token(u64);
 
@@ -43,8 +43,8 @@ pub(super) struct Step {
     pub evidence: Evidence,
     /// Where its log will end: the longest prefix of the kept log that it is known to have reached.
     pub head: Head,
-    /// The blocks to copy aside, intact and damaged, since the recovered cluster will write over
-    /// them.
+    /// The intact blocks that are dropped. They and the damaged ones are copied aside, since the
+    /// recovered cluster will overwrite them.
     pub intact: Vec<Link>,
     pub damaged: Vec<DamagedBlock>,
 }
@@ -72,8 +72,8 @@ impl Plan {
         let quorums = Quorums::of(cluster.replicas);
         let newest = find_newest(&disks)?;
         let ledger = newest.metadata.ledger;
-        // A disk of another founding has no entries, or it would have been refused, and counts as a
-        // blank one.
+        // A disk of another founding counts as blank. It has no entries, or `find_newest` would
+        // have refused it.
         let mut ours = disks.clone();
         ours.retain(|_, disk| {
             disk.metadata
@@ -105,7 +105,7 @@ impl Plan {
             },
             None => Verdict::NotProven,
         };
-        // Without a proof, whatever follows on from the best log may have been acknowledged too, so
+        // Without a proof, anything that extends the best log may have been acknowledged too, so
         // keep it.
         let mut kept = best.head;
         while verdict == Verdict::NotProven
@@ -123,8 +123,8 @@ impl Plan {
         let token = Token(
             Hash::of(&borsh::to_vec(&(cluster, &disks)).expect("a Vec takes any write")).short(),
         );
-        // Past every recovery of which any disk shows a trace, so that no disk left out can seem to
-        // belong to this one.
+        // The new generation comes after every recovery of which any disk shows a trace, so that a
+        // disk that was left out cannot seem to belong to this one.
         let traces = |disk: &&Evidence| {
             Founding::generation_of(disk.highest_view()).max(disk.metadata.marked_generation)
         };
@@ -172,7 +172,8 @@ impl Plan {
         &self.report
     }
 
-    /// It changes if any disk is added, left out, started or altered where the plan has looked.
+    /// The plan's token. It changes if a disk is added, left out, started, or altered in any place
+    /// that was surveyed.
     pub fn token(&self) -> Token {
         self.token
     }
@@ -263,9 +264,9 @@ fn find_newest<'a>(disks: &Disks<'a>) -> Result<&'a Evidence, RecoveryError> {
     Ok(newest)
 }
 
-/// Each superblock gives one, and so does each intact block that ends a batch: a primary orders
-/// blocks only after its view's starting log, so the view in a block's stamp is as good as a log
-/// view.
+/// The logs to choose from. Each superblock gives one, and so does each intact block that ends a
+/// batch. A primary orders blocks only after its view's starting log, so a block's view is as good
+/// as a log view.
 fn candidates(disks: &[&Evidence]) -> Vec<Candidate> {
     let recorded = disks.iter().map(|disk| &disk.metadata.state);
     let recorded = recorded.map(|state| Candidate {
@@ -284,7 +285,7 @@ fn candidates(disks: &[&Evidence]) -> Vec<Candidate> {
         .collect()
 }
 
-/// The highest ranking complete log that begins with `base` and has at least so many blocks.
+/// The highest-ranking complete log that extends `base` and has at least `least_blocks`.
 fn best_extension(
     tree: &BlockTree,
     candidates: &[Candidate],
@@ -375,8 +376,9 @@ fn is_prefix(prefixes: &BTreeMap<u64, Hash>, head: Head) -> bool {
 }
 
 impl Step {
-    /// Blocks before the commit point are never reported as dropped: each is either in the kept
-    /// log, or lost its place to a committed block and so was never acknowledged.
+    /// Plans one disk's change. Blocks before the commit point are never reported as dropped: each
+    /// is either in the kept log, or was replaced by a committed block and so was never
+    /// acknowledged.
     fn new(disk: &Evidence, prefixes: &BTreeMap<u64, Hash>, committed: Head) -> Self {
         let batch_ends = disk
             .links

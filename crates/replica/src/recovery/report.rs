@@ -1,5 +1,5 @@
-//! What a [`Plan`](super::Plan) tells the operator. These types hold facts only; the command line
-//! words them.
+//! What a [`Plan`](super::Plan) tells the operator. These types hold only facts, which the command
+//! line puts into words.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -26,8 +26,8 @@ pub struct Report {
     /// The furthest point that any disk knows to be committed. Whatever the verdict, every
     /// acknowledged entry up to here is in the kept log.
     pub committed: Head,
-    /// The disks whose superblocks show that they acknowledged nothing committed beyond the kept
-    /// log.
+    /// The disks whose superblocks show that every committed entry which they acknowledged is in
+    /// the kept log.
     pub witnesses: ReplicaSet,
     /// How many witnesses it takes for one of them to be in every majority.
     pub witnesses_needed: usize,
@@ -38,9 +38,9 @@ pub struct Report {
     /// The replicas whose disks were not given. They will not be able to rejoin with the disks that
     /// they have.
     pub left_out: ReplicaSet,
-    /// Committed log blocks of which no intact copy was found. They stay in the log, and the
-    /// cluster refuses writes once it misses them, unless it can splice them. History is checked
-    /// only for missing files.
+    /// Committed log blocks of which no intact copy was found. They stay in the log. Unless the
+    /// cluster can splice them, it will refuse writes when it finds them missing. History is
+    /// checked only for missing files.
     pub missing_blocks: Vec<Range<u64>>,
     /// How many more disks, which may be empty, the plan needs before it can be applied.
     pub disks_needed: usize,
@@ -49,10 +49,10 @@ pub struct Report {
 /// Whether every acknowledged entry is in the kept log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// It is, unless more than so many of the witnesses are old copies of their disks. No disk can
-    /// show that it is not one.
+    /// Yes, unless more than so many of the witnesses are old copies of their disks, which cannot
+    /// be detected.
     Proven {
-        /// The witnesses beyond those that are needed.
+        /// How many more witnesses there are than are needed.
         old_disks_tolerated: usize,
     },
     /// Any entry after [`Report::committed`] that is not in the kept log may have been
@@ -63,9 +63,9 @@ pub enum Verdict {
 /// What one disk holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DiskReport {
-    /// Whose it is.
+    /// The replica that the disk belongs to.
     pub replica: ReplicaId,
-    /// What its superblock is worth.
+    /// How much its superblock shows about what the replica acknowledged.
     pub superblock: SuperblockStatus,
     /// The latest view whose log it installed, if it has a superblock.
     pub log_view: View,
@@ -77,7 +77,7 @@ pub struct DiskReport {
     pub dropped: Dropped,
 }
 
-/// How far a disk's superblock can vouch for what its replica acknowledged.
+/// How much a disk's superblock shows about what its replica acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SuperblockStatus {
     /// It says exactly how far the log went.
@@ -88,7 +88,7 @@ pub enum SuperblockStatus {
     Empty,
     /// The disk was formatted, and has never installed a view of this ledger.
     Unused,
-    /// There is none.
+    /// The disk has no superblock.
     Missing,
 }
 

@@ -1,6 +1,6 @@
-//! Reading one stopped disk. A [`Survey`] holds all that a plan needs to know of it, and is small
-//! enough to carry to another machine: the superblock, and a row for each log block beyond the
-//! commit point.
+//! Reads one stopped disk for `mendlog recover`. A [`Survey`] holds everything that a plan needs to
+//! know, and is small enough to carry to another machine: the superblock, and a row for each log
+//! block beyond the commit point.
 //!
 //! The log is scanned whatever the superblock says, since the superblock may be lost or older than
 //! the log.
@@ -27,7 +27,7 @@ use crate::superblock::{
 use crate::walk::{last_block, walk_back};
 use crate::{Cluster, Founding, OpenError};
 
-/// Begins a survey's bytes.
+/// The first bytes of a survey file.
 const MAGIC: &[u8] = b"mendlog survey\n";
 
 /// Log blocks in one read, which is a megabyte.
@@ -36,20 +36,20 @@ const STRIDE: u64 = 256;
 /// The most damaged blocks whose bytes a survey carries for splicing, which makes it 16 MiB.
 const MAX_DAMAGED_COPIES: usize = 4096;
 
-/// Enough for the tree of a manifest.
+/// The size of the block cache, which is enough for a manifest's Merkle tree.
 const CACHE_BLOCKS: usize = 16;
 
-/// What the operator says a disk is. It is checked against the superblock if there is one, and
-/// believed otherwise.
+/// Which replica of which cluster the operator says that a disk belongs to. It is checked against
+/// the superblock if there is one, and trusted otherwise.
 #[derive(Clone, Debug)]
 pub struct Assignment {
     /// The cluster that it belongs to.
     pub cluster: Cluster,
     /// The replica that runs on it.
     pub replica: ReplicaId,
-    /// Anything that tells this directory from another without a superblock, and from itself after
-    /// a later wipe. Empty directories look alike, so without it a plan could be applied to one
-    /// again long afterwards.
+    /// Any value that distinguishes this directory from others without a superblock, and from
+    /// itself after a later wipe. Empty directories look alike, so without it an old plan could be
+    /// applied to one again.
     pub label: u64,
 }
 
@@ -68,24 +68,24 @@ pub struct Survey {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Evidence {
     pub metadata: Metadata,
-    /// The blocks before the commit point that it appears to hold. History is judged by the names
-    /// of its files.
+    /// The blocks before the commit point that the disk appears to hold. For history, only the
+    /// names of the files are checked.
     pub held: Vec<Range<u64>>,
     /// The intact blocks from the commit point on, in order. They need not form one chain.
     pub links: Vec<Link>,
-    /// The damaged ones.
+    /// The damaged blocks from the commit point on.
     pub damaged: Vec<DamagedBlock>,
 }
 
 /// What a disk says apart from its log. Applying a plan changes this and nothing else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Metadata {
-    /// As a start would find it.
+    /// The state that a start would find.
     pub state: State,
     pub has_superblock: bool,
-    /// The superblock's number, which every start raises.
+    /// The superblock's sequence number, which every start raises.
     pub sequence: u64,
-    /// From the superblock, or else from the log's blocks.
+    /// The ledger ID, from the superblock or else from the log's blocks.
     pub ledger: LedgerId,
     /// A checkpoint whose manifest is on the disk, and which a lost superblock may have named.
     pub found_checkpoint: Option<Checkpoint>,
@@ -94,8 +94,8 @@ pub(super) struct Metadata {
     /// If the superblock names no founding, the latest recovery that has left a file here. See
     /// [`Founding::generation`].
     pub marked_generation: u64,
-    /// Likewise, the highest view at the end of the log, which a checkpoint may keep out of the
-    /// scan.
+    /// If the superblock names no founding, the highest view at the end of the log. The scan could
+    /// miss it, since that starts at the checkpoint.
     pub logged_view: View,
     /// [`Assignment::label`], if there is no superblock.
     pub label: u64,
@@ -104,7 +104,7 @@ pub(super) struct Metadata {
 /// An intact log block, without its entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Link {
-    /// Of a log that ends with this block.
+    /// The head of a log that ends with this block.
     pub head: Head,
     pub parent: Hash,
     pub first: Position,
@@ -118,7 +118,8 @@ pub(super) struct Link {
 pub(super) struct DamagedBlock {
     pub index: u64,
     pub unreadable: bool,
-    /// Empty if it is unreadable, or the survey has no room for it.
+    /// The block's raw bytes. They are left out if it is unreadable, or if the survey has no room
+    /// for them.
     pub bytes: Vec<u8>,
 }
 
@@ -279,6 +280,7 @@ impl Metadata {
         Ok(store)
     }
 
+    /// The founding that the superblock names, if any.
     pub fn founding(&self) -> Option<Founding> {
         self.state.critical.membership.founding()
     }
@@ -289,8 +291,8 @@ impl Metadata {
             .map_or(self.state.hints.commit, |checkpoint| checkpoint.head)
     }
 
-    /// The name of a block before the commit point, unless the blocks that vouch for it are damaged
-    /// or missing.
+    /// The name of a block before the commit point, unless the blocks that hold its hash are
+    /// damaged or missing.
     pub fn committed_block(&self, store: &Store, index: u64) -> Option<BlockRef> {
         let commit = self.commit();
         let checkpoint = self.found_checkpoint.or(self.state.critical.checkpoint);
@@ -309,6 +311,7 @@ impl Metadata {
         segment.log_blocks(store, index..index + 1).ok()?.pop()
     }
 
+    /// How much the superblock shows about what the replica acknowledged.
     pub fn superblock_status(&self) -> SuperblockStatus {
         let hard_state = self.state.critical.hard_state;
         match self.state.critical.membership {
@@ -338,8 +341,8 @@ fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> 
     {
         return Ok(true);
     }
-    // Or the newest is the one that the plan was replacing. A first record goes to the spare file
-    // first.
+    // Or the newest superblock is the one that the plan was replacing. A disk's first superblock
+    // goes to the spare file first.
     let sequence = reading.newest.as_ref().map_or(0, |copy| copy.sequence);
     if sequence == 0
         && reading
@@ -389,7 +392,8 @@ impl Evidence {
             store.disk().check_access(file)?;
             for first in (start.max(history_end)..end).step_by(STRIDE as usize) {
                 let found = store.survey(Address::Log(first), STRIDE.min(end - first) as usize);
-                // So many bad sectors in a row are more likely a disk that is out of reach.
+                // So many bad sectors in a row more likely mean that the whole disk is
+                // disconnected.
                 let unreadable = found
                     .iter()
                     .filter(|block| matches!(block, Err(Flaw::Unreadable)))
@@ -487,6 +491,7 @@ fn unfetched_history(store: &Store, state: &State) -> Range<u64> {
 }
 
 impl Link {
+    /// Summarizes an intact block.
     pub fn of(block: &LogBlock) -> Self {
         Self {
             head: block.head(),
@@ -497,6 +502,7 @@ impl Link {
         }
     }
 
+    /// The block's index in the log.
     pub fn index(&self) -> u64 {
         self.head.blocks.saturating_sub(1)
     }
@@ -513,8 +519,8 @@ pub(super) struct Backup {
 }
 
 impl Backup {
-    /// The backup of the plan that wrote this record, if the replica has installed no view and
-    /// added nothing since.
+    /// The backup made by the plan that wrote this superblock, if the replica has installed no view
+    /// and logged nothing since.
     pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<Self>> {
         let Some(founding) = state.critical.membership.founding() else {
             return Ok(None);
@@ -527,7 +533,7 @@ impl Backup {
         Ok(backup.filter(|backup| backup.head == state.head))
     }
 
-    /// `None` if it is absent or damaged. A power cut may have left its sector unreadable.
+    /// Reads a backup. Returns `None` if it is absent or damaged, as it may be after a power cut.
     pub fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
         disk.check_access(file)?;
         let block = disk
@@ -540,6 +546,7 @@ impl Backup {
         Ok(intact.and_then(|(_, mut body)| Self::deserialize(&mut body).ok()))
     }
 
+    /// Writes the backup's first block, without flushing it.
     pub fn write(&self, disk: &dyn Disk, file: FileName) -> io::Result<()> {
         let mut body = borsh::to_vec(self)?;
         body.resize(BLOCK_SIZE - Hash::SIZE, 0);

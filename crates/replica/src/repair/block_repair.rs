@@ -1,4 +1,5 @@
-//! One wanted block, and its way through a round.
+//! The state of the search for one block, as it goes through the steps that the parent module
+//! describes.
 
 use bytes::Bytes;
 use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
@@ -10,23 +11,26 @@ use crate::Event;
 use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS};
 use crate::context::Context;
 
+/// Why a block is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Cause {
-    /// We had it, and it has gone bad.
+    /// This replica had the block, and it has been damaged.
     Damage,
-    /// We never had it. It is urgent if a read is waiting for it.
+    /// This replica has yet to fetch the block in a state transfer. It is urgent if a read is
+    /// waiting for it.
     Gap { urgent: bool },
-    /// It is in a log that we may lead from, and is kept in memory only.
+    /// The block is in the log that this replica has chosen as a candidate. It is kept only in
+    /// memory.
     Candidacy,
-    /// We never had it, and this boot of this peer has given it up for lost. We may reach a holder
-    /// that the peer cannot, so we search for one round, and send the peer what we find. It is kept
-    /// in memory only.
+    /// This process of this peer has lost the block. This replica may reach a holder that the peer
+    /// cannot, so it searches for one round and sends what it finds. The block is kept only in
+    /// memory.
     ForPeer(ReplicaId, BootId),
 }
 
 impl Cause {
-    /// Whether the block belongs on our own disk. Only such a block is written there, or can count
-    /// as lost.
+    /// Whether the block belongs on this replica's disk. Only such a block is written there, or can
+    /// count as lost.
     pub fn is_own(self) -> bool {
         matches!(self, Self::Damage | Self::Gap { .. })
     }
@@ -37,62 +41,78 @@ impl Cause {
     }
 }
 
+/// The search for one block.
 pub(super) struct BlockRepair {
     pub cause: Cause,
+    /// Whether something may be waiting for it.
     pub urgent: bool,
+    /// How many of the preceding log blocks to request with it.
     pub ancestors: u16,
     pub stage: Stage,
-    /// In this pass.
+    /// The peers that have been asked in the current phase.
     pub tried: ReplicaSet,
-    /// In this round.
+    /// The peers that have said in this round that they lack it.
     pub denied: ReplicaSet,
+    /// How many rounds have failed.
     pub rounds: u32,
-    /// Since when rounds have ended with a majority saying no, but some peer in touch saying
-    /// nothing.
+    /// Since when rounds have ended with a majority lacking the block, but some reachable peer not
+    /// answering.
     pub inconclusive_since: Option<Instant>,
     /// Since when no replica in reach has had it. A bucket that does not answer still might.
     pub lost_at: Option<Instant>,
     pub archive: ArchiveSearch,
+    /// The position of the first entry that no copy has intact, if known.
     pub first_lost: Option<Position>,
+    /// Whether it was rebuilt from damaged copies.
     pub spliced: bool,
-    /// In this try at splicing: how far back it looks, and what it has found.
+    /// How many preceding blocks the current attempt at splicing looks at.
     pub reach: u16,
     chain_splicer: Option<ChainSplicer>,
-    /// The blocks that it has tried to write, oldest first. After a failed flush its ancestors may
-    /// read back whole and yet not be on the disk, so every later try writes them all again.
+    /// The blocks that it has tried to write, oldest first. After a failed flush the ancestors may
+    /// read back intact without being on the disk, so every retry writes them all again.
     chain: Vec<Block>,
-    /// When it last had nothing to wait for from our own disk.
+    /// The last time that it was not waiting for the local disk.
     unhindered_at: Instant,
 }
 
+/// What peers are being asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RepairPhase {
     Intact,
     DamagedCopies,
 }
 
+/// The step that a search has reached.
 pub(super) enum Stage {
+    /// It is waiting to be sent to the next peer.
     ToAsk(RepairPhase),
-    /// With the number of the request.
+    /// It is waiting for the response to the request with this number.
     Asked(RepairPhase, u64),
     AwaitingArchive,
+    /// It is waiting for a job to reread the local disk.
     ToExamine,
+    /// That job is running.
     Examining,
+    /// The round has failed, and the next starts at this time.
     Resting(Instant),
+    /// The block has been found, and is being written.
     Writing,
+    /// The block and its ancestors have been found, and wait in memory to be collected.
     Had(Vec<Block>),
 }
 
-/// What our own disk has in and before a wanted block's place.
+/// What the local disk holds at a wanted block's address, and just before it.
 pub(crate) struct Examined {
     pub(super) block: BlockRef,
     intact: Option<Block>,
     damaged_copies: Vec<(u64, Bytes)>,
-    /// The position that follows the block before.
+    /// The position of the block's first entry, if the preceding block shows it.
     first: Option<Position>,
 }
 
 impl Examined {
+    /// Rereads a block. If it is still damaged, reads the damaged copies of it and of up to `reach`
+    /// blocks before it.
     pub(super) fn look(store: &Store, block: BlockRef, reach: u16) -> Self {
         let intact = store.read_each(&[block]).remove(0).ok();
         let mut examined = Self {
@@ -121,6 +141,7 @@ impl Examined {
 }
 
 impl BlockRepair {
+    /// A search that starts by asking for an intact copy.
     pub fn new(cause: Cause, ancestors: u16) -> Self {
         Self {
             cause,
@@ -142,24 +163,27 @@ impl BlockRepair {
         }
     }
 
+    /// Whether the block has yet to be found.
     pub fn is_open(&self) -> bool {
         !matches!(self.stage, Stage::Writing | Stage::Had(_))
     }
 
-    /// Whether a mute source peer may be passed over. Before a candidate sets a report aside, it
-    /// waits once for each.
+    /// Whether unresponsive peers may be skipped, as they may once a majority lacks the block. A
+    /// candidate still waits once for each before it sets a report aside.
     pub fn is_hurried(&self, cx: &Context) -> bool {
         let is_last_call = self.cause == Cause::Candidacy && self.rounds > 0;
         self.has_heard_enough(cx)
             && !(is_last_call && matches!(self.stage, Stage::ToAsk(RepairPhase::Intact)))
     }
 
+    /// Whether this replica and the peers that lack the block are a majority.
     fn has_heard_enough(&self, cx: &Context) -> bool {
         self.denied.len() + 1 >= cx.quorums.majority()
     }
 
-    /// Moves on from a pass in which nobody is left to ask, or from a rest that is over. The
-    /// `tardy` have used up, over other blocks, the patience that a derived one has.
+    /// Moves to the next step if no peer is left to ask, or if the pause is over. The `overdue`
+    /// peers have not answered for so long that a search for a table's block does not wait for
+    /// them.
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -173,8 +197,8 @@ impl BlockRepair {
         } else if self.lost_at.is_some()
             && cx.now - self.unhindered_at > cx.tuning.local_reread_timeout()
         {
-            // The cluster is halted on our word, so a disk that hangs must not keep us from asking
-            // again.
+            // Writes are halted until this block is found, so keep asking the peers even if the
+            // local disk hangs.
             (self.stage, self.reach) = (Stage::Resting(cx.now), 0);
         }
         if matches!(self.stage, Stage::Resting(until) if cx.now >= until) {
@@ -210,7 +234,8 @@ impl BlockRepair {
         self.lost_at.is_some() && self.archive.has_failed()
     }
 
-    /// Gives the blocks to write, if that was enough.
+    /// Takes the result of rereading the local disk. Returns the blocks to write, if that has
+    /// completed the search.
     pub fn on_examined(
         &mut self,
         cx: &Context,
@@ -226,8 +251,8 @@ impl BlockRepair {
             self.tried = cx.peers(); // Only entries can be spliced.
             return Vec::new();
         };
-        // At a start, the peer with an intact copy may be the last to come into touch. That costs
-        // one block, and splicing a block from each of the others, so give it a moment.
+        // Just after a start, the peer with an intact copy may not have connected yet. Wait briefly
+        // for it, since splicing costs a block from every peer.
         let settled = cx.started + cx.tuning.startup_splice_delay();
         if self.cause == Cause::Damage && self.tried != cx.peers() && cx.now < settled {
             self.stage = Stage::Resting(settled.min(cx.now + cx.tuning.heartbeat));
@@ -242,7 +267,8 @@ impl BlockRepair {
         self.add_damaged_copies(examined.damaged_copies)
     }
 
-    /// Gives the blocks to write, if that was enough.
+    /// Adds damaged copies and tries to splice them. Returns the blocks to write, if that
+    /// succeeded.
     pub fn add_damaged_copies(
         &mut self,
         damaged_copies: impl IntoIterator<Item = (u64, Bytes)>,
@@ -261,6 +287,8 @@ impl BlockRepair {
         self.take(blocks)
     }
 
+    /// The next depth to try, if splicing could be helped by looking at more of the preceding
+    /// blocks.
     fn further_reach(&self) -> Option<u16> {
         self.chain_splicer
             .as_ref()
@@ -268,8 +296,8 @@ impl BlockRepair {
         SPLICE_DEPTHS.into_iter().find(|&reach| reach > self.reach)
     }
 
-    /// Has the block, and perhaps its ancestors, newest first. Gives them back if they are to be
-    /// written.
+    /// Ends the search with the block and any ancestors, newest first. Returns the blocks to write
+    /// to the disk, if any.
     pub fn take(&mut self, mut blocks: Vec<Block>) -> Vec<Block> {
         self.reach = 0;
         self.chain_splicer = None;
@@ -286,6 +314,7 @@ impl BlockRepair {
         self.chain.clone()
     }
 
+    /// Adds fetched bytes to the counter for this search's cause.
     pub fn count_bytes(&self, cx: &mut Context, bytes: usize) {
         let counter = if self.cause == Cause::Damage {
             &mut cx.counters.repair_bytes
@@ -295,6 +324,7 @@ impl BlockRepair {
         *counter += bytes as u64;
     }
 
+    /// Ends a failed round, and declares the block lost if the evidence is enough.
     fn end_round(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
         let reached = self
             .chain_splicer
@@ -312,7 +342,8 @@ impl BlockRepair {
             cx.tuning.table_loss_timeout()
         };
         let heard_all = unheard.is_empty() || cx.now - since >= patience;
-        // At a start, peers come into touch one by one, and the last may be the one that has it.
+        // One round is not enough unless every peer has answered. After a start peers connect one
+        // by one, and the last may have the block.
         let lost = heard_enough && heard_all && (self.rounds > 1 || self.denied == cx.peers());
         if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);

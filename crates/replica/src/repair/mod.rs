@@ -40,50 +40,53 @@ use crate::message::{Blocks, Body};
 use crate::superblock::Loss;
 use crate::{Event, Lane};
 
+/// All the blocks that this replica is looking for, and its requests for them.
 #[derive(Default)]
 pub(crate) struct Repairer {
     wants: BTreeMap<BlockRef, BlockRepair>,
     asks: BlockRequests,
     archive: ArchiveFetcher,
     examining: usize,
-    /// When the wants must next be gone through, if nothing happens before.
+    /// When the repairs must next be advanced, unless a response arrives sooner.
     review_at: Instant,
     summary: Summary,
-    /// A peer has lost an entry, or this disk is full.
+    /// Whether a lost table cannot be recomputed, because a peer has lost a log entry or this disk
+    /// is full.
     cannot_recompute: bool,
-    /// A write has failed since nothing was last wanted, so a block that reads back whole may not
-    /// be on the disk.
+    /// Whether a write has failed since the last time that no repair was pending. A block that
+    /// reads back intact may then not be on the disk.
     has_failed_write: bool,
-    /// Blocks found damaged, whose surroundings deserve a look.
+    /// Newly found damage. The scrubber takes these, and checks the blocks around them.
     pub hits: Vec<Address>,
-    /// Each with the last step of a sweep that had begun by then.
+    /// The most recent repairs, each with the last step that had started when it finished.
     just_mended: VecDeque<(BlockRef, StepId)>,
 }
 
-/// A step's number among all that this replica has made.
+/// The sequence number of a job that reads the disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct StepId(u64);
 
 impl StepId {
-    /// Numbers a job that is about to read the disk, so that what it finds can be put in order with
-    /// repairs.
+    /// Numbers a job that is about to start, so that what it finds can be ordered against repairs.
     pub fn next(cx: &mut Context) -> Self {
         cx.steps += 1;
         Self(cx.steps)
     }
 }
 
-/// How things stood at the last review.
+/// The state of the repairs, as of the last time that they were advanced.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Summary {
+    /// How many blocks are damaged.
     pub damaged: u64,
     /// The first lost log block, and the position of its first lost entry.
     pub loss: Option<(Loss, Option<Position>)>,
     /// A log block that no replica in reach has, and that a bucket which is not answering may have.
     pub awaiting_archive: Option<BlockRef>,
-    /// A lost block that could be recomputed, and since when.
+    /// A lost block of a table, which can be recomputed from the log, and since when it has been
+    /// lost.
     pub lost_derived: Option<(BlockRef, Instant)>,
-    /// The block that a candidate last failed to get, with its first lost entry.
+    /// The last block that a candidate failed to fetch, and the position of its first lost entry.
     pub unobtainable: Option<(BlockRef, Option<Position>)>,
 }
 
@@ -95,8 +98,11 @@ impl Summary {
 }
 
 impl Repairer {
+    /// Starts looking for a block, unless that is already under way. For a log block, so many of
+    /// the preceding blocks (`ancestors`) are requested with it.
     pub fn want(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
-        // A search for a peer gives way to our own, which ends with the block on our disk.
+        // A search on behalf of a peer is replaced, since only this replica's own search writes the
+        // block to its disk.
         if let Some(want) = self
             .wants
             .get_mut(&damage.block)
@@ -104,7 +110,7 @@ impl Repairer {
         {
             want.urgent |= cause != Cause::Gap { urgent: false };
             if let (Cause::Gap { .. }, Cause::Damage) = (want.cause, cause) {
-                // It was fetched and then went bad, before the gap had closed.
+                // The state transfer had fetched the block, and it has since been damaged.
                 want.cause = cause;
                 cx.counters.found_damaged_blocks += 1;
                 cx.event(Event::Damaged(damage));
@@ -126,7 +132,8 @@ impl Repairer {
         cx.wake = cx.now;
     }
 
-    /// A block that was lost before a restart is lost until it has been found.
+    /// Resumes the search for a block that the superblock records as lost. It counts as lost until
+    /// it is found.
     pub fn remember(&mut self, cx: &mut Context, loss: Loss) {
         self.want(
             cx,
@@ -144,20 +151,18 @@ impl Repairer {
         self.summary.loss = Some((loss, None));
     }
 
-    /// A peer that has lost an entry is asking for these. Our own copies get a look, so that if
-    /// they are bad too we seek them as well: we may be in touch with a holder that the peer cannot
-    /// reach.
+    /// Has this replica's own copies checked, of blocks that a peer has lost. If they are damaged
+    /// too, this replica joins the search, and it may reach a holder that the peer cannot.
     pub fn look_into(&mut self, blocks: &[BlockRef]) {
         let unknown = blocks.iter().find(|block| !self.wants(block));
         self.hits.extend(unknown.map(|block| block.address));
     }
 
-    /// Searches for a block that a peer has given up for lost, and that is beyond our own commit
-    /// point.
+    /// Searches for a block that a peer has lost, and that is beyond this replica's commit point.
     ///
-    /// Without this, a primary that has lost a block could stay halted for good: the backups that
-    /// it reaches cannot pull the block from it, and the holder that they reach may not know that
-    /// it is committed.
+    /// Without this, a primary that has lost a block could stay halted for ever. The backups that
+    /// it reaches cannot pull the block from it, and the holder that they can reach may not know
+    /// that the block is committed.
     pub fn search_for_peer(
         &mut self,
         cx: &mut Context,
@@ -183,8 +188,7 @@ impl Repairer {
         }
     }
 
-    /// Sends peers the blocks that were found for them, and drops the searches whose round has
-    /// ended in vain.
+    /// Sends peers the blocks that were found for them, and drops the searches that failed.
     fn end_searches_for_peers(&mut self, cx: &mut Context) {
         self.wants.retain(|_, want| {
             let Cause::ForPeer(peer, asker) = want.cause else {
@@ -192,8 +196,8 @@ impl Repairer {
             };
             match &mut want.stage {
                 Stage::Had(found) => {
-                    // Requests are numbered from 1, so this answers none of them. The block is
-                    // taken for its hash.
+                    // Requests are numbered from 1, so this response closes none of them. The peer
+                    // accepts the block because of its hash.
                     let blocks = found.drain(..).take(1).collect();
                     let give = Blocks {
                         asker,
@@ -205,22 +209,23 @@ impl Repairer {
                     cx.send(peer, Body::Blocks(give));
                     false
                 }
-                // Kept until the rest is over, so that a peer that asks often cannot make us search
-                // more often.
+                // Keep a failed search until its pause is over, so that a peer that asks often
+                // cannot make this replica search more often.
                 Stage::Resting(until) => cx.now < *until,
                 _ => true,
             }
         });
     }
 
+    /// Whether this replica is still looking for a block for its own use.
     pub fn wants(&self, block: &BlockRef) -> bool {
         self.wants
             .get(block)
             .is_some_and(|want| !want.cause.is_for_peer())
     }
 
-    /// Whether a read of this block would still fail. Once a verified copy is in the cache it would
-    /// not, so a payment need not wait for the repair to be written and flushed.
+    /// Whether a read of this block would still fail. It would not once a verified copy is in the
+    /// cache, so a payment need not wait for the repair to be flushed.
     pub fn blocks_reads_of(&self, cx: &Context, block: &BlockRef) -> bool {
         let is_cached = |want: &BlockRepair| {
             matches!(want.stage, Stage::Writing) && cx.store.cached(*block).is_some()
@@ -228,13 +233,15 @@ impl Repairer {
         self.wants(block) && !self.wants.get(block).is_some_and(is_cached)
     }
 
-    /// Whether what a step says of a block is old news.
+    /// Whether a block was repaired after a step started, so that the step's report of damage is
+    /// out of date.
     pub fn has_mended_since(&self, block: BlockRef, step: StepId) -> bool {
         self.just_mended
             .iter()
             .any(|&(mended, last)| mended == block && step <= last)
     }
 
+    /// Whether a round has shown that no reachable replica has the block.
     pub fn is_lost(&self, block: &BlockRef) -> bool {
         self.wants
             .get(block)
@@ -248,18 +255,19 @@ impl Repairer {
             .is_some_and(BlockRepair::is_lost_everywhere)
     }
 
-    /// Lost, with no way to make it again. A derived block can be, given the whole log and some
-    /// room.
+    /// Whether a block is lost and cannot be recomputed either. Recomputing a table needs the whole
+    /// log and some free space.
     pub fn is_beyond_repair(&self, block: &BlockRef) -> bool {
         self.is_lost(block) && (self.summary.lacks_entries() || self.cannot_recompute)
     }
 
+    /// The counts and losses, for the status and the superblock.
     pub fn summary(&self) -> &Summary {
         &self.summary
     }
 
-    /// For a candidate, once everyone has had a chance: the block and its ancestors, or `None` if
-    /// it failed.
+    /// For a candidate: takes a block and its ancestors, newest first, once the search for it has
+    /// ended.
     pub fn collect(&mut self, block: &BlockRef) -> Option<Option<Vec<Block>>> {
         let Some(want) = self.wants.get_mut(block) else {
             return Some(None);
@@ -274,15 +282,18 @@ impl Repairer {
         Some(result)
     }
 
+    /// Forgets a candidate's failed fetch, once a view has started.
     pub fn forget_unobtainable(&mut self) {
         self.summary.unobtainable = None;
     }
 
+    /// Abandons the searches for which `keep` returns false.
     pub fn retain(&mut self, keep: impl Fn(&BlockRef, Cause) -> bool) {
         self.wants.retain(|block, want| keep(block, want.cause));
         self.summarize();
     }
 
+    /// Advances every repair: expires requests, rereads the local disk, and sends new requests.
     pub fn poll<'a>(
         &mut self,
         cx: &mut Context,
@@ -296,8 +307,8 @@ impl Repairer {
         self.review_at = cx.now + cx.tuning.heartbeat;
         cx.due(self.review_at);
         let buckets: Vec<_> = buckets.collect();
-        // A report may be set aside if nobody gives its block, so a candidate leaves nobody out on
-        // a mere hint.
+        // A candidate sets a voter's report aside if nobody supplies its blocks. So it also asks
+        // peers that are only reported to have disconnected.
         let is_standing = self
             .wants
             .values()
@@ -344,6 +355,7 @@ impl Repairer {
         self.summarize();
     }
 
+    /// Takes a peer's response, and writes the blocks that it completes.
     pub fn on_give(
         &mut self,
         cx: &mut Context,
@@ -413,6 +425,7 @@ impl Repairer {
         self.summarize();
     }
 
+    /// Takes the result of rereading a block from the local disk.
     pub fn on_examined(&mut self, cx: &mut Context, examined: Examined) {
         self.examining -= 1;
         self.review_at = cx.now;
@@ -427,6 +440,7 @@ impl Repairer {
         }
     }
 
+    /// Takes the result of writing repaired blocks. After a failure their repairs start again.
     pub fn on_written(&mut self, cx: &mut Context, blocks: &[BlockRef], result: io::Result<()>) {
         if let Err(error) = result {
             self.has_failed_write = true;
@@ -458,8 +472,8 @@ impl Repairer {
         self.summarize();
     }
 
-    /// The hash of the committed block before this one, if that is wanted too. It may be lost for
-    /// good.
+    /// The hash of the preceding committed block, if that is being repaired too. Splicing needs it,
+    /// since that block may never be found.
     fn wanted_before(&self, block: BlockRef) -> Option<Hash> {
         let Address::Log(index) = block.address else {
             return None;
@@ -476,8 +490,8 @@ impl Repairer {
         committed.next().map(|(name, _)| name.hash)
     }
 
-    /// These are all committed or derived blocks, so nothing else could be writing other bytes
-    /// there.
+    /// Writes blocks in place. They are all committed or derived, so nothing else can be writing
+    /// different bytes there.
     fn write(&self, cx: &mut Context, blocks: Vec<Block>) {
         if blocks.is_empty() {
             return;
@@ -495,8 +509,8 @@ impl Repairer {
         let is_repair = blocks.iter().any(is_damage);
         let after_failure = self.has_failed_write;
         if urgent {
-            // Into the cache, so that whoever is waiting can go on even if this sector never holds
-            // anything again.
+            // Put them in the cache, so that waiting readers can continue even if the sector is
+            // permanently bad.
             blocks.iter().for_each(|block| cx.store.unpin(block));
         }
         cx.run(

@@ -1,9 +1,11 @@
-//! Whom to ask for what. Each source peer has only a few requests outstanding, so a slow one holds
-//! up little, and repairs have places of their own, so they never wait behind a catch-up.
+//! Chooses which peer to ask for which blocks, and tracks the outstanding requests.
 //!
-//! A source peer whose disk hangs, or which cannot hear us, still gossips and so stays in touch.
-//! Once a majority has said no, nothing waits for such a *mute* source peer. It is asked all the
-//! same, and a late gift is taken.
+//! Each peer has only a few requests outstanding, so a slow one delays few blocks. Urgent requests
+//! have their own slots, so a repair never waits behind a state transfer.
+//!
+//! A peer whose disk hangs is still reachable, but the failure detector marks it *unresponsive*.
+//! Once a majority lacks a block, the search does not wait for such a peer. It is still asked, and
+//! a late response is accepted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,13 +22,15 @@ use crate::config::{
 use crate::context::Context;
 use crate::message::{Body, RequestBlocks};
 
+/// The outstanding requests for blocks, by number.
 #[derive(Default)]
 pub(super) struct BlockRequests {
     outstanding: BTreeMap<u64, Outstanding>,
+    /// The number of the newest request.
     numbered: u64,
 }
 
-/// Who there is to ask.
+/// The peers that can be asked, and what the failure detector says about them.
 #[derive(Clone, Copy)]
 pub(super) struct RepairPeers {
     pub in_touch: ReplicaSet,
@@ -44,14 +48,14 @@ struct Outstanding {
     until: Instant,
 }
 
-/// Wants that can share a request.
+/// What searches must have in common to share a request.
 #[derive(Clone, Copy, PartialEq)]
 struct Kind {
     pass: RepairPhase,
     urgent: bool,
     tried: ReplicaSet,
     ancestors: u16,
-    /// Whether it can do without a mute source peer's answer.
+    /// Whether unresponsive peers need not be waited for.
     hurried: bool,
 }
 
@@ -74,6 +78,7 @@ impl Kind {
         })
     }
 
+    /// The most blocks in one request.
     fn limit(self) -> usize {
         match self {
             Self { ancestors: 1.., .. } => 1,
@@ -82,9 +87,10 @@ impl Kind {
         }
     }
 
-    /// How long a source peer is given. It grows with each round, for the sake of slow links, and
-    /// because remains that come late are of no use. A derived block is of use however late, so
-    /// once a majority lacks it the wait stays short, and its loss is found out sooner.
+    /// How long a peer has to answer. The timeout grows with each round, for slow links, and
+    /// because damaged copies are useless if they arrive late. A table's block is useful however
+    /// late it comes, so once a majority lacks it the timeout stays short, and its loss is detected
+    /// sooner.
     fn timeout(self, cx: &Context, blocks: &[BlockRef], rounds: u32) -> Duration {
         let size = match blocks.len() {
             _ if self.ancestors > SMALL_RESPONSE_ANCESTORS => RequestSize::Large,
@@ -103,7 +109,8 @@ impl Kind {
 }
 
 impl BlockRequests {
-    /// Gives whether any want has passed over a source peer, and so may be able to move on at once.
+    /// Sends requests for the searches that are waiting to ask. Returns whether any skipped a peer,
+    /// and so may be able to continue at once.
     pub fn send(
         &mut self,
         cx: &mut Context,
@@ -143,7 +150,8 @@ impl BlockRequests {
         passed_over
     }
 
-    /// Whatever was asked for and is still wanted, the source peer does not have.
+    /// Closes a request that has been answered. The peer lacks whichever of its blocks are still
+    /// wanted.
     pub fn answered(
         &mut self,
         source_peer: ReplicaId,
@@ -159,8 +167,7 @@ impl BlockRequests {
         }
     }
 
-    /// A request whose source peer has fallen out of touch is probably lost, however long it was
-    /// given.
+    /// Closes the requests that have timed out, or whose peer has become unreachable.
     pub fn expire(
         &mut self,
         cx: &Context,
@@ -176,8 +183,8 @@ impl BlockRequests {
         }
     }
 
-    /// A long wait is for a slow source peer. A lost message must not cost as much, if the answer
-    /// is a small one.
+    /// Repeats urgent requests that have small responses, so that a lost message costs less than a
+    /// whole timeout.
     pub fn repeat(&mut self, cx: &mut Context) {
         for Outstanding {
             source_peer,
@@ -197,6 +204,7 @@ impl BlockRequests {
         }
     }
 
+    /// Removes a request, and lets its searches go on to the next peer.
     fn close(
         &mut self,
         number: u64,
@@ -219,8 +227,8 @@ impl BlockRequests {
         }
     }
 
-    /// The least busy of the lively backups, in turn; and only when they have all been tried, the
-    /// others.
+    /// Picks the peer to ask next: the least busy of the best class that has not been tried.
+    /// Responsive and punctual peers come first, and backups come before the primary.
     fn choose(&self, cx: &Context, kind: Kind, repair_peers: RepairPeers) -> Option<ReplicaId> {
         let RepairPeers {
             in_touch,
@@ -252,6 +260,7 @@ impl BlockRequests {
         free.min_by_key(|&peer| (self.load(peer, kind), cx.quorums.turn(last, peer)))
     }
 
+    /// How many requests of this urgency a peer has outstanding.
     fn load(&self, source_peer: ReplicaId, kind: Kind) -> usize {
         self.outstanding
             .values()

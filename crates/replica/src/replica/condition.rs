@@ -1,4 +1,5 @@
-//! How this replica is: what it tells its peers and its operator, and what it does about it.
+//! The replica's own condition: its status, its alarms and gossip, and the decisions that follow
+//! from them, such as halting writes or resigning.
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use crate::message::{Alarms, Gossip};
 use crate::{Event, FlowStatus, MemoryStatus, Rejection, Role, Status};
 
 impl Replica {
+    /// A snapshot of the replica's condition, for operators.
     pub fn status(&self) -> Status {
         let checkpoints = &self.applier.checkpoints;
         let ledger = checkpoints
@@ -101,6 +103,7 @@ impl Replica {
         }
     }
 
+    /// Updates the alarms and the halt, and sends gossip if it is due.
     pub(super) fn poll_condition(&mut self) {
         self.health.poll(&mut self.cx);
         let durable = self.superblock_writer.durable().head;
@@ -123,13 +126,14 @@ impl Replica {
         let cx = &self.cx;
         let full = self.health.is_full(cx);
         self.alarms = Alarms {
-            // One that is cut off cannot know that nobody has it.
+            // A replica that is cut off cannot know that no other has the block.
             lost: self.repairer.summary().loss.is_some() && self.peers.detector.has_majority(cx),
             awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
                 && self.peers.detector.has_majority(cx),
             archive_lost: self.archiver.loss().is_some(),
             full,
-            // Peers wait for a replica that says this, so one that cannot get on with it must not.
+            // Peers wait for a replica that says that it is recomputing, so one that is making no
+            // progress must not say so.
             recomputing: self.applier.is_recomputing()
                 && !self.applier.is_stuck(cx)
                 && !self.health.must_not_grow(cx),
@@ -142,7 +146,7 @@ impl Replica {
             loading: self.applier.is_loading(cx),
         };
         if !self.awaited_loaders().is_empty() {
-            // No view is overdue yet.
+            // Waiting for replicas to load is normal, so it does not count as time without a view.
             self.active_since = cx.now;
         }
         self.halt = self.reason_to_halt();
@@ -230,7 +234,7 @@ impl Replica {
         );
     }
 
-    /// The decisions that can wait for the next gossip.
+    /// Makes the decisions that are needed only once in each gossip period.
     fn take_stock(&mut self) {
         self.adjust_extra_timeout();
         self.prune();
@@ -266,8 +270,8 @@ impl Replica {
                     situation,
                 )
             });
-        // Books that still answer most reads are not put away when there is no room to make new
-        // ones.
+        // Do not close a state machine that still answers most reads, if there is no room to
+        // recompute its tables.
         let has_room = !self.alarms.full || !has_open_state_machine;
         let can_be_done = |recovery_action: &RecoveryAction| {
             recovery_action.head().blocks <= held.blocks

@@ -1,15 +1,15 @@
-//! Finding peers of this founding whose committed log differs from ours (rule 17).
+//! Detects peers of the same founding whose committed log has forked from this replica's (rule 17).
 //!
-//! The protocol never commits two entries at one position, but an operator can: copies of a
-//! cluster's disks that are started elsewhere have the same founding and a log of their own. Blocks
-//! are chained, so one hash at one index compares the whole of two logs up to there.
+//! The protocol never commits two entries at one position, but an operator can cause that: copies
+//! of a cluster's disks that are started elsewhere have the same founding and grow their own log.
+//! Blocks are chained by hash, so comparing one block compares both logs up to there.
 //!
-//! Many messages name their sender's commit point. Whichever replica has the longer committed log
-//! looks up its own hash at that index, and sends it back if the other needs it. A peer that
-//! differs is ignored. A replica that differs from so many that it could never be in a majority
-//! stops.
+//! Many messages carry their sender's commit point. The replica with the longer committed log looks
+//! up its own hash at that index, and sends it back if the other needs it. A peer that differs is
+//! ignored. A replica that differs from so many peers that it could never be in a majority stops.
 //!
-//! This takes a moment, so safety does not rest on it alone: see `Ancestry` in [`log`](crate::log).
+//! Detection takes a moment, so safety does not depend on it alone: see `Ancestry` in
+//! [`log`](crate::log).
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BlockRef, Store};
@@ -24,13 +24,13 @@ use crate::message::{Body, CommitHash, Gossip};
 use crate::walk::last_block;
 use crate::{Event, Lane, StopReason};
 
-/// One block of a peer's committed log, to be compared with ours.
+/// One block of a peer's committed log, to be compared with the local log.
 #[derive(Clone, Copy)]
 pub(crate) struct Comparison {
     peer: ReplicaId,
     theirs: BlockRef,
     source: Source,
-    /// Whether our hash was sought in the archive.
+    /// Whether the local hash was looked up in the archive.
     is_pruned: bool,
 }
 
@@ -45,40 +45,41 @@ impl Comparison {
     }
 }
 
-/// How a peer's block came to be known.
+/// Where the name of a peer's block came from.
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
-    /// It is the commit point in a message of the protocol. These are too many to read history for.
+    /// The commit point in a protocol message. These are too frequent to read history for.
     Protocol,
-    /// It is the commit point in its promise to this replica, which is a candidate.
+    /// The commit point in the peer's `DoViewChange` to this replica.
     Promise,
-    /// It is the commit point in its gossip. If it holds us for diverged, it `needs_reply` to learn
-    /// otherwise.
+    /// The commit point in its gossip. If the peer believes that this replica has forked, it
+    /// `needs_reply` to learn otherwise.
     Gossip { needs_reply: bool },
-    /// It is the reply of this boot of the peer to our gossip.
+    /// A `CommitHash` from this process of the peer, in reply to this replica's gossip.
     Reply(BootId),
 }
 
-/// What a peer has lately replied about our commit point.
+/// What a peer has recently replied about this replica's commit point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Agreement {
-    /// Its log includes it.
+    /// The peer's log includes that commit point.
     Includes,
-    /// It cannot tell.
+    /// The peer cannot tell, because that part of its history is missing or damaged.
     Unknown,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    /// The lowest index at which its committed log has been seen to differ, and when it last was.
+    /// The lowest block index at which its committed log has been seen to differ, and when that was
+    /// last seen.
     differs: Option<(u64, Instant)>,
     agreement: Option<(Agreement, BootId, Instant)>,
-    /// Whether a job is reading our history for it.
+    /// Whether a job is reading local history to compare with it.
     looking_up: bool,
-    /// Whether one is reading the archive for it, which may take long and must not hold up the
-    /// other.
+    /// Whether a job is reading the archive to compare with it. That may be slow, and must not
+    /// delay local look-ups.
     looking_up_pruned: bool,
-    /// The last block of a promise that history has been read for.
+    /// The last commit point in a `DoViewChange` for which history has been read.
     looked_up: Option<BlockRef>,
 }
 
@@ -88,17 +89,17 @@ pub(crate) struct Divergence {
     peers: [Peer; ReplicaId::LIMIT as usize],
 }
 
-/// Where the hashes of our own committed log are.
+/// The places where the hashes of the local committed log can be found.
 #[derive(Clone, Copy)]
 pub(crate) struct OwnLog<'a> {
     pub log: &'a Log,
     pub checkpoints: &'a CheckpointSet,
-    /// For pruned history, while the archive is in reach.
+    /// The archive, for pruned history, if it is reachable.
     pub archive: Option<&'a Store>,
 }
 
 impl Divergence {
-    /// The peers whose committed log differs from ours. Their messages are not acted on.
+    /// The peers whose committed log differs from this replica's. Their messages are ignored.
     pub fn peers(&self, cx: &Context) -> ReplicaSet {
         cx.peers()
             .iter()
@@ -106,19 +107,19 @@ impl Divergence {
             .collect()
     }
 
-    /// Whether a peer's committed log differs from ours.
+    /// Whether a peer's committed log differs from this replica's.
     pub fn has_diverged(&self, peer: ReplicaId) -> bool {
         self.peers[peer.index()].differs.is_some()
     }
 
-    /// What this boot of a peer has lately said of our commit point. It replies only while that is
-    /// in its history.
+    /// What this process of a peer has recently said about this replica's commit point. A peer
+    /// replies only if that point is before its own checkpoint.
     pub fn agreement(&self, cx: &Context, peer: ReplicaId, boot: BootId) -> Option<Agreement> {
         let (agreement, said_by, at) = self.peers[peer.index()].agreement?;
         (said_by == boot && is_recent(cx, at)).then_some(agreement)
     }
 
-    /// Compares whatever a message shows of its sender's committed log.
+    /// Compares whatever a message shows of its sender's committed log with the local log.
     pub fn observe(&mut self, cx: &mut Context, from: ReplicaId, body: &Body, own: OwnLog) {
         let (theirs, source) = match *body {
             Body::Gossip(ref gossip) => return self.on_gossip(cx, from, gossip, own),
@@ -147,8 +148,8 @@ impl Divergence {
         self.compare(cx, Comparison::new(from, theirs, source), own);
     }
 
-    /// Compares the commit point in a peer's promise with our own committed log. False while the
-    /// hash that it needs is still being read.
+    /// Compares a voter's commit point with the local committed log. Returns false while the local
+    /// hash is still being read.
     pub fn compare_promise(
         &mut self,
         cx: &mut Context,
@@ -161,8 +162,7 @@ impl Divergence {
             || self.compare(cx, Comparison::new(peer, theirs, Source::Promise), own)
     }
 
-    /// Takes the result of the job that read our history. `ours` is `None` if that could not be
-    /// read.
+    /// Takes the result of a job that read history. `ours` is `None` if the hash could not be read.
     pub fn on_looked_up(
         &mut self,
         cx: &mut Context,
@@ -181,15 +181,15 @@ impl Divergence {
         if let Some(ours) = ours {
             self.conclude(cx, comparison, ours);
         }
-        // A peer that is so far behind may want to take our checkpoint, and must know first that it
-        // leads there.
+        // A peer this far behind may want to adopt this replica's checkpoint, and must first know
+        // that the checkpoint extends its own log.
         if let Source::Gossip { .. } = comparison.source {
             reply(cx, comparison, ours);
         }
     }
 
-    /// Gives a reason if every majority has a replica that has lately been seen to differ from this
-    /// one.
+    /// Returns a reason to stop if every majority includes a peer whose log has recently been seen
+    /// to differ.
     pub fn reason_to_stop(&self, cx: &Context) -> Option<StopReason> {
         let lately = |peer: &ReplicaId| {
             self.peers[peer.index()]
@@ -207,7 +207,7 @@ impl Divergence {
     }
 
     fn on_gossip(&mut self, cx: &mut Context, from: ReplicaId, gossip: &Gossip, own: OwnLog) {
-        // Its commit point has gone back, so it has been given another disk.
+        // If the peer's commit point is now before the fork, it has been given another disk.
         self.peers[from.index()]
             .differs
             .take_if(|(index, _)| gossip.commit.blocks <= *index);
@@ -221,7 +221,7 @@ impl Divergence {
         );
     }
 
-    /// Gives whether all has been done that can be.
+    /// Compares one block. Returns false if the local hash is not available yet.
     fn compare(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) -> bool {
         let Comparison {
             peer,
@@ -271,9 +271,8 @@ impl Divergence {
         false
     }
 
-    /// A peer that is so far behind must take a checkpoint. It is told whether that leads on from
-    /// its own log if the archive can say so, and otherwise that we cannot tell. No view change
-    /// waits for this.
+    /// Compares a block that has been pruned locally, by reading the archive. If that fails, the
+    /// peer is told that this replica cannot tell. A view change never waits for this.
     fn compare_pruned(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) {
         let Source::Gossip { .. } = comparison.source else {
             return;

@@ -1,4 +1,5 @@
-//! What comes in from the world, and which part it goes to.
+//! The replica's inputs, which are calls, messages and finished jobs, and the module that each is
+//! routed to.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +19,8 @@ use crate::repair::StepId;
 use crate::{Call, CallToken, Done, Message, Now, Reply, StopReason};
 
 impl Replica {
+    /// Takes a client's call. Its reply will be an [`Effect::Reply`](crate::Effect::Reply) with the
+    /// same token.
     pub fn call(&mut self, now: Now, token: CallToken, call: Call) {
         self.tick(now);
         if let Some(call) = self.defer(token, call) {
@@ -25,13 +28,13 @@ impl Replica {
         }
     }
 
-    /// Says that the callers of these reads have gone. Those that have not begun are refused at
-    /// their turn instead of being run. It takes a pass over all open calls, so gather the tickets
-    /// for a while.
+    /// Reports that the callers of these reads have gone. Reads that have not started will be
+    /// rejected instead of run. This scans all open calls, so report many at a time.
     pub fn cancel_reads(&mut self, tokens: &BTreeSet<CallToken>) {
         self.frontend.cancel(tokens);
     }
 
+    /// Passes a call to the module that answers it.
     pub(super) fn dispatch(&mut self, token: CallToken, call: Call) {
         let cx = &mut self.cx;
         match call {
@@ -57,7 +60,8 @@ impl Replica {
         }
     }
 
-    /// `from` is who the connection was found to be from.
+    /// Takes a message from a peer. The host must have authenticated the connection as that of
+    /// `from`.
     pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
         self.tick(now);
         if self.cx.peers().contains(from) && self.accepts(from, &message) {
@@ -66,6 +70,7 @@ impl Replica {
         }
     }
 
+    /// Takes the result of a job or a write.
     pub fn finish(&mut self, now: Now, done: Done) {
         self.tick(now);
         if self.stopped.is_some() && !matches!(done.0, Finished::HashLookedUp(..)) {
@@ -171,7 +176,8 @@ impl Replica {
         }
     }
 
-    /// A hint that a peer's live connection has closed, which saves waiting for a timeout.
+    /// Reports that a peer's connection has closed. It is only a hint, which saves waiting for a
+    /// timeout.
     pub fn disconnected(&mut self, now: Now, peer: ReplicaId) {
         self.tick(now);
         if self.cx.peers().contains(peer) {
@@ -180,7 +186,7 @@ impl Replica {
         }
     }
 
-    /// Before a stop: gives up being primary, and stands no more.
+    /// Prepares for a clean shutdown: resigns as primary, and never campaigns again.
     pub fn retire(&mut self, now: Now) {
         self.tick(now);
         self.retiring = true;
@@ -190,13 +196,15 @@ impl Replica {
         }
     }
 
-    /// Whether, after `retire`, another replica leads if any can, and no call is waiting here.
+    /// Whether it is safe to exit after [`retire`](Self::retire): no call is waiting here, and
+    /// another replica leads if any can.
     pub fn has_retired(&self) -> bool {
         let succeeded =
             self.node.active_view().is_some() || !self.peers.detector.has_majority(&self.cx);
         self.retiring && succeeded && self.frontend.is_empty()
     }
 
+    /// Delivers the messages that this replica has sent to itself.
     pub(super) fn deliver_loopback(&mut self) {
         while let Some(body) = self.cx.loopback.pop_front() {
             self.deliver(self.cx.me, body);
@@ -211,7 +219,8 @@ impl Replica {
             None
         };
         match body {
-            // Rule 17: an ack of another log of the same length is no ack.
+            // Acks are counted by length, so drop one whose hash shows that it is of another log
+            // (rule 17).
             Body::Protocol(message)
                 if message.ack().is_some_and(|ack| self.log.contradicts(ack)) => {}
             Body::Protocol(message) => {
@@ -288,9 +297,10 @@ impl Replica {
                 self.repairer
                     .on_give(cx, from, give, &mut self.peers.detector)
             }
-            // `accepts` has dealt with these.
+            // `accepts` has already handled these.
             Body::Announce(_) | Body::CommitHash(_) => {}
-            // From a stranger to the view, or for an earlier boot.
+            // These are from a replica that does not lead the view, for another view, or for an
+            // earlier process.
             Body::Answer { .. }
             | Body::BatchSlots { .. }
             | Body::Prepare { .. }
@@ -301,7 +311,8 @@ impl Replica {
         }
     }
 
-    /// With no sequencer here, the frontend will learn of the real primary, and send them there.
+    /// Queues forwarded writes. A replica that is not the primary drops them, and the frontend will
+    /// send them again to the real one.
     fn on_forward(&mut self, from: ReplicaId, frontend: BootId, requests: Vec<(CallId, Request)>) {
         let Some(sequencer) = &mut self.sequencer else {
             return;

@@ -1,5 +1,5 @@
-//! The replica itself: it routes each input to the part that it concerns, and polls the parts in
-//! turn.
+//! The [`Replica`], which owns every other module. It routes each input to the module concerned
+//! (`inputs`), and polls the modules in a fixed order (`Replica::poll_parts`).
 
 mod condition;
 mod divergence;
@@ -46,18 +46,22 @@ use crate::{
     Unavailability,
 };
 
+/// One replica of the cluster.
+///
+/// Pass it calls, messages and finished jobs with [`call`](Self::call), [`receive`](Self::receive)
+/// and [`finish`](Self::finish). Then call [`poll`](Self::poll), and carry out the effects.
 pub struct Replica {
     cx: Context,
     clocks: Clocks,
-    /// Set while the start is waiting to read its disk. All the other parts are then idle
-    /// stand-ins.
+    /// Set while the start is waiting for an unreadable disk. All the other modules are idle
+    /// placeholders until then.
     unreadable: Option<Unreadable>,
     founder: Founder,
     /// What `format` was given, which the superblock keeps.
     formatted_id_window: Option<IdWindow>,
     divergence: Divergence,
-    /// Scrubs and state hashes that were asked for during [standby](standby), and when each runs
-    /// out of time.
+    /// Scrubs and state hashes that were requested during [standby](standby), each with its
+    /// deadline.
     deferred: VecDeque<(Instant, CallToken, Call)>,
     stopped: Option<StopReason>,
     node: Node,
@@ -75,7 +79,7 @@ pub struct Replica {
     pruner: Pruner,
     budget: Budget,
     frontend: Frontend,
-    /// While this replica is the primary.
+    /// Present only while this replica is the primary.
     sequencer: Option<Sequencer>,
     queries: QueryScheduler,
     tail_reader: TailReader,
@@ -83,10 +87,11 @@ pub struct Replica {
     health: Health,
     fitness: Fitness,
     alarms: Alarms,
-    /// Why no write may be ordered, if none may.
+    /// Why writes are halted, if they are.
     halt: Option<Rejection>,
-    /// The working view, or the lack of one, as of the last poll; and since when that has been so.
+    /// The active view, or the lack of one, as of the last poll.
     active: Option<View>,
+    /// Since when `active` has had that value.
     active_since: Instant,
     retiring: bool,
     /// The commit point when the invariants were last checked.
@@ -94,9 +99,11 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Reads the superblock, briefly blocking, and writes nothing; all else happens in jobs. On a
-    /// blank disk it rebuilds from its peers, and on one that it cannot read it waits. `seed` must
-    /// be fresh randomness: it gives the boot ID.
+    /// Starts a replica on a disk. It blocks briefly to read the superblock, and does all other I/O
+    /// in jobs. On a blank disk the replica rebuilds from its peers, and on an unreadable one it
+    /// waits.
+    ///
+    /// `seed` must be freshly random, as it becomes the boot ID.
     pub fn open(
         config: Config,
         disk: Arc<dyn Disk>,
@@ -125,7 +132,7 @@ impl Replica {
         Ok(replica)
     }
 
-    /// Makes a replica that starts from what was found on its disk.
+    /// Builds a replica from what was found on its disk.
     fn boot(config: Config, disk: Arc<dyn Disk>, found: Recovered, seed: u64, now: Now) -> Self {
         let Config {
             cluster,
@@ -255,8 +262,8 @@ impl Replica {
         }
     }
 
-    /// Does all that can be done now. Call it after any number of the other methods, and again by
-    /// the time that it gives.
+    /// Does everything that can be done now, and appends the resulting effects. Call it after any
+    /// number of inputs, and again by the time that it returns.
     pub fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) -> Instant {
         self.tick(now);
         self.cx.wake = Instant(u64::MAX);
@@ -271,7 +278,8 @@ impl Replica {
     fn poll_parts(&mut self) {
         self.poll_archive();
         self.poll_mending();
-        // Before any ack, so that a primary hears of a lost entry no later than that it may commit.
+        // Gossip goes before any ack, so that a primary learns of a lost entry no later than it
+        // learns that it may commit.
         self.poll_condition();
         self.poll_log();
         self.steer();
@@ -280,12 +288,12 @@ impl Replica {
         self.poll_disk();
     }
 
-    /// The random number that tells this start of the replica from every other.
+    /// The random number that identifies this start of the replica.
     pub fn boot_id(&self) -> u64 {
         self.cx.boot.0
     }
 
-    /// The most that this replica knows to be committed, and holds.
+    /// The most that this replica holds and knows to be committed.
     pub fn committed(&self) -> Head {
         self.log.commit()
     }
@@ -335,21 +343,23 @@ impl Replica {
         self.block_server.poll(cx);
     }
 
-    /// Brings in the blocks that the office calls for.
+    /// On a backup, gets the primary's log: by accepting and pulling batches, or by starting a
+    /// state transfer.
     fn poll_log(&mut self) {
         let RoleInfo::Backup { view, goal, .. } = self.node.role_info() else {
             return;
         };
         self.log.hear_head(&mut self.cx, goal);
-        // A full disk takes only what little it needs to join the view, so that reads go on.
+        // A replica with a full disk takes only the few blocks that it needs to join the view, so
+        // that reads can continue.
         let joining = (1..=self.cx.tuning.window_blocks).contains(&self.log.short_of_start());
         if self.health.must_not_grow(&self.cx) && !joining {
             return;
         }
         let starved = self.puller.is_starved(&self.cx);
-        // Rule 17: a leap overwrites our log, so it must be to a log that includes ours. A peer
-        // that cannot tell whether its own does is believed only when there is no other way to
-        // catch up.
+        // A state transfer overwrites the local log, so the peer's log must extend it (rule 17). A
+        // peer that cannot tell whether it does is trusted only if there is no other way to catch
+        // up.
         let is_ours = |peer, gossip: &Gossip| {
             let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
             let includes_ours = self.log.commit() == Head::GENESIS
@@ -381,7 +391,7 @@ impl Replica {
         self.cx.wake = self.cx.now;
     }
 
-    /// Lets the protocol act, until it has seen the results of all that it has done.
+    /// Polls the protocol, and repeats that until it has seen the results of its own effects.
     fn steer(&mut self) {
         if self.fetch.as_ref().is_some_and(|fetch| {
             fetch.is_hung(
@@ -403,9 +413,9 @@ impl Replica {
         }
     }
 
-    /// Lets a candidate's fetch go on. Rule 17: the log that it ends with must include, by hash,
-    /// what each voter holds for committed. Up to our own commit point that is our log, and from
-    /// there on it is what has been fetched.
+    /// Advances a candidate's fetch. The chosen log must include every voter's commit point, by
+    /// hash (rule 17). That is checked against the local log up to this replica's commit point, and
+    /// against the fetched blocks after it.
     fn poll_fetch(&mut self) {
         let Some(fetch) = &mut self.fetch else { return };
         let own = OwnLog {
@@ -465,7 +475,8 @@ impl Replica {
         }
     }
 
-    /// Carries out the protocol's effects. True if that changed anything that it looks at.
+    /// Carries out the protocol's effects. Returns whether that changed anything that the protocol
+    /// reads.
     fn carry_out(&mut self) -> bool {
         let (mut changed, mut to_self) = (false, Vec::new());
         for effect in self.node.take_effects() {
@@ -522,8 +533,8 @@ impl Replica {
         changed
     }
 
-    /// Rule 9. A backup copies the view's log from its peers, and the primary from what it fetched
-    /// as a candidate.
+    /// Starts installing a view (rule 9). A backup copies the view's log from its peers, and the
+    /// primary from what it fetched as a candidate.
     fn begin_copy(&mut self, view: View, start: Head, installed: bool) {
         let (primary, cx) = (self.cx.quorums.owner(view), &mut self.cx);
         self.applier.drop_uncommitted(self.log.commit());
@@ -594,7 +605,7 @@ impl Replica {
         self.deliver_loopback();
     }
 
-    /// The reason to give for a call that cannot be answered at present.
+    /// The reason to give for a call that times out now.
     fn unavailability(&self) -> Unavailability {
         if self.node.active_view().is_some() {
             return if self.applier.applied().is_some() {
@@ -604,8 +615,8 @@ impl Replica {
             };
         }
         // Callers are sent elsewhere only if the replicas that this one cannot hear are enough to
-        // serve them. One that has just started, and so is not confirmed, has had no time to hear
-        // anyone.
+        // serve them. A replica that has just started, and so is not confirmed, has had no time to
+        // hear anyone.
         if self.node.is_confirmed() && self.peers.detector.is_cut_off(&self.cx) {
             Unavailability::CutOff
         } else {
@@ -613,7 +624,7 @@ impl Replica {
         }
     }
 
-    /// Seals what is waiting into batches, and sends them to the backups.
+    /// On the primary, seals queued writes into batches and sends them to the backups.
     fn lead(&mut self) {
         let has_archive_loss = self.sequencer.is_some() && self.archive_loss_halts();
         let (cx, Some(sequencer)) = (&mut self.cx, &mut self.sequencer) else {
@@ -677,7 +688,8 @@ impl Replica {
                 },
             )
         {
-            // To the backups first, as their flushes begin a hop later than ours.
+            // Send to the backups before writing locally, since their flushes start a network hop
+            // later.
             let audience = Audience {
                 all: self
                     .node
@@ -699,8 +711,8 @@ impl Replica {
 
     fn poll_background(&mut self) {
         let (cx, applier) = (&mut self.cx, &mut self.applier);
-        // History goes where our own log was, so a catch-up waits until the superblock has admitted
-        // the leap.
+        // A state transfer writes history over the old log, so it waits until the superblock
+        // records the skip to the checkpoint.
         let has_leapt = applier.checkpoints.gap.is_some()
             && self.superblock_writer.state().critical.truncations != self.log.truncations();
         if !self.health.must_not_grow(cx) && !has_leapt {
@@ -715,8 +727,8 @@ impl Replica {
             &self.log,
             &mut self.budget,
         );
-        // A scrub leaves out the gap, though some of it is on the disk by now, so it lets a
-        // catch-up end first.
+        // A requested scrub would skip the gap, although some of that is on the disk by now. So it
+        // waits for the state transfer to finish.
         let is_catching_up = applier.checkpoints.gap.is_some()
             && self.halt.is_none()
             && !self.alarms.full
@@ -736,8 +748,8 @@ impl Replica {
 
     fn poll_disk(&mut self) {
         let applied = self.applier.applied().map_or(0, |applied| applied.blocks);
-        // The superblock and the log take turns. The superblock goes first, as acknowledgments are
-        // waiting for it.
+        // The superblock and the log take turns on the disk. The superblock goes first, since acks
+        // are waiting for it.
         let wanted = self.wanted_superblock();
         self.superblock_writer
             .poll(&mut self.cx, wanted, self.log.activity());

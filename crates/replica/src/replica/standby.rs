@@ -1,9 +1,9 @@
 //! What a replica does before it may run, and after it has stopped for good.
 //!
-//! Every boot starts on standby, in which the replica only exchanges announcements. It stays there
-//! until it belongs to a founding and has reason to think that its peers do too (see
-//! [`founding`](crate::founding)). A disk of another founding therefore stops without having been
-//! written to.
+//! Every process starts on standby, in which it only exchanges announcements. It stays there until
+//! it belongs to a founding and has reason to think that its peers do too (see
+//! [`founder`](crate::cluster::founder)). A disk of another founding therefore stops without having
+//! been written to.
 
 use mendlog_base::ReplicaId;
 
@@ -17,7 +17,8 @@ use crate::{
 };
 
 impl Replica {
-    /// Gives whether the other parts of the replica may be polled.
+    /// Polls a replica that may be on standby or stopped. Returns whether it is running, so that
+    /// the other modules may be polled.
     pub(super) fn poll_standby(&mut self) -> bool {
         if let Some(unreadable) = &mut self.unreadable {
             unreadable.poll(&mut self.cx);
@@ -54,9 +55,9 @@ impl Replica {
         false
     }
 
-    /// Gives a call back if it can be dispatched now. The frontend can hold its own calls through
-    /// standby, but a scrub or a state hash has no deadline there, and would wait for ever on a
-    /// replica that never runs.
+    /// Returns the call if it can be dispatched now, and otherwise queues or rejects it. Only
+    /// scrubs and state hashes need queueing here: they have no deadline of their own, and would
+    /// wait for ever on a replica that never runs.
     pub(super) fn defer(&mut self, token: CallToken, call: Call) -> Option<Call> {
         if self.unreadable.is_some() {
             self.cx.effects.push(Effect::Reply(
@@ -74,9 +75,9 @@ impl Replica {
         None
     }
 
-    /// Notes who sent a message, and gives whether to act on it. Nothing is acted on that comes
-    /// from another founding, from a process that may not hear this replica, or from a peer that
-    /// has committed another log.
+    /// Records who sent a message, and returns whether to act on it. Messages are dropped if they
+    /// come from another founding, from a process that may not hear this replica, or from a peer
+    /// whose log has forked.
     pub(super) fn accepts(&mut self, from: ReplicaId, message: &Message) -> bool {
         if let Some(unreadable) = &mut self.unreadable {
             unreadable.observe(self.cx.now, from, message);
@@ -98,15 +99,16 @@ impl Replica {
         self.divergence
             .observe(&mut self.cx, from, &message.body, own);
         if self.divergence.has_diverged(from) {
-            // What it said before it was found out must not be used either.
+            // Marking the peer as unreachable also discards its earlier gossip.
             self.peers.detector.disconnected(from);
             return false;
         }
-        // A replica that has stopped still compares hashes, so that all its peers can report why.
+        // A stopped replica still compares hashes above, so that its peers can report why it
+        // stopped.
         self.stopped.is_none()
     }
 
-    /// Stops for good. Jobs that are under way run to their end, and their results are dropped.
+    /// Stops the replica for good. Running jobs finish, and their results are dropped.
     pub(super) fn stop(&mut self, reason: StopReason) {
         self.stopped = Some(reason);
         self.cx.event(Event::Stopped(reason));
@@ -115,7 +117,7 @@ impl Replica {
 
     fn poll_founder(&mut self) {
         if self.founder.is_running() {
-            // A foreign disk gets this far if it started while its peers were down.
+            // A disk of another founding can leave standby if it starts while its peers are down.
             let foreign = self.founder.reason_to_stop(&mut self.cx);
             if let Some(reason) = foreign.or_else(|| self.divergence.reason_to_stop(&self.cx)) {
                 self.stop(reason);
@@ -123,8 +125,8 @@ impl Replica {
             return;
         }
         let recorded = match self.superblock_writer.state().critical.membership {
-            // What a start reads may not have been flushed, and others found the cluster on the
-            // strength of this.
+            // A proposal read at the start may never have been flushed. It is not announced until
+            // it has been written again, since the peers found the cluster on the strength of it.
             Membership::Proposed(_) if !self.superblock_writer.has_booted() => Membership::None,
             recorded => recorded,
         };
@@ -137,7 +139,7 @@ impl Replica {
             Some(Decision::Stop(reason)) => return self.stop(reason),
             None => {}
         }
-        // A member writes nothing on standby, and nor does a replica that has agreed to nothing.
+        // On standby, only a replica that is joining a founding writes its superblock.
         if recorded.founding().is_none() && self.founder.membership() != Membership::None {
             let wanted = self.wanted_superblock();
             self.superblock_writer

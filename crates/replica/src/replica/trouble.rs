@@ -1,5 +1,5 @@
-//! Why writes are refused, in words that tell an operator what to do. `docs/operations.md` quotes
-//! them.
+//! Explains why writes are refused, in words that tell an operator what to do. `docs/operations.md`
+//! quotes them.
 
 use mendlog_base::{Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
@@ -17,6 +17,7 @@ const CLOSED: &str =
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 
 impl Replica {
+    /// The explanation for the status, or `None` if all is well.
     pub(super) fn trouble(&self) -> Option<String> {
         if let Some(reason) = self.stopped {
             return Some(format!(
@@ -101,7 +102,8 @@ impl Replica {
         })
     }
 
-    /// `None` too while an ordinary view change or cold start could still be under way.
+    /// Why no view is active. It is `None` while an ordinary view change or cold start could still
+    /// be under way.
     fn why_no_view(&self) -> Option<String> {
         let cx = &self.cx;
         if self.active.is_some() || cx.now - self.active_since < cx.tuning.normal_view_change() {
@@ -143,8 +145,8 @@ impl Replica {
         })
     }
 
-    /// If there is no view, but enough replicas for one: those that will stand once they have
-    /// loaded their state machine.
+    /// If no view is active although a majority is reachable: the replicas that will campaign once
+    /// they have loaded their state machines.
     pub(super) fn awaited_loaders(&self) -> ReplicaSet {
         if self.active.is_some() || !self.peers.detector.has_majority(&self.cx) {
             return ReplicaSet::NONE;
@@ -152,6 +154,7 @@ impl Replica {
         self.alarmed(|alarms| alarms.loading)
     }
 
+    /// The replicas, including this one, that have raised an alarm.
     pub(super) fn alarmed(&self, alarm: fn(&Alarms) -> bool) -> ReplicaSet {
         let peers = self
             .peers

@@ -1,16 +1,18 @@
 //! What a replica does while it cannot read its own superblock at a start.
 //!
-//! A failed read may be a bad sector, which only a write will mend. It may as well be a wrong
-//! owner, a lack of descriptors or a path to the disk that is down, and then a write would destroy
-//! an intact superblock. So the replica stays up, refuses calls, sends nothing, and reads the disk
-//! again until one of these holds:
+//! A failed read may be a bad sector, which only a write will fix. It may also be wrong
+//! permissions, a lack of file descriptors or a disconnected disk, and a write would then destroy
+//! an intact superblock. So the replica stays up, rejects calls, sends nothing, and keeps rereading
+//! the disk until one of these holds:
 //!
-//! - The failed reads no longer matter. It starts as usual.
-//! - They have gone on for [`UNREADABLE_TIMEOUT`], though the files open and the disk takes a
-//!   write. It then starts on what it can read. If that leaves it empty, its peers must also be a
-//!   trusted set without it (rule 3), so that the cluster never depends on a superblock that was
-//!   given up. If it is only unsure of its head, a peer whose log is at least as good as its own
-//!   could have been will do, since it counts beside that one (rule 14).
+//! - The failed reads no longer matter. It then starts as usual.
+//! - They have gone on for [`UNREADABLE_TIMEOUT`], although the files open and the disk accepts a
+//!   write. It then starts with what it can read.
+//!
+//! If the second case would leave it empty, it also waits until its peers could form a view without
+//! it (rule 3). So the cluster never depends on a superblock that was given up. If it would only be
+//! unsure of its head, one peer whose log is at least as good as its own could have been is enough
+//! (rule 14).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -32,9 +34,9 @@ use crate::{Config, Event, Lane, Message, Now, OpenError, StopReason};
 pub(super) struct Unreadable {
     config: Config,
     disk: Arc<dyn Disk>,
-    /// What the last attempt could not do.
+    /// Why the last attempt failed.
     cause: String,
-    /// For how long the files have opened, and some of their sectors have not been readable.
+    /// For how long the files have opened while some of their sectors were unreadable.
     bad_for: Duration,
     /// When the last attempt ended.
     attempted_at: Instant,
@@ -43,7 +45,7 @@ pub(super) struct Unreadable {
     peers: [Option<Peer>; ReplicaId::LIMIT as usize],
 }
 
-/// What a peer last said of itself.
+/// What a peer's last gossip said.
 #[derive(Clone, Copy)]
 struct Peer {
     trust_level: TrustLevel,
@@ -54,11 +56,12 @@ struct Peer {
 /// The result of one more attempt to read the disk.
 pub(crate) struct Attempt {
     found: Result<Recovered, OpenError>,
-    /// Whether patience had run out, and the disk took a write just before it was read.
+    /// Whether the timeout had passed, and the disk accepted a write just before it was read.
     is_final: bool,
 }
 
 impl Unreadable {
+    /// Starts waiting, after a first attempt has failed for this `cause`.
     pub fn new(cx: &mut Context, config: Config, disk: Arc<dyn Disk>, cause: String) -> Self {
         cx.event(Event::Unreadable(cause.clone()));
         let retry_at = Some(cx.now + UNREADABLE_RETRY_PERIOD);
@@ -89,7 +92,7 @@ impl Unreadable {
         });
     }
 
-    /// Notes how far a peer's word counts. No message is acted on otherwise.
+    /// Records the trust level in a peer's gossip. All other messages are ignored.
     pub fn observe(&mut self, now: Instant, from: ReplicaId, message: &Message) {
         if let Body::Gossip(gossip) = &message.body {
             self.peers[from.index()] = Some(Peer {
@@ -100,7 +103,7 @@ impl Unreadable {
         }
     }
 
-    /// For the status.
+    /// The explanation for the status.
     pub fn trouble(&self) -> String {
         format!(
             "this replica is waiting to read its own disk, and has changed nothing: {}; check the files' owner and \
@@ -109,8 +112,9 @@ impl Unreadable {
         )
     }
 
-    /// Whether a replica that started with this oath would count, or its peers could form a view
-    /// without it. The oath is soon written down, and stays however well the disk reads afterwards.
+    /// Whether a replica that started with this hard state would still count, or its peers could
+    /// form a view without it. The state is soon written to the superblock, and stays even if the
+    /// disk later becomes readable.
     fn can_afford(&self, cx: &Context, hard_state: HardState) -> bool {
         let in_touch = self
             .peers
@@ -129,7 +133,7 @@ impl Unreadable {
                 .trust(in_touch.map(|peer| peer.trust_level), true)
     }
 
-    /// Gives the state to start on, if the attempt has settled that.
+    /// Returns the state to start with, or `None` if the disk must be read again.
     fn conclude(
         &mut self,
         cx: &mut Context,
@@ -162,8 +166,8 @@ impl Unreadable {
 }
 
 impl Replica {
-    /// Starts in earnest if the disk has at last been read. No other job can be under way, as
-    /// nothing else is polled.
+    /// Takes the result of an attempt, and replaces the idle replica with a real one if it
+    /// succeeded. No other job can be running, since nothing else has been polled.
     pub(super) fn on_recovered(&mut self, now: Now, attempt: Attempt) {
         let Some(unreadable) = &mut self.unreadable else {
             return;

@@ -36,16 +36,17 @@ pub(super) struct Admission {
     large: Pool,
 }
 
-/// What became of writes that were waiting.
+/// What happened to the writes that were queued.
 #[derive(Default)]
 pub(super) struct Released {
-    /// Now in flight. Each must be forwarded, and [finished](Admission::finish) in the end.
+    /// These are now in flight. Each must be forwarded, and eventually
+    /// [finished](Admission::finish).
     pub admitted: Vec<Admitted>,
-    /// These have waited too long.
+    /// These have waited too long, and must be rejected.
     pub shed: Vec<CallId>,
 }
 
-/// A write's part of the limit.
+/// One write's share of the admission limit.
 #[derive(Clone, Copy)]
 pub(super) struct Admitted {
     pub call: CallId,
@@ -53,17 +54,17 @@ pub(super) struct Admitted {
     transfers: usize,
 }
 
-/// The requests of one [`Size`].
+/// The admission state for the requests of one [`Size`].
 #[derive(Default)]
 struct Pool {
     /// The banks that have anything in flight or waiting.
     flows: BTreeMap<Tenant, Flow>,
-    /// Those that have anything waiting.
+    /// The banks that have anything waiting.
     backlogged: Vec<Tenant>,
     in_flight: usize,
     waiting: usize,
     answered: RecentTotal,
-    /// Whether room has been freed since the backlogs were last looked at.
+    /// Whether room has been freed since the queues were last checked.
     has_freed: bool,
     /// No waiting request arrived before this.
     oldest: Instant,
@@ -137,8 +138,8 @@ impl Admission {
 }
 
 impl Pool {
-    /// Each answer raises the limit as well as freeing room, so it doubles in each round trip until
-    /// answers take a whole `admission_horizon`.
+    /// The most transfers that may be in flight. Each answer raises the limit as well as freeing
+    /// room, so it doubles with each round trip until answers take a whole `admission_horizon`.
     fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
         tuning.min_window_transfers + self.answered.get(now, tuning.admission_horizon())
     }

@@ -1,8 +1,8 @@
-//! Where the primary has put a frontend's writes, so that a frontend far from it can answer from
-//! its own state machine.
+//! Remembers where in each batch the primary has put this frontend's writes. A frontend far from
+//! the primary can then answer from its own state machine, a round trip sooner.
 //!
-//! A batch is known by its hash, so a placing can be late, lost or from a dead view and do no harm.
-//! The primary answers as well, a round trip later, and the first answer counts.
+//! A batch is identified by its hash, so a notice that is late, lost or from an old view does no
+//! harm. The primary answers as well, and the first answer is used.
 
 use std::collections::VecDeque;
 
@@ -12,14 +12,18 @@ use mendlog_state::{Receipt, RequestResult};
 use crate::config::MAX_TRACKED_BATCHES;
 use crate::message::{CallId, SlotList};
 
+/// The announced batches that have not been applied yet, oldest first.
 #[derive(Default)]
 pub(super) struct BatchSlots(VecDeque<(Head, SlotList)>);
 
 impl BatchSlots {
+    /// Whether no batch is awaited.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
+    /// Records a batch. It replaces any announced batches that are not before it, since those were
+    /// from an earlier view.
     pub fn add(&mut self, head: Head, places: SlotList) {
         while self
             .0
@@ -32,8 +36,8 @@ impl BatchSlots {
         self.0.push_back((head, places));
     }
 
-    /// The answers that a batch has brought. One that was a repeat is left for the primary to look
-    /// up.
+    /// The answers that an applied batch gives. A request that was a retry is left for the primary
+    /// to look up.
     pub fn conclude(&mut self, head: Head, verdicts: &[RequestResult]) -> Vec<(CallId, Receipt)> {
         let mut answers = Vec::new();
         while let Some((placed, places)) = self

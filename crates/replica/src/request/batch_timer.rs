@@ -20,26 +20,27 @@ use crate::Tuning;
 use crate::log::Log;
 use crate::superblock::SuperblockWriter;
 
-/// The padding is averaged over about this many batches. Even gaps make for shorter waits than
-/// uneven ones.
+/// The padding is averaged over about this many batches, because evenly spaced batches have shorter
+/// waits than uneven ones.
 const SMOOTHING: usize = 8;
 
-/// The log counts as stalled after so many times its usual write. A batch may first have to wait
-/// for a superblock.
+/// The log counts as stalled after this many times its usual write. The margin allows for a batch
+/// that must first wait for a superblock.
 const STALL_FACTOR: u32 = 3;
 
-/// What the primary's own disk is doing about the batches that have been sealed.
+/// How far the primary's own disk has got with the batches that have been sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DiskActivity {
-    /// They are all flushed, and so is a superblock of them.
+    /// They are all flushed, and recorded in a flushed superblock.
     Idle,
-    /// Some have yet to be flushed to the log, where a write has lately taken about this long.
+    /// Some have yet to be flushed to the log, whose writes have lately taken about this long.
     Appending(Duration),
     /// They are all in the log, but not yet in the superblock.
     Recording,
 }
 
 impl DiskActivity {
+    /// The current activity.
     pub fn of(log: &Log, superblock_writer: &SuperblockWriter) -> Self {
         if !log.is_idle() {
             Self::Appending(log.usual_write_time())
@@ -60,10 +61,12 @@ pub(super) struct BatchTimer {
 }
 
 impl BatchTimer {
+    /// When the next batch that is not full should be sealed.
     pub fn due_at(&self, tuning: &Tuning, disk: DiskActivity) -> Instant {
         self.sealed_at + self.gap(tuning, disk)
     }
 
+    /// Records a batch's time and padding.
     pub fn on_sealed(&mut self, now: Instant, batch: &Batch) {
         let used = batch
             .blocks()

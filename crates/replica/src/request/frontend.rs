@@ -1,6 +1,8 @@
-//! Every replica is a front frontend. It hides a fail-over from its clients by sending their writes
-//! again to each new primary, which is safe because a request runs at most once however often it is
-//! logged.
+//! The frontend holds the calls that clients have made to this replica. Every replica has one.
+//!
+//! It forwards writes to the primary, and sends them again to each new primary, which hides a
+//! failover from clients. That is safe because a request runs at most once, however often it is
+//! logged. Reads wait here for their read index.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -18,21 +20,24 @@ use crate::context::Context;
 use crate::message::{Body, CallId, SlotList};
 use crate::{CallToken, Effect, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
+/// The open calls at this replica.
 #[derive(Default)]
 pub(crate) struct Frontend {
-    /// From number `first` on, so also in order of their deadlines. `None` once answered.
+    /// The calls from number `first` on, which is also the order of their deadlines. An answered
+    /// call leaves a `None`.
     calls: VecDeque<Option<Open>>,
     first: u64,
     admission: Admission,
     batch_slots: BatchSlots,
-    /// Writes from this number on have not been offered to `admission`, which serves the view
-    /// `sent_in`.
+    /// Writes from this number on have not been offered to `admission` yet.
     unoffered: u64,
+    /// The view whose primary the writes in flight were sent to.
     sent_in: Option<View>,
     forward_at: Instant,
     resend_at: Instant,
-    /// Rule 12: first the primary says how far to apply, and then that much is applied.
+    /// Reads that are waiting for a read index (rule 12).
     ungranted: VecDeque<(ReadId, CallId, Lookup)>,
+    /// Reads that have one, and are waiting for it to be applied.
     unapplied: VecDeque<(Head, CallId, Lookup)>,
 }
 
@@ -40,19 +45,20 @@ struct Open {
     token: CallToken,
     deadline: Instant,
     write: Option<Write>,
-    /// Its caller has gone.
+    /// Whether the caller has gone.
     is_cancelled: bool,
 }
 
-/// A write that is for the primary.
+/// A write that must be forwarded to the primary.
 struct Write {
     request: Request,
-    /// Once it has been admitted in the present view: its part of the limit, and when it was last
-    /// sent.
+    /// Once it has been admitted in the current view: its share of the admission limit, and when it
+    /// was last sent.
     in_flight: Option<(Admitted, Instant)>,
 }
 
 impl Frontend {
+    /// Whether no call is open.
     pub fn is_empty(&self) -> bool {
         self.calls.is_empty()
     }
@@ -67,8 +73,8 @@ impl Frontend {
         self.admission.limit(cx.now, &cx.tuning)
     }
 
-    /// With `state_machine`, a retry of what they have already run is answered from them, and never
-    /// logged.
+    /// Opens a write. If the `state_machine` shows that the request has already run, it is not
+    /// forwarded. It is returned instead, so that the caller can look up its original answer.
     pub fn write(
         &mut self,
         cx: &mut Context,
@@ -88,6 +94,7 @@ impl Frontend {
         Some(Lookup::Retry(origin, request))
     }
 
+    /// Opens a read, and asks for a read index.
     pub fn read(
         &mut self,
         cx: &mut Context,
@@ -101,8 +108,8 @@ impl Frontend {
             .push_back((node.begin_read(), call, Lookup::Query(call, caller, query)));
     }
 
-    /// Marks calls whose callers have gone. They are not answered yet: a call stays charged to its
-    /// bank until its reply, and a read that is in a queue still holds its memory.
+    /// Marks calls whose callers have gone. They are not answered yet, because a call is charged to
+    /// its bank until its reply, and a queued read still holds its memory.
     pub fn cancel(&mut self, tokens: &BTreeSet<CallToken>) {
         for open in self.calls.iter_mut().flatten() {
             open.is_cancelled |= tokens.contains(&open.token);
@@ -119,7 +126,8 @@ impl Frontend {
             .is_some_and(|open| !open.is_cancelled)
     }
 
-    /// Does nothing if the call has been answered already.
+    /// Answers a call and frees its admission. It does nothing if the call has been answered
+    /// already.
     pub fn answer(&mut self, cx: &mut Context, call: CallId, reply: Result<Reply, Rejection>) {
         let Some(open) = self.slot(call).and_then(Option::take) else {
             return;
@@ -138,16 +146,18 @@ impl Frontend {
         }
     }
 
+    /// Records where the primary has put some of this frontend's writes.
     pub fn on_batch_slots(&mut self, head: Head, places: SlotList) {
         self.batch_slots.add(head, places);
     }
 
-    /// Whether it can answer some writes sooner than the primary will, if it is told what came of
-    /// them here.
+    /// Whether it needs the results of the batches that are applied here, to answer writes before
+    /// the primary does.
     pub fn expects_verdicts(&self) -> bool {
         !self.batch_slots.is_empty()
     }
 
+    /// Answers the writes whose places in these batches are known.
     pub fn on_applied(&mut self, cx: &mut Context, applied: &[Applied]) {
         for (head, verdicts) in applied {
             for (call, receipt) in self.batch_slots.conclude(*head, verdicts) {
@@ -157,9 +167,11 @@ impl Frontend {
         }
     }
 
-    /// Refuses the calls that are out of time, with the reason that writes are halted if it is to
-    /// blame. Otherwise the reason is `cause`. If that is [`Unavailability::CutOff`], or the
-    /// replica `has_stopped`, all calls are refused at once, so that their callers can try another.
+    /// Rejects the calls that have reached their deadline. The reason is the `halt`, if that is
+    /// what held them up, and otherwise `cause`.
+    ///
+    /// If this replica is cut off or `has_stopped`, it rejects all calls at once, so that their
+    /// callers can try another replica.
     pub fn expire(
         &mut self,
         cx: &mut Context,
@@ -191,8 +203,9 @@ impl Frontend {
         {}
     }
 
-    /// Sends writes to the primary of this view, a few times in each batch's time. Those that wait
-    /// too long for admission are refused, with the reason that writes are halted if there is one.
+    /// Forwards admitted writes to this view's primary, and repeats those that seem lost. Writes
+    /// that wait too long for admission are rejected as overloaded, or with the `halt` if there is
+    /// one.
     pub fn forward(&mut self, cx: &mut Context, view: View, halt: Option<Rejection>) {
         if self.sent_in.replace(view) != Some(view) {
             self.restart_admission();
@@ -211,14 +224,15 @@ impl Frontend {
             self.forward_at = cx.now + cx.tuning.forward_interval();
             send(cx, view, outgoing);
         }
-        // More calls are likely by then. With a poll already due, the server need not wake this
-        // thread for each.
+        // More calls will probably arrive by then. With a poll already scheduled, the server need
+        // not wake this thread for each of them.
         if cx.quorums.owner(view) != cx.me && cx.now < self.forward_at {
             cx.wake_by(Some(self.forward_at));
         }
     }
 
-    /// `applied` is `None` while this replica may not answer from its own state.
+    /// Takes the next read whose read index has been applied. `applied` is `None` while this
+    /// replica may not answer from its own state machine.
     pub fn next_ready_read(&mut self, node: &Node, applied: Option<Head>) -> Option<Lookup> {
         while let Some(point) = self
             .ungranted
@@ -260,8 +274,9 @@ impl Frontend {
         CallId(self.end() - 1)
     }
 
-    /// A new primary has none of our writes, and its rate is unknown. They all go through admission
-    /// again, so that it is not sent every replica's backlog at once while it is starting its view.
+    /// Sends every write through admission again, for a new primary. It has none of them and its
+    /// rate is unknown, so it should not get every replica's backlog at once while it is starting
+    /// its view.
     fn restart_admission(&mut self) {
         self.admission = Admission::default();
         self.unoffered = self.first;
@@ -275,7 +290,8 @@ impl Frontend {
         }
     }
 
-    /// Adds the writes that were sent so long ago that they, or their answers, were probably lost.
+    /// Adds to `outgoing` the writes that were sent so long ago that they, or their answers, were
+    /// probably lost.
     fn collect_unanswered(&mut self, cx: &Context, outgoing: &mut Vec<(CallId, Request)>) {
         for write in self
             .calls
@@ -292,7 +308,8 @@ impl Frontend {
         }
     }
 
-    /// Adds the writes that admission lets through: first from the backlogs, and then the new ones.
+    /// Adds to `outgoing` the writes that admission lets through: first those that were queued, and
+    /// then new ones.
     fn collect_admitted(
         &mut self,
         cx: &mut Context,
@@ -320,7 +337,7 @@ impl Frontend {
                 write.in_flight = Some((admitted, cx.now));
                 outgoing.push((admitted.call, write.request.clone()));
             } else {
-                // While it waited, it ran out of time or was answered by an earlier primary.
+                // While the write was queued, it timed out or was answered by an earlier primary.
                 self.admission.finish(cx.now, &cx.tuning, admitted, false);
                 cx.wake = cx.now;
             }

@@ -1,9 +1,8 @@
-//! Retries of large requests that are still on their way through the primary.
+//! Merges retries of large requests that the primary has queued or sealed, but not yet applied.
 //!
-//! An overloaded cluster answers late, and clients that are answered late send again. Logging each
-//! copy would be safe, since only the first runs, but would add to the very load that made them
-//! late. So a copy waits for the original's answer instead. Small requests are not worth a look-up
-//! each.
+//! An overloaded cluster answers late, and clients then retry. Logging each copy would be safe,
+//! since only the first runs, but it would add to the load that made them late. So a copy waits for
+//! the original's answer instead. Small requests are not worth tracking.
 
 use std::collections::BTreeMap;
 
@@ -13,11 +12,13 @@ use super::Origin;
 use super::fair_queue::Size;
 use crate::config::MAX_INFLIGHT_DUPLICATES;
 
+/// The large requests in flight, each with the calls that are waiting as duplicates of it.
 #[derive(Default)]
 pub(super) struct InflightDedup(BTreeMap<RequestId, (Request, Vec<Origin>)>);
 
 impl InflightDedup {
-    /// From now until it is [concluded](Self::conclude), copies of this request wait for it.
+    /// Tracks a request, so that copies of it wait for its answer until it is
+    /// [concluded](Self::conclude).
     pub fn expect(&mut self, request: &Request) {
         if Size::of(request.count()) == Size::Large {
             self.0
@@ -26,7 +27,7 @@ impl InflightDedup {
         }
     }
 
-    /// False if this is no copy of an expected request.
+    /// Makes a copy of a tracked request wait for it. Returns false if the request is not tracked.
     pub fn absorb(&mut self, origin: Origin, request: &Request) -> bool {
         let Some(origins) = self.of(request) else {
             return false;
@@ -36,7 +37,7 @@ impl InflightDedup {
         true
     }
 
-    /// Everyone who waits for this request's answer.
+    /// Stops tracking a request, and returns every call that is waiting for its answer.
     pub fn conclude(
         &mut self,
         origin: Origin,

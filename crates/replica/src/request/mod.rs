@@ -1,8 +1,12 @@
-//! A call's way through the cluster.
+//! The path of a client's call through the cluster.
 //!
-//! It comes in by any replica's [`Frontend`], which holds it until it is answered or out of time. A
-//! write goes on to the primary's [`Sequencer`], which seals it into a batch and sends back what
-//! came of it. A read stays, and once it is safe to answer goes to the [`QueryScheduler`].
+//! A call arrives at any replica's [`Frontend`], which holds it until it is answered or times out.
+//!
+//! - A write passes admission control and is forwarded to the primary's [`Sequencer`]. That *seals*
+//!   it into a batch, which fixes its position in the log, and sends back the result once the batch
+//!   is applied.
+//! - A read stays at the replica. It waits for a read index, and then goes to the
+//!   [`QueryScheduler`].
 //!
 //! Flow control is in `admission`, `fair_queue` and `window`. See `docs/design/flow-control.md`.
 
@@ -34,7 +38,7 @@ use crate::Rejection;
 use crate::context::Context;
 use crate::message::{Body, CallId};
 
-/// Where a write is waiting for its answer.
+/// The replica, process and call to which a write's answer must be sent.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Origin {
     replica: ReplicaId,
@@ -42,14 +46,18 @@ pub(crate) struct Origin {
     call: CallId,
 }
 
+/// Something to look up in the state machine.
 pub(crate) enum Lookup {
+    /// A client's read.
     Query(CallId, Caller, Query),
+    /// The original answer to a write that has already run.
     Retry(Origin, Request),
-    /// A `Retry` that gets this refusal if the request has never run.
+    /// A write that is over its bank's rate limit. It gets its original answer if it has already
+    /// run, and otherwise this rejection.
     OverLimit(Origin, Request, Rejection),
 }
 
-/// Things on their way back, gathered so that each frontend gets one message.
+/// Items grouped by the frontend that they are for, so that each frontend gets one message.
 struct ByFrontend<T>(Vec<(ReplicaId, BootId, Vec<T>)>);
 
 type Answers = ByFrontend<(CallId, Result<Receipt, Rejection>)>;

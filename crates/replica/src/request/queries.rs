@@ -24,8 +24,8 @@ use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
 /// The most items in a point read. A job takes reads from its queue until it has this many.
 const POINT_ITEMS: usize = 64;
-/// A job of scans takes them from its queue until it has this many items. With a single statement
-/// in each job, a backlog would be served no faster than the replica's loop hands out jobs.
+/// A scan job takes scans from its queue until it has this many items. With one statement in each
+/// job, a backlog would be served no faster than the replica can start jobs.
 const SCAN_JOB_ITEMS: usize = 512;
 /// How many jobs of point reads may run at once.
 const POINT_JOBS: usize = 6;
@@ -52,6 +52,7 @@ enum Kind {
     Old,
 }
 
+/// The results of one job of look-ups.
 pub(crate) struct LookupResult {
     kind: Kind,
     size: Size,
@@ -66,12 +67,13 @@ enum Finding {
 
 struct Waiting {
     lookup: Lookup,
-    /// By then its caller has been refused.
+    /// The look-up's deadline, by which its caller will have been rejected.
     until: Instant,
     /// Whether it has been found to need pruned history.
     is_old: bool,
 }
 
+/// The look-ups that are queued, running, or waiting for a repair.
 #[derive(Default)]
 pub(crate) struct QueryScheduler {
     points: Queue,
@@ -83,7 +85,7 @@ pub(crate) struct QueryScheduler {
 #[derive(Default)]
 struct Queue {
     waiting: FairQueue<Waiting>,
-    /// The jobs that are running, by the size of their reads.
+    /// How many jobs of small reads, and of large ones, are running.
     small_jobs: usize,
     large_jobs: usize,
 }
@@ -103,7 +105,8 @@ impl Lookup {
         }
     }
 
-    /// Even a short statement is a scan: each line may take a read that depends on the one before.
+    /// Even a short statement counts as a scan, since each of its lines may take a disk read that
+    /// depends on the one before.
     fn kind(&self) -> Kind {
         let is_statement = matches!(self, Self::Query(_, _, Query::Statement { .. }));
         if is_statement || self.items() > POINT_ITEMS {
@@ -152,8 +155,8 @@ impl Lookup {
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::OtherContents))) => {
                 answers.add(origin, Err(Rejection::NumberUsed))
             }
-            // The state machine has been opened afresh, and have not come as far as the original
-            // again.
+            // The state machine has been restarted from a checkpoint, and has not reached the
+            // original request again.
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => answers.add(
                 origin,
                 Err(Rejection::Unavailable(Unavailability::Reloading)),
@@ -171,6 +174,7 @@ impl Lookup {
 }
 
 impl QueryScheduler {
+    /// Queues a look-up.
     pub fn send_on(&mut self, cx: &Context, lookup: Lookup) {
         self.enqueue(
             cx.now,
@@ -193,8 +197,8 @@ impl QueryScheduler {
         self.scans.small_jobs + self.scans.large_jobs
     }
 
-    /// The state machine is being opened afresh, and will at first be too old for any errand that
-    /// is waiting.
+    /// Rejects every waiting look-up, because the state machine is being restarted and will at
+    /// first be too old to answer them.
     pub fn abandon(&mut self, cx: &mut Context, frontend: &mut Frontend) {
         let blocked = self.blocked.drain(..).map(|(_, waiting)| waiting);
         let queued = self
@@ -361,7 +365,7 @@ impl QueryScheduler {
                         .conclude(cx, Err(rejection), frontend, &mut answers);
                 }
                 (Err(damage), Some(checkpoints)) => {
-                    // A slow job may have read the block before its repair.
+                    // A slow job may have read the block before it was repaired.
                     if !repairer.has_mended_since(damage.block, looked.began) {
                         checkpoints.report(cx, repairer, damage);
                     }
@@ -402,8 +406,8 @@ impl Queue {
         }
     }
 
-    /// The reads for another job, if one may start. A large read can run for seconds, so small ones
-    /// count only their own jobs against the limit.
+    /// Takes the reads for another job, if one may start. A large read can run for seconds, so
+    /// small reads count only other small jobs against the limit.
     fn next_job(
         &mut self,
         now: Instant,
@@ -420,7 +424,7 @@ impl Queue {
         if running >= limit {
             return None;
         }
-        // What is waiting is spread over the jobs that can start now.
+        // Spread what is waiting over the jobs that can start now.
         let wanted = self
             .waiting
             .items()

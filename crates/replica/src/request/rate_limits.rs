@@ -27,8 +27,9 @@ pub(super) struct RateLimits(BTreeMap<BankId, BankRates>);
 /// Why a request may not be logged now.
 pub(super) struct OverLimit {
     pub refusal: Rejection,
-    /// It may be a retry of a request that ran. A retry costs the log nothing, and is owed its
-    /// first answer whatever the limits are, so it must be looked up before it is refused.
+    /// Whether it may be a retry of a request that has run. A retry adds nothing to the log and
+    /// must get its original answer whatever the limits are, so it has to be looked up before it is
+    /// rejected.
     pub may_have_run: bool,
 }
 

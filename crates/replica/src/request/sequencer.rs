@@ -1,8 +1,8 @@
-//! The primary's sequencer, for one view: requests wait here, are sealed into batches, and are
-//! answered.
+//! The primary's sequencer, which queues forwarded writes, seals them into batches, and answers
+//! them once they are applied. Each view has a new one.
 //!
 //! Requests leave the [`FairQueue`] as the [`ReplicationWindow`] has room for them, so one bank's
-//! backlog cannot hold up the others' payments.
+//! backlog cannot delay the others' payments. The sequencer also logs the expiry of holds.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,35 +31,39 @@ use crate::{Event, Lane, Overload, QueueStatus, Rejection, Unavailability};
 /// A batch of this many transfers wastes little on padding, so it does not wait to grow.
 const FULL_TRANSFERS: usize = 2_000;
 /// A batch takes up to this many transfers, unless its first request has more. The stages of a
-/// commit work on whole batches, so they overlap less if batches are larger.
+/// commit work on whole batches, so larger ones would overlap less.
 const BATCH_TRANSFERS: usize = 4_000;
-/// Holds that expire close together share a batch.
+/// The shortest time between two batches of expiries, so that holds that expire close together
+/// share one.
 const EXPIRY_GAP: Duration = Duration::from_millis(50);
 
+/// The writes at the primary of one view.
 pub(crate) struct Sequencer {
     view: View,
     queue: FairQueue<(Origin, Request)>,
     inflight: VecDeque<InflightBatch>,
     window: ReplicationWindow,
-    /// Whether a request has found no room in the window, since room was last freed.
+    /// Whether a request has found the window full since room was last freed.
     is_saturated: bool,
     echoes: InflightDedup,
     rate_limits: RateLimits,
     timer: BatchTimer,
     expiries: Expiries,
-    /// Expiries are sought only in state machine that have applied this many blocks. Others, such
-    /// as state machine that are being recomputed, may not know that a hold has closed.
+    /// Expired holds are looked for only once this many blocks have been applied. A state machine
+    /// that is further behind may not know that a hold has already closed.
     seek_from: u64,
     /// The end of the last batch with one of the cluster's own controls.
     control_end: u64,
-    /// Never goes back, so that no expiry is stamped earlier than it was found due.
+    /// The timestamp for the next batch. It never goes back, so no expiry is stamped earlier than
+    /// the time at which it was found due.
     time: Timestamp,
-    /// With when it was last felt. One that comes and goes is still the same doubt.
+    /// Set while the clocks disagree, with when that was last seen. A disagreement that comes and
+    /// goes counts as one.
     doubt: Option<(Doubt, Instant)>,
     worst_latency: Duration,
 }
 
-/// How things stand for a primary that may order writes.
+/// The state of the primary that sealing a batch depends on.
 pub(crate) struct PrimaryState<'a> {
     pub state_machine: &'a StateMachine,
     pub start: Head,
@@ -86,17 +90,18 @@ struct InflightBatch {
     requests: Vec<Request>,
 }
 
-/// No hold can be stamped while the time is in doubt.
+/// What to do with holds while the clocks disagree, since none can be given a timestamp then.
 #[derive(Clone, Copy)]
 enum Doubt {
-    /// It may only be that a clock has yet to be heard. Holds are dropped, for their frontends to
-    /// send again.
+    /// Until this time, a clock may simply not have been heard yet. Holds are dropped, and their
+    /// frontends will send them again.
     Until(Instant),
-    /// Holds are refused, so that they do not fill the frontends.
+    /// The disagreement has lasted. Holds are rejected, so that they do not fill the frontends.
     Lasting,
 }
 
-/// One lot at a time, each sought afresh in state machine that have applied the last.
+/// The search for expired holds. Each search starts only after the last one's expiries have been
+/// applied.
 enum Expiries {
     NotBefore(Instant),
     Seeking,
@@ -104,6 +109,7 @@ enum Expiries {
 }
 
 impl Sequencer {
+    /// An empty sequencer for a view.
     pub fn new(view: View) -> Self {
         Self {
             view,
@@ -123,11 +129,12 @@ impl Sequencer {
         }
     }
 
+    /// The view that it serves.
     pub fn view(&self) -> View {
         self.view
     }
 
-    /// Since it was last asked.
+    /// The latency of the slowest batch since the last call, from sealing to applying.
     pub fn take_worst_latency(&mut self) -> Duration {
         std::mem::take(&mut self.worst_latency)
     }
@@ -147,12 +154,13 @@ impl Sequencer {
         self.is_saturated
     }
 
-    /// Takes the time in which a majority last answered a heartbeat.
+    /// Records how long a majority took to answer a heartbeat, which sizes the window.
     pub fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
         self.window.on_round_trip(cx.now, round_trip);
     }
 
-    /// Gives back the retries of what has already run, which need no place in the log.
+    /// Queues the writes that a frontend has forwarded, subject to their banks' rate limits.
+    /// Returns those that may have run already, to be looked up instead of logged.
     pub fn admit(
         &mut self,
         cx: &mut Context,
@@ -169,8 +177,9 @@ impl Sequencer {
                 frontend,
                 call,
             };
-            // Its frontend has asked its own state machine already. For one item, asking ours too
-            // would cost more than now and then logging a retry, as a placeholder.
+            // The frontend has already checked its own state machine. For a single transfer,
+            // checking again would cost more than occasionally logging a retry, which has no
+            // effect.
             if request.count() > 1
                 && state_machine.is_some_and(|state_machine| state_machine.has_run(request.id()))
             {
@@ -200,15 +209,15 @@ impl Sequencer {
         recalls
     }
 
-    /// Turns away all that wait.
+    /// Rejects every queued request.
     pub fn refuse(&mut self, cx: &mut Context, refusal: Rejection) {
         let waiting = self.queue.drain(cx.now);
         self.dismiss(cx, waiting, Some(refusal));
     }
 
-    /// Removes the requests that have waited too long. They are refused if the primary
-    /// `is_sealing`. Otherwise overload is not the cause, so they are only dropped, and their
-    /// frontends send them again.
+    /// Removes the requests that have waited too long. They are rejected as overloaded if the
+    /// primary `is_sealing`. Otherwise overload is not the cause, so they are only dropped, and
+    /// their frontends will send them again.
     pub fn shed(&mut self, cx: &mut Context, is_sealing: bool) {
         let overdue = self.queue.shed(cx.now, cx.tuning.max_queue_delay);
         self.dismiss(
@@ -235,7 +244,7 @@ impl Sequencer {
         answers.send(cx);
     }
 
-    /// The next batch, if one is due.
+    /// Seals the next batch, if one is due.
     pub fn seal(&mut self, cx: &mut Context, lead: &PrimaryState) -> Option<Batch> {
         self.time = self
             .time
@@ -355,6 +364,8 @@ impl Sequencer {
         }
     }
 
+    /// Answers the requests in the batches that have been applied, and frees their room in the
+    /// window.
     pub fn on_applied(
         &mut self,
         cx: &mut Context,
@@ -363,8 +374,8 @@ impl Sequencer {
     ) {
         let mut answers = Answers::default();
         for (head, verdicts) in applied {
-            // Any that were passed over went by in a peer's checkpoint. Their frontends will send
-            // them again.
+            // A batch that was skipped by a state transfer has no results. Its frontends will send
+            // its requests again.
             while let Some(inflight_batch) = self
                 .inflight
                 .pop_front_if(|inflight_batch| inflight_batch.head.blocks <= head.blocks)
@@ -400,9 +411,9 @@ impl Sequencer {
         answers.send(cx);
     }
 
-    /// Frees the room of batches that will never be reported as applied, because the state was
-    /// replaced by a peer's later checkpoint. If they filled the window, no further batch would be
-    /// sealed to reveal that.
+    /// Frees the room of batches that will never be reported as applied, because a state transfer
+    /// has skipped them. If they filled the window, no further batch would be sealed to reveal
+    /// that.
     fn forget_skipped(&mut self, cx: &mut Context, applied: Head) {
         while let Some(inflight_batch) = self
             .inflight
@@ -437,6 +448,7 @@ impl Sequencer {
         }
     }
 
+    /// Takes the result of a search for expired holds.
     pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {
         self.expiries = if found.is_empty() {
             Expiries::NotBefore(cx.now + EXPIRY_GAP)
@@ -522,8 +534,8 @@ impl Sequencer {
         };
         let is_blocked = next.is_some_and(|(_, next)| !self.window.has_room(limits, next));
         self.is_saturated |= is_blocked;
-        // What waits but has no room does not count, or each scrap of room would get a batch of its
-        // own.
+        // Requests that have no room in the window do not make the batch full, or each small amount
+        // of freed room would get its own batch.
         let room = if self.is_saturated {
             0
         } else {

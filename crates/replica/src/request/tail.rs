@@ -1,9 +1,9 @@
-//! Reads the newest applied entries for this replica's followers, who share them through a
-//! [`Tail`](mendlog_state::feed::Tail).
+//! Reads the newest applied entries for the clients that follow a feed on this replica. They share
+//! the result through a [`Tail`](mendlog_state::feed::Tail).
 //!
-//! There is one such call at a time however many follow, and none if nobody does. So it has a job
-//! of its own, and never waits behind clients' reads. It needs no read index either: whatever has
-//! been applied is committed.
+//! The server makes one such call at a time, however many clients follow. So it gets its own job,
+//! and never queues behind clients' reads. It needs no read index either, since a feed may lag and
+//! everything applied is committed.
 
 use mendlog_base::{Head, Instant, Position};
 use mendlog_state::StateMachine;
@@ -28,6 +28,7 @@ struct TailCall {
 }
 
 impl TailReader {
+    /// Queues a call for the entries after a position.
     pub fn request(&mut self, cx: &Context, token: CallToken, after: Option<Position>) {
         let deadline = cx.now + cx.tuning.tail_wait();
         self.calls.push(TailCall {
@@ -38,7 +39,8 @@ impl TailReader {
         });
     }
 
-    /// `state` is `None` while this replica may not answer from its own state.
+    /// Starts a read for each call that has new entries, and answers those that have waited long
+    /// enough. `state` is `None` while this replica may not answer from its own state machine.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -66,9 +68,9 @@ impl TailReader {
         });
     }
 
-    /// Answers a call, if it is still waiting. `read` is `None` if it is from state machine that
-    /// have since been put away. After a refusal the followers read history, which waits for
-    /// repairs and reports a loss.
+    /// Answers a call, if it is still waiting. `read` is `None` if the state machine has been
+    /// restarted since. After a rejection the feeds read history instead, which waits for repairs
+    /// and reports a loss.
     pub fn on_read(
         &mut self,
         cx: &mut Context,

@@ -79,6 +79,7 @@ pub(super) struct Limits {
 }
 
 impl ReplicationWindow {
+    /// The window's current size.
     pub fn limits(&self, tuning: &Tuning) -> Limits {
         let rate = self.rate.get(u64::max).unwrap_or(0);
         let round_trip = self.round_trip.get(Duration::min).unwrap_or_default();
@@ -100,6 +101,7 @@ impl ReplicationWindow {
         }
     }
 
+    /// How many transfers are sealed and not yet applied.
     pub fn in_flight(&self) -> usize {
         self.in_flight
     }

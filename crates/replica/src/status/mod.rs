@@ -1,4 +1,4 @@
-//! A replica's own account of its condition.
+//! What a replica reports about itself, for `mendlog status`, the metrics and the console.
 
 mod archive;
 
@@ -12,51 +12,72 @@ pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
 
 use crate::{DurationHistogram, Founding, ReasonCounts, StopReason};
 
+/// A replica's role, as operators see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
+    /// It leads the current view.
     Primary,
+    /// It follows the current view's primary.
     Backup,
+    /// It has no primary at present.
     ChangingView,
+    /// It has yet to be confirmed or to open its state machine, or it has stopped.
     Recovering,
 }
 
+/// A snapshot of a replica's condition.
 #[derive(Clone, Debug)]
 pub struct Status {
+    /// The highest view that it has promised or followed.
     pub view: View,
+    /// Its role.
     pub role: Role,
-    /// The end of this replica's log, as far as it is durable.
+    /// The last entry in its log that is flushed and recorded in the superblock.
     pub durable: Position,
+    /// The last entry that it holds and knows to be committed.
     pub commit: Position,
+    /// The last entry that its state machine has applied.
     pub applied: Position,
+    /// The last entry in its newest checkpoint.
     pub checkpoint: Position,
     /// Entries up to here are only in the archive.
     pub pruned: Position,
     /// How many epochs that is.
     pub pruned_epochs: u32,
-    /// Both are zero while the state machine is being opened.
+    /// The number of accounts. It is zero while the state machine is being opened.
     pub accounts: u64,
+    /// The number of open holds. It is also zero then.
     pub open_holds: u64,
-    /// Each bank that has holds open, and how many. It may be a little older than the rest.
+    /// The number of open holds of each bank that has any. It may be slightly older than the other
+    /// fields.
     pub holds_by_bank: HoldCounts,
+    /// The blocks that are known to be damaged and have not been repaired yet.
     pub damaged_blocks: u64,
+    /// The blocks that it has yet to fetch to catch up.
     pub missing_blocks: u64,
-    /// Why writes are refused and what would end that. Empty in good health.
+    /// Why writes are being refused and what would end that, or empty if all is well.
     pub trouble: String,
-    /// How many segments, merges, account tables and checkpoints are being written.
+    /// How many maintenance tasks are running: flushes, compactions and checkpoints.
     pub maintenance: usize,
+    /// The progress of a state transfer, if one is under way.
     pub catch_up: Option<CatchUp>,
-    /// How far the background scrubber is through its round, from 0 to 1.
+    /// How far the background scrubber is through its current pass, from 0 to 1.
     pub scrub_progress: f64,
+    /// The size of its log and of its checkpoint's tables.
     pub stored_bytes: u64,
+    /// The free space on its disk.
     pub free_bytes: u64,
+    /// Totals since the process started.
     pub counters: Counters,
+    /// The state of flow control.
     pub flow: FlowStatus,
+    /// The memory that the largest data structures use.
     pub memory: MemoryStatus,
-    /// `None` if no archive is configured.
+    /// The state of the archive, or `None` if none is configured.
     pub archive: Option<ArchiveStatus>,
-    /// `None` until the clocks of a majority are known.
+    /// The cluster's bounds on the time, or `None` until the clocks of a majority are known.
     pub clock: Option<ClockBounds>,
-    /// Every peer that has answered this replica's gossip.
+    /// The clock of each peer that has answered this replica's gossip.
     pub peer_clocks: Vec<PeerClockStatus>,
     /// Every other replica that has been heard from since this one started.
     pub peers: Vec<PeerStatus>,
@@ -72,20 +93,21 @@ pub struct Status {
     pub foreign_peers: ReplicaSet,
     /// The peers that are ignored, because their committed log differs from this replica's.
     pub diverged_peers: ReplicaSet,
-    /// Set once it has stopped for good.
+    /// Why it has stopped for good, if it has.
     pub stopped: Option<StopReason>,
 }
 
-/// The state of flow control. `docs/design/flow-control.md` explains the parts.
+/// The state of flow control. See `docs/design/flow-control.md`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct FlowStatus {
     /// Writes that wait here to be forwarded to the primary.
     pub admission: QueueStatus,
     /// The most transfers that this replica may have in flight to the primary.
     pub admission_limit: u64,
-    /// Writes that wait at the primary to be sealed. This and the next two are zero on a backup.
+    /// Writes that wait at the primary to be put in a batch. This and the next two fields are zero
+    /// on a backup.
     pub sequencer: QueueStatus,
-    /// The transfers that are sealed and not yet applied.
+    /// The transfers that are in batches which have not been applied yet.
     pub window_used: u64,
     /// The size of the replication window, in transfers.
     pub window_limit: u64,
@@ -95,37 +117,42 @@ pub struct FlowStatus {
     pub scans: QueueStatus,
     /// Reads and retries that wait for a job to read pruned history from the archive.
     pub old_reads: QueueStatus,
-    /// How much of their full speed catch-up, scrubbing and scans are allowed, from 0 to 1.
+    /// The fraction of their full speed that state transfer, scrubbing and scans are allowed, from
+    /// 0 to 1.
     pub background_share: f64,
 }
 
-/// The bytes that the core's largest tables hold. All but the caches are zero while the state
-/// machine is being opened.
+/// The bytes of memory that the largest data structures use. All but the caches are zero while the
+/// state machine is being opened.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MemoryStatus {
+    /// The accounts.
     pub accounts: u64,
-    /// The table keeps the size that it had when most holds were open.
+    /// The open holds. Their table never shrinks from its largest size.
     pub holds: u64,
-    /// The filters and fences of the ID index.
+    /// The filters and fence pointers of the ID index.
     pub id_index: u64,
+    /// The caches of log and table blocks.
     pub block_caches: u64,
 }
 
-/// What the cluster's clocks together say of the time, in seconds ahead of this replica's own
-/// clock.
+/// The bounds on the true time that the cluster's clocks give, in seconds ahead of this replica's
+/// own clock.
 #[derive(Clone, Copy, Debug)]
 pub struct ClockBounds {
-    /// Holds expire by this.
+    /// The lower bound. A hold expires when this reaches its deadline.
     pub earliest: f64,
-    /// Holds are stamped with this. `None` while the time is in doubt, and holds are refused.
+    /// The upper bound, with which batches are stamped. It is `None` while the clocks disagree too
+    /// much, and holds are then rejected.
     pub latest: Option<f64>,
 }
 
-/// What the last exchange of gossip with a peer showed.
+/// What the last exchange of gossip showed about a peer's clock.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerClockStatus {
+    /// The peer.
     pub replica: ReplicaId,
-    /// On the link that commits use, with the queues at both ends.
+    /// The round trip on the link that commits use, including the queues at both ends.
     pub round_trip: Duration,
     /// How many seconds its clock is ahead of this replica's, to within half the round trip.
     pub offset: f64,
@@ -134,59 +161,77 @@ pub struct PeerClockStatus {
 /// How much is waiting in a queue, and for how long.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct QueueStatus {
-    /// The transfers of the waiting writes, or the IDs and lines of the waiting reads.
+    /// The transfers in the waiting writes, or the IDs and statement lines in the waiting reads.
     pub items: u64,
-    /// The longest that a request had waited, of those that left in the last second or two.
+    /// The longest wait of any request that left the queue in the last second or two.
     pub delay: Duration,
 }
 
+/// The progress of a state transfer.
 #[derive(Clone, Copy, Debug)]
 pub struct CatchUp {
-    /// From 0 to 1.
+    /// The fraction of the blocks that have been fetched, from 0 to 1.
     pub progress: f64,
+    /// An estimate from the speed so far.
     pub time_left: Option<Duration>,
 }
 
-/// Since this process started.
+/// Counts of what has happened since the process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counters {
+    /// Blocks found to be damaged.
     pub found_damaged_blocks: u64,
+    /// Damaged blocks that were repaired.
     pub repaired_blocks: u64,
-    /// Fetched to mend damage.
+    /// Bytes fetched to repair damage.
     pub repair_bytes: u64,
-    /// Fetched to fill a gap.
+    /// Bytes fetched to catch up.
     pub catch_up_bytes: u64,
     /// Fetched from the archive, for either purpose, because no peer had them.
     pub blocks_from_archive: u64,
-    /// Of new batches, sent as the primary or passed on as a relay. Every copy counts.
+    /// Blocks of new batches sent to backups, as the primary or as a relay. Each copy counts.
     pub pushed_blocks: u64,
+    /// Blocks that a scrub has verified.
     pub scrubbed_blocks: u64,
     /// Reads and retries that were answered from the archive.
     pub old_reads: u64,
+    /// Views that this replica has led or followed.
     pub views: u64,
     /// Views that this replica has stopped leading.
     pub resignations: ReasonCounts,
-    /// Views that this replica stood for and never led.
+    /// View changes that this replica started and abandoned.
     pub abandoned_candidacies: ReasonCounts,
+    /// Batches that it sealed as the primary.
     pub batches: u64,
-    /// Writes that this frontend answered from its own state machine, before the primary could.
+    /// Writes that this backup answered from its own state machine, before the primary's answer
+    /// arrived.
     pub early_answers: u64,
+    /// Checkpoints completed.
     pub checkpoints: u64,
-    /// From asking for blocks to be appended to the log until they are flushed, or the write fails.
+    /// How long each append to the log took to be flushed, or to fail.
     pub log_appends: DurationHistogram,
-    /// Likewise for a new superblock. A batch is acknowledged after one of each.
+    /// How long each superblock took to be flushed. A batch is acked after one append and one
+    /// superblock.
     pub superblock_flushes: DurationHistogram,
 }
 
-/// What a peer last said of itself.
+/// What a peer's last gossip said.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerStatus {
+    /// The peer.
     pub replica: ReplicaId,
+    /// The time since its last message of any kind.
     pub silent_for: Duration,
+    /// Its view.
     pub view: View,
+    /// Its role.
     pub role: Role,
+    /// The last entry that it has applied.
     pub applied: Position,
+    /// Its damaged blocks.
     pub damaged_blocks: u64,
+    /// The blocks that it has yet to fetch.
     pub missing_blocks: u64,
+    /// Whether its disk is full.
     pub full: bool,
 }

@@ -1,8 +1,14 @@
-//! The superblock: what it says, and how it is recovered at a start.
+//! The superblock: the small record from which a replica starts. It holds the view, the head of the
+//! log, the checkpoint, and which cluster the disk belongs to.
 //!
-//! Rule 13: blocks are flushed, then the superblock that speaks of them, and only then is anything
-//! acknowledged. So a bad block beyond the superblock's head was never acknowledged and is simply
-//! absent, while a bad block within it is damage, and is still reported.
+//! This module defines its contents. `writer` keeps it up to date, and `recovery` reads it at a
+//! start. `mendlog_store::superblock` stores it in six slots, four in a main file and two in a
+//! spare file, so that it survives damage and torn writes.
+//!
+//! Log blocks are flushed first, then a superblock with the new head, and only then is anything
+//! acked (rule 13). That tells a torn write from corruption, as in Protocol-Aware Recovery. A bad
+//! block beyond the superblock's head was never acknowledged, and is ignored. A bad block before it
+//! is damage, and must be repaired.
 
 mod origin;
 mod pruned;
@@ -27,6 +33,7 @@ pub(crate) use pruned::floor_on_disk;
 pub(crate) use recovery::{Recovered, first_error, read_own_superblock, recover, resolve};
 pub(crate) use writer::{LogActivity, SuperblockWriter};
 
+/// The contents of a superblock: whose disk this is, and its state.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Superblock {
     pub cluster: Cluster,
@@ -34,6 +41,7 @@ pub(crate) struct Superblock {
     pub state: State,
 }
 
+/// The part of a superblock that changes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
     pub critical: Critical,
@@ -41,12 +49,12 @@ pub(crate) struct State {
     pub hints: Hints,
 }
 
-/// What could not be worked out again from the log, and so goes to the spare file whenever it
-/// changes.
+/// The fields that could not be worked out again from the log. Whenever one changes, the superblock
+/// is written to the spare file too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Critical {
     pub hard_state: HardState,
-    /// Counts the times that the head has moved other than by growing.
+    /// How many times the head has moved other than by appending.
     pub truncations: u64,
     pub checkpoint: Option<Checkpoint>,
     pub previous: Option<Checkpoint>,
@@ -59,17 +67,18 @@ pub(crate) struct Critical {
     pub id_window: Option<IdWindow>,
 }
 
-/// What a replica that took a peer's checkpoint has yet to fetch. It is never called damaged, nor
-/// absent.
+/// What a replica has yet to fetch after adopting a peer's checkpoint in a state transfer. These
+/// blocks are neither reported as damaged nor treated as never written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gap {
-    /// The checkpoint's own manifest, snapshot, runs and account tables.
+    /// Whether the checkpoint's own tables are incomplete: its manifest, snapshot, index runs and
+    /// account tables.
     pub checkpoint: bool,
-    /// Segments `from..until`, and their log.
+    /// The segments `from..until` are missing, both their indexes and their log.
     pub from: u32,
     pub until: u32,
-    /// Log blocks after the checkpoint and before this one, if it has gone back past a gap to
-    /// recompute.
+    /// The log is also missing from the checkpoint up to this block. That happens if the replica
+    /// went back to a checkpoint before the gap, to recompute a table.
     pub tail: u64,
 }
 
@@ -93,25 +102,27 @@ impl Gap {
         }
     }
 
+    /// Whether a segment has yet to be fetched.
     pub fn has_segment(&self, segment: &SegmentIndex) -> bool {
         (self.from..self.until).contains(&segment.table.name.first)
     }
 }
 
-/// What only saves work, and can be written at leisure.
+/// The fields that only save work after a restart, and so may be written late.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Hints {
-    /// At least this much is committed. It is never short of the checkpoint.
+    /// At least this much of the log is committed. It is never before the checkpoint.
     pub commit: Head,
     /// The segment that the background scrubber has reached.
     pub scrubbed: u32,
 }
 
-/// A committed log block of which no copy could be had. A restart must not forget it.
+/// A committed log block of which no intact copy could be found. It is recorded so that writes stay
+/// halted after a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Loss {
     pub block: BlockRef,
-    /// There are others, which only a scrub will find again.
+    /// Whether other blocks are lost too. A scrub after the restart finds them again.
     pub more: bool,
 }
 
@@ -121,16 +132,16 @@ pub(crate) struct Loss {
 pub struct RecordedLog {
     /// The highest view promised or followed.
     pub view: View,
-    /// The latest view whose starting log the replica has wholly held.
+    /// The latest view whose whole starting log the replica has held.
     pub log_view: View,
     /// The end of the log.
     pub head: Head,
-    /// Where the replica's own copy of it begins.
+    /// Where the local log begins, after pruning.
     pub floor: Floor,
 }
 
 impl RecordedLog {
-    /// Reads a block of the superblock file. `None` if its first copy is not intact.
+    /// Decodes a block of the superblock file. Returns `None` if its first copy is not intact.
     pub fn decode(block: &[u8]) -> Option<Self> {
         let copy = superblock::decode_first_copy(block)?;
         let state = Superblock::deserialize(&mut &copy.contents[..]).ok()?.state;
@@ -143,6 +154,7 @@ impl RecordedLog {
     }
 }
 
+/// Why a disk could not be opened or formatted.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("it belongs to replica {replica} of {:?}, a cluster of {}", cluster.name, cluster.replicas)]
@@ -164,11 +176,12 @@ pub enum OpenError {
 }
 
 impl Superblock {
+    /// Writes and flushes this superblock, blocking.
     pub fn write(&self, disk: &dyn Disk, writer: &mut Writer, change: Change) -> io::Result<()> {
         writer.write(disk, &borsh::to_vec(self)?, change)
     }
 
-    /// Refuses the superblock of any other replica or cluster.
+    /// Fails if this superblock belongs to another replica or cluster.
     fn expect_owner(self, cluster: &Cluster, me: ReplicaId) -> Result<Self, OpenError> {
         if (&self.cluster, self.me) == (cluster, me) {
             Ok(self)
@@ -180,7 +193,7 @@ impl Superblock {
         }
     }
 
-    /// The newest superblock that can be read, and its number.
+    /// Decodes the newest superblock that was read, and returns it with its sequence number.
     pub fn decode(reading: &Reading) -> Result<(Self, u64), OpenError> {
         let copy = reading.newest.as_ref().ok_or(OpenError::NoSuperblock)?;
         if copy.version != FORMAT_VERSION {

@@ -1,8 +1,8 @@
-//! Working out where a log came from when its disk has no superblock to say so.
+//! Works out which ledger a log belongs to, when its disk has no superblock to say so.
 //!
-//! Every block names its ledger, but not its incarnation, since a recovery keeps the blocks. Two
-//! things show that a log has been through a recovery: the file that the recovery left, and blocks
-//! from the views that came after it.
+//! Every block names its ledger, but not its incarnation, since `mendlog recover` keeps the blocks.
+//! Two things show that a log has been through a recovery: the file that the recovery left, and
+//! blocks from the views after it.
 
 use std::io;
 
@@ -15,8 +15,8 @@ use mendlog_store::{
 
 use crate::Founding;
 
-/// How many log files, and how many blocks of each, are read to learn whose log a disk without a
-/// superblock holds. One block would not do, as it could be a misdirected one.
+/// How many log files, and how many blocks of each, are sampled to learn whose log a disk holds.
+/// One block would not be enough, as it could be from a misdirected write.
 const SAMPLED_FILES: usize = 8;
 const SAMPLED_BLOCKS: u64 = 8;
 
@@ -27,7 +27,7 @@ const STRIDE: usize = 256;
 /// blocks that a later view abandoned.
 const NEWEST_FILES: usize = 2;
 
-/// What the files of a disk without a superblock show of its founding.
+/// What the files of a disk without a superblock show about its founding.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct LogOrigin {
     /// The ledger of each block that was sampled.
@@ -37,8 +37,8 @@ pub(crate) struct LogOrigin {
 }
 
 impl LogOrigin {
-    /// Samples the start of the log, and reads the end of it. If it finds no intact block, and some
-    /// reads failed, it also names one of those.
+    /// Samples the start of the log, and reads its end. If no block is intact and some reads
+    /// failed, it also returns one of the errors.
     pub fn read(disk: &dyn Disk, geometry: Geometry) -> io::Result<(Self, Option<String>)> {
         let (ledgers, failure) = ledgers_in_log(disk)?;
         let mut origin = Self {
@@ -67,8 +67,8 @@ impl LogOrigin {
         Ok((origin, failure))
     }
 
-    /// Gives whether the file has any intact block. A bad sector is passed over, which can only
-    /// make the log seem to be from before a recovery.
+    /// Reads one log file, and returns whether it has any intact block. Skipping a bad sector is
+    /// safe: it can only make the log seem to be from before a recovery.
     fn read_file(&mut self, disk: &dyn Disk, file: FileName, file_blocks: u32) -> io::Result<bool> {
         disk.check_access(file)?;
         let sampled = self.ledgers.len();
@@ -78,7 +78,8 @@ impl LogOrigin {
                     .chunks(BLOCK_SIZE)
                     .map(|block| bytes.slice_ref(block))
                     .collect(),
-                // One bad sector must not hide its neighbours.
+                // Read the blocks one at a time, so that one bad sector does not hide its
+                // neighbours.
                 Err(_) => (first..)
                     .take(STRIDE)
                     .filter_map(|index| disk.read(file, index, 1).ok())
@@ -109,12 +110,12 @@ impl LogOrigin {
             .unwrap_or(LedgerId::NONE)
     }
 
-    /// The highest view in a stamp at the end of the log.
+    /// The highest view that ordered a block at the end of the log.
     pub fn newest_view(&self) -> View {
         self.newest_view
     }
 
-    /// The latest recovery that has left its file on the disk.
+    /// The generation of the latest recovery that has left its file on the disk.
     pub fn marked_generation(&self) -> u64 {
         self.marked_generation
     }
@@ -128,11 +129,10 @@ impl LogOrigin {
     }
 }
 
-/// The ledgers whose blocks are in a sample of a disk's log. It is for a disk whose superblock is
-/// lost, which must not be overwritten by another founding just because it cannot say which it
-/// belongs to.
+/// The ledger ID of each block in a sample of a disk's log. It keeps a disk that has lost its
+/// superblock from being overwritten by another founding.
 ///
-/// If it finds none, and some reads failed, it also names one of those.
+/// If no block is intact and some reads failed, it also returns one of the errors.
 pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<(Vec<LedgerId>, Option<String>)> {
     let mut ledgers = Vec::new();
     let mut failure = None;

@@ -1,8 +1,7 @@
-//! Keeping the superblock up to date, one write at a time, and reading it back to find rot.
+//! Writes the superblock, one write at a time, and regularly reads it back to find damage.
 //!
-//! The replica says at each poll what it would like the superblock to be. Whatever has changed
-//! while one write was under way goes in the next, so a busy replica pays for one superblock for
-//! many batches.
+//! At each poll the replica passes the state that it wants recorded. Everything that changes during
+//! one write goes in the next, so under load one superblock covers many batches.
 
 use std::io;
 
@@ -25,31 +24,32 @@ pub(crate) struct LogActivity {
     pub debris_end: u64,
 }
 
-/// Keeps the superblock on the disk up with the one that the replica would like to have.
+/// Keeps the superblock on the disk up to date.
 pub(crate) struct SuperblockWriter {
     durable: Superblock,
     writer: Writer,
-    /// The number of the last superblock that went to the spare file too.
+    /// The sequence number of the last superblock that was written to the spare file too.
     spare: Option<u64>,
-    /// Being written, or to be tried again.
+    /// The state that is being written, or whose write has failed and will be retried.
     attempt: Option<(State, Change)>,
     busy: bool,
     writing_since: Instant,
     not_before: Instant,
     hints_at: Instant,
-    /// Writes that are owed whatever changes. Two of them renew every copy.
+    /// How many more writes to make even if nothing changes. Two in a row rewrite every slot.
     renewals: u8,
-    /// What was read at the start may not have been flushed, so it counts for nothing until written
-    /// again.
+    /// Whether this process has written a superblock. The one read at the start may never have been
+    /// flushed, so nothing is promised on the strength of it.
     booted: bool,
     check_at: Instant,
     checking: bool,
-    /// The sum of all checks whose damage has been mended.
+    /// The totals of all checks whose damage has been repaired.
     pub checked: ScrubReport,
     found_damaged: Option<u64>,
 }
 
 impl SuperblockWriter {
+    /// A writer that starts by rewriting every slot with the superblock that was `found`.
     pub fn new(found: Superblock, writer: Writer, now: Instant) -> Self {
         Self {
             durable: found,
@@ -69,22 +69,28 @@ impl SuperblockWriter {
         }
     }
 
+    /// Whether this process has flushed a superblock.
     pub fn has_booted(&self) -> bool {
         self.booted
     }
 
+    /// The state in the last superblock that was flushed, or that was read at the start.
     pub fn state(&self) -> &State {
         &self.durable.state
     }
 
+    /// The critical fields on the disk, once this process has flushed them.
     pub fn critical(&self) -> Option<&Critical> {
         self.booted.then_some(&self.state().critical)
     }
 
+    /// Whether a check has been requested, is running, or has found damage that is not repaired
+    /// yet.
     pub fn is_checking(&self) -> bool {
         self.check_at == Instant(0) || self.checking || self.found_damaged.is_some()
     }
 
+    /// What the protocol may rely on.
     pub fn durable(&self) -> Durable {
         Durable {
             hard_state: self.state().critical.hard_state,
@@ -92,20 +98,21 @@ impl SuperblockWriter {
         }
     }
 
+    /// Reads the superblock back at the next opportunity.
     pub fn check_soon(&mut self) {
         self.check_at = Instant(0);
     }
 
-    /// Whether a write is under way, or has failed and left its slots in an unknown state.
+    /// Whether a write is in flight, or has failed and left its slots in an unknown state.
     pub fn is_writing(&self) -> bool {
         self.attempt.is_some()
     }
 
     /// Starts a write or a check, if one is due.
     ///
-    /// If a power cut destroys a superblock in flight, the next start takes the head from the log,
-    /// and that is exact only if the log ends cleanly. So no superblock is written while the log
-    /// is, and one whose head has debris beyond it goes to the spares as well.
+    /// If a power cut destroys a superblock in flight, the next start takes the head from the log.
+    /// That is exact only if the log ends cleanly. So no superblock is written while the log is,
+    /// and one with debris beyond its head is written to the spare file too.
     pub fn poll(&mut self, cx: &mut Context, wanted: State, log: LogActivity) {
         if self.busy || !cx.due(self.not_before) {
             return;
@@ -150,7 +157,8 @@ impl SuperblockWriter {
                 writer.begin_growth(&borsh::to_vec(&superblock).expect("a record can be encoded"));
             return cx.write(data, Purpose::Superblock(writer));
         }
-        // Any other record takes several writes, one after another, so it is a job.
+        // A superblock that also goes to the spare file takes several writes in sequence, so it
+        // needs a job.
         cx.run(Lane::Superblock, "write record", move |store| {
             let result = superblock.write(store.disk(), &mut writer, change);
             Finished::SuperblockWritten(writer, result)
@@ -171,6 +179,7 @@ impl SuperblockWriter {
         }
     }
 
+    /// Takes the result of a write. A failed one is retried after a pause.
     pub fn on_written(&mut self, cx: &mut Context, writer: Writer, result: io::Result<()>) {
         cx.counters
             .superblock_flushes
@@ -192,6 +201,7 @@ impl SuperblockWriter {
         self.conclude_check(cx);
     }
 
+    /// Takes the result of a check, and rewrites every slot if any is damaged or out of date.
     pub fn on_checked(&mut self, cx: &mut Context, writer: Writer, reading: &Reading) {
         self.busy = false;
         self.writer = writer;
@@ -210,6 +220,7 @@ impl SuperblockWriter {
         self.conclude_check(cx);
     }
 
+    /// Reports the damaged slots in a reading.
     pub fn note_damage(&mut self, cx: &mut Context, reading: &Reading) {
         reading
             .damaged
@@ -219,6 +230,7 @@ impl SuperblockWriter {
         self.found_damaged = Some(reading.damaged.len() as u64);
     }
 
+    /// How many slots are known to be damaged.
     pub fn damaged_blocks(&self) -> u64 {
         self.found_damaged.unwrap_or(0)
     }
