@@ -52,6 +52,8 @@ an object's last block. That catches a lost put, but a garbled one would have st
 - A garbled first put of the identity left a bucket that nobody could claim. This one was found by reading, while adding that fault.
 - A random run wrote an identity to another ledger's bucket, after garbled reads had made the real one look damaged. An object now
   counts as damaged only if four reads return the same bytes. A false 404 can still invite a create-only put, which changes nothing.
+- After `mendlog recover`, the new incarnation uploaded the whole history again, and could prune nothing until it had. On a ledger of
+  several years the disks would have filled first. It now inherits the newest earlier seal that is one of its own base checkpoints.
 - A single replica that loses both checkpoints and has pruned its log must replay from the archive, and cannot serve during an
   outage. No design can, so the random runs end the outage in that one case.
 
@@ -59,4 +61,3 @@ an object's last block. That catches a lost put, but a garbled one would have st
 
 - Splicing an entry from damaged copies in two buckets.
 - Recomputing a pruned table that both buckets have lost. It is reported, and writes go on.
-- After `mendlog recover`, the new incarnation uploads the whole history again under its own prefix. After a restore it does not.

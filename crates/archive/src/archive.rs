@@ -104,6 +104,16 @@ impl Archive {
         }
     }
 
+    /// A handle on another incarnation of the same ledger, in the same bucket.
+    pub fn for_incarnation(&self, incarnation: u64) -> Self {
+        Self::new(
+            self.bucket.clone(),
+            self.prefix.ledger,
+            incarnation,
+            self.geometry,
+        )
+    }
+
     /// The bucket that it reads and writes.
     pub fn bucket(&self) -> &dyn Bucket {
         &*self.bucket

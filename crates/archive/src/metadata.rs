@@ -102,7 +102,7 @@ pub struct Origin {
     pub parent: Option<Fork>,
 }
 
-/// The point at which a restore left an earlier incarnation's log.
+/// The point at which a restore or a recovery left an earlier incarnation's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fork {
     /// The earlier incarnation.

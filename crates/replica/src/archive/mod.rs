@@ -7,7 +7,8 @@
 //!
 //! | Module | Does |
 //! |---|---|
-//! | `target` | Checks whose bucket it is, tracks its health, and drives the parts below for that bucket |
+//! | `target` | Tracks one bucket's health, and drives the parts below for it |
+//! | `probe` | Checks whose bucket it is, and lists what is new there |
 //! | `log_upload` | Uploads the committed log, a few times a second |
 //! | `seals` | Knows which base checkpoints are in the bucket, and who has read them back |
 //! | `passes` | Decides when this replica seals an epoch, reads one back, or scrubs one |
@@ -24,6 +25,7 @@ mod backlog;
 mod log_upload;
 mod pass;
 mod passes;
+mod probe;
 mod prune;
 mod seals;
 mod target;

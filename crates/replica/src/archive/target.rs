@@ -5,19 +5,16 @@
 //! identity with a new ID, and all that was known of the old one is then dropped, so it is filled
 //! again like any new bucket.
 
-use std::ops::Range;
 use std::time::Duration;
 
-use mendlog_archive::{
-    Archive, BucketId, Identity, MetadataError, Origin, Outage, OutageCause, SealedEpoch,
-    incarnations,
-};
-use mendlog_base::{Head, Instant, ReplicaSet};
-use mendlog_store::{Address, Damage, Flaw, LogBlock, Store, Table};
+use mendlog_archive::{Archive, BucketId, Identity, Outage, OutageCause};
+use mendlog_base::{Instant, ReplicaSet};
+use mendlog_store::{Damage, Flaw, Store, Table};
 
 use super::backlog::Backlog;
 use super::log_upload::LogUpload;
 use super::passes::{Passes, Prospect, Step};
+use super::probe::{ProbeRequest, Probed};
 use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Tools, Work};
 use super::turns::Team;
@@ -108,23 +105,6 @@ pub(super) enum Outcome {
         result: Result<LogEnd, Failure>,
     },
     Stepped(Box<(Step, Progress, Result<(), Failure>)>),
-}
-
-/// What a probe found.
-pub(super) enum Probed {
-    /// The bucket has no identity, and this replica may not give it one yet.
-    Unclaimed,
-    Superseded(u64),
-    Ours {
-        id: BucketId,
-        /// The seals from this number of epochs on.
-        from: u32,
-        seals: Vec<SealedEpoch>,
-        /// How far its log goes. This is looked up only if the ID is new.
-        log_end: Option<LogEnd>,
-        /// Log blocks that were uploaded, from the first that it no longer lists.
-        unlisted: Option<Range<u64>>,
-    },
 }
 
 impl Target {
@@ -305,7 +285,10 @@ impl Target {
     }
 
     fn poll_probe(&mut self, cx: &mut Context, around: Surroundings) {
-        let may_write = around.is_trusted;
+        // The first probe that writes must know this replica's epochs, to find where it comes from.
+        let knows_epochs =
+            around.checkpoints.current.is_none() || around.checkpoints.manifest().is_some();
+        let may_write = around.is_trusted && knows_epochs;
         let has_reason =
             self.probe.has_news || may_write && self.id.is_none() || cx.now >= self.probe.due_at;
         if self.probe.started_at.is_some() || !has_reason || cx.now < self.probes.retry_at {
@@ -325,6 +308,11 @@ impl Target {
         });
         let request = ProbeRequest {
             relist,
+            bases: if self.id.is_none() {
+                around.epochs().iter().map(|epoch| epoch.base).collect()
+            } else {
+                Vec::new()
+            },
             identity: Identity {
                 bucket: BucketId(draw(cx, self.nth)),
                 ..self.identity.clone()
@@ -577,98 +565,4 @@ impl Target {
             cx.event(Event::EpochReadBack { bucket, epochs });
         }
     }
-}
-
-/// What a probe's job needs.
-struct ProbeRequest {
-    identity: Identity,
-    incarnation: u64,
-    may_write: bool,
-    /// The bucket's ID at the last probe, and the newest verified seal that it had.
-    known: Option<BucketId>,
-    verified: u32,
-    /// Log blocks that should be listed.
-    relist: Option<Range<u64>>,
-}
-
-impl ProbeRequest {
-    fn run(self, store: &Store, archive: &Archive) -> Result<Probed, Outage> {
-        let bucket = archive.bucket();
-        let found = if self.may_write {
-            self.identity.claim(bucket)?
-        } else {
-            match Identity::read(bucket) {
-                Err(MetadataError::Absent | MetadataError::Damaged) => {
-                    return Ok(Probed::Unclaimed);
-                }
-                other => other?.require(self.identity.ledger)?,
-            }
-        };
-        let is_new = self.known != Some(found.bucket);
-        if is_new {
-            archive.clear_cache();
-        }
-        let listed = incarnations(bucket)?;
-        let ours = listed
-            .iter()
-            .find(|it| (it.ledger, it.incarnation) == (found.ledger, self.incarnation));
-        if ours.is_some_and(|it| it.is_superseded)
-            && let Some(by) = archive.superseded_by()?
-        {
-            return Ok(Probed::Superseded(by));
-        }
-        match ours {
-            None if self.may_write => _ = archive.put_origin(Origin { parent: None })?,
-            None if is_new => return Ok(Probed::Unclaimed),
-            _ => {}
-        }
-        let from = if is_new { 0 } else { self.verified };
-        let seals = archive.seals(from.saturating_mul(found.geometry.epoch_segments()))?;
-        let log_end = if is_new {
-            Some(find_log_end(store, archive, &seals)?)
-        } else {
-            None
-        };
-        let unlisted = match self.relist.filter(|_| !is_new) {
-            Some(blocks) => {
-                Some(archive.log_end(blocks.start)?..blocks.end).filter(|it| !it.is_empty())
-            }
-            None => None,
-        };
-        Ok(Probed::Ours {
-            id: found.bucket,
-            from,
-            seals,
-            log_end,
-            unlisted,
-        })
-    }
-}
-
-/// Lists the log from the newest seal on, or from this replica's floor if that is later.
-fn find_log_end(store: &Store, archive: &Archive, seals: &[SealedEpoch]) -> Result<LogEnd, Outage> {
-    let sealed = match seals.last().map(|seal| archive.read_seal(seal)) {
-        Some(Ok(seal)) => seal.head,
-        Some(Err(MetadataError::Unavailable(outage))) => return Err(outage),
-        _ => Head::GENESIS,
-    };
-    let blocks = archive.log_end(sealed.blocks.max(store.floor().blocks))?;
-    // These blocks are not verified, since they only label the result.
-    let own = |index| {
-        store
-            .survey(Address::Log(index), 1)
-            .remove(0)
-            .ok()
-            .and_then(LogBlock::parse)
-    };
-    let last = blocks
-        .checked_sub(1)
-        .and_then(own)
-        .map_or(sealed, |block| block.head());
-    let time = own(blocks).map_or(last.time, |block| block.stamp().time);
-    Ok(LogEnd {
-        blocks,
-        position: last.position,
-        time,
-    })
 }

@@ -600,6 +600,22 @@ fn pruned_history_is_copied_from_one_bucket_to_the_other() {
 }
 
 #[test]
+fn a_recovered_cluster_does_not_upload_its_history_again() {
+    let (mut cluster, x) = pruned();
+    let first_part = cluster.bucket(0).keys("/log/0000000000/000/");
+
+    cluster.crash(ALL).lose_superblocks([A, B, C]).recover(ALL);
+
+    cluster
+        .start(ALL)
+        .commit_blocks(20)
+        .assert_archived()
+        .assert_holds(x);
+    assert_eq!(cluster.bucket(0).keys("incarnations/").len(), 2);
+    assert_eq!(cluster.bucket(0).keys("/log/0000000000/000/"), first_part);
+}
+
+#[test]
 fn a_replica_that_kept_an_epoch_puts_back_what_both_buckets_lost() {
     let mut cluster = Cluster::led_by(
         A,

@@ -1,0 +1,166 @@
+//! The job that probes a bucket: it checks whose bucket it is, claims it if it is unused, and lists
+//! what is new there.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use mendlog_archive::{
+    Archive, BucketId, Fork, Identity, Incarnation, MetadataError, Origin, Outage, SealedEpoch,
+    incarnations,
+};
+use mendlog_base::{Hash, Head};
+use mendlog_state::Checkpoint;
+use mendlog_store::{Address, LogBlock, Store};
+
+use crate::message::LogEnd;
+
+/// What a probe found.
+pub(super) enum Probed {
+    /// The bucket has no identity, and this replica may not give it one yet.
+    Unclaimed,
+    Superseded(u64),
+    Ours {
+        id: BucketId,
+        /// The seals from this number of epochs on.
+        from: u32,
+        seals: Vec<SealedEpoch>,
+        /// How far its log goes. This is looked up only if the ID is new.
+        log_end: Option<LogEnd>,
+        /// Log blocks that were uploaded, from the first that it no longer lists.
+        unlisted: Option<Range<u64>>,
+    },
+}
+
+/// What a probe's job needs.
+pub(super) struct ProbeRequest {
+    /// What to write if the bucket has no identity.
+    pub identity: Identity,
+    pub incarnation: u64,
+    pub may_write: bool,
+    /// The bucket's ID at the last probe, and the newest verified seal that it had.
+    pub known: Option<BucketId>,
+    pub verified: u32,
+    /// Log blocks that should be listed.
+    pub relist: Option<Range<u64>>,
+    /// This replica's base checkpoints, oldest first, if the bucket is not known yet.
+    pub bases: Vec<Checkpoint>,
+}
+
+impl ProbeRequest {
+    /// Probes the bucket. It blocks.
+    pub fn run(self, store: &Store, archive: &Archive) -> Result<Probed, Outage> {
+        let bucket = archive.bucket();
+        let found = if self.may_write {
+            self.identity.claim(bucket)?
+        } else {
+            match Identity::read(bucket) {
+                Err(MetadataError::Absent | MetadataError::Damaged) => {
+                    return Ok(Probed::Unclaimed);
+                }
+                other => other?.require(self.identity.ledger)?,
+            }
+        };
+        let is_new = self.known != Some(found.bucket);
+        if is_new {
+            archive.clear_cache();
+        }
+        let listed = incarnations(bucket)?;
+        let ours = listed
+            .iter()
+            .find(|it| (it.ledger, it.incarnation) == (found.ledger, self.incarnation));
+        if ours.is_some_and(|it| it.is_superseded)
+            && let Some(by) = archive.superseded_by()?
+        {
+            return Ok(Probed::Superseded(by));
+        }
+        match ours {
+            None if self.may_write => {
+                let parent = self.find_parent(archive, &listed)?;
+                archive.put_origin(Origin { parent })?;
+            }
+            None if is_new => return Ok(Probed::Unclaimed),
+            _ => {}
+        }
+        let from = if is_new { 0 } else { self.verified };
+        let seals = archive.seals(from.saturating_mul(found.geometry.epoch_segments()))?;
+        let log_end = if is_new {
+            Some(find_log_end(store, archive, &seals)?)
+        } else {
+            None
+        };
+        let unlisted = match self.relist.filter(|_| !is_new) {
+            Some(blocks) => {
+                Some(archive.log_end(blocks.start)?..blocks.end).filter(|it| !it.is_empty())
+            }
+            None => None,
+        };
+        Ok(Probed::Ours {
+            id: found.bucket,
+            from,
+            seals,
+            log_end,
+            unlisted,
+        })
+    }
+
+    /// Finds the newest seal of an earlier incarnation that is one of our own base checkpoints.
+    ///
+    /// `mendlog recover` begins an incarnation without touching the archive. If that could not
+    /// inherit the history, it would have to upload all of it again before any more could be
+    /// pruned.
+    fn find_parent(
+        &self,
+        archive: &Archive,
+        listed: &[Incarnation],
+    ) -> Result<Option<Fork>, Outage> {
+        let mut best: Option<Fork> = None;
+        let earlier = listed
+            .iter()
+            .filter(|it| it.ledger == self.identity.ledger && it.incarnation < self.incarnation);
+        for &Incarnation { incarnation, .. } in earlier {
+            let seals = archive.for_incarnation(incarnation).seals(0)?;
+            let roots: BTreeSet<Hash> = seals.iter().map(|seal| seal.root).collect();
+            let shared = self
+                .bases
+                .iter()
+                .rfind(|base| roots.contains(&base.manifest.root));
+            if let Some(base) =
+                shared.filter(|base| best.is_none_or(|best| best.head.blocks <= base.head.blocks))
+            {
+                best = Some(Fork {
+                    incarnation,
+                    head: base.head,
+                });
+            }
+        }
+        Ok(best)
+    }
+}
+
+/// Lists the log from the newest seal on, or from this replica's floor if that is later.
+fn find_log_end(store: &Store, archive: &Archive, seals: &[SealedEpoch]) -> Result<LogEnd, Outage> {
+    let sealed = match seals.last().map(|seal| archive.read_seal(seal)) {
+        Some(Ok(seal)) => seal.head,
+        Some(Err(MetadataError::Unavailable(outage))) => return Err(outage),
+        _ => Head::GENESIS,
+    };
+    let blocks = archive.log_end(sealed.blocks.max(store.floor().blocks))?;
+    // These blocks are not verified, since they only label the result.
+    let own = |index| {
+        store
+            .survey(Address::Log(index), 1)
+            .remove(0)
+            .ok()
+            .and_then(LogBlock::parse)
+    };
+    let last = blocks
+        .checked_sub(1)
+        .and_then(own)
+        .map_or(sealed, |block| block.head());
+    let time = own(blocks).map_or(last.time, |block| block.stamp().time);
+    Ok(LogEnd {
+        blocks,
+        position: last.position,
+        time,
+    })
+}
