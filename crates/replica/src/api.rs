@@ -171,8 +171,10 @@ pub enum Unavailability {
     /// The request has a hold, and the replicas' clocks disagree too much to time it.
     #[error("the replicas' clocks disagree, so holds cannot be timed")]
     ClockInDoubt,
+    /// The ledger has been restored, and the operator has yet to open it.
     #[error("the ledger has been restored, and is closed to writes until the operator opens it")]
     Closed,
+    /// The call needs pruned history, and the archive cannot supply it at present.
     #[error("the answer is in the archive, which is too slow or out of reach")]
     Archive,
     /// The caller has gone, its connection broke, or the process is exiting. The replica itself
@@ -248,13 +250,28 @@ pub enum Event {
     },
     /// This replica has become a backup.
     #[error("became a backup of replica {primary} in view {view}")]
-    Following { view: View, primary: ReplicaId },
+    Following {
+        /// The view that it follows.
+        view: View,
+        /// That view's primary.
+        primary: ReplicaId,
+    },
     /// This replica has stopped being the primary.
     #[error("no longer the primary of view {view}: {reason}")]
-    Resigned { view: View, reason: Reason },
+    Resigned {
+        /// The view that it led.
+        view: View,
+        /// Why it stopped.
+        reason: Reason,
+    },
     /// This replica has abandoned a view change in which it was the candidate.
     #[error("abandoned the view change to view {view}: {reason}")]
-    Withdrew { view: View, reason: Reason },
+    Withdrew {
+        /// The view that it campaigned for.
+        view: View,
+        /// Why it gave up.
+        reason: Reason,
+    },
     /// This replica has caught up after its start, so its acks now count.
     #[error("confirmed in view {0}: this replica now counts in quorums")]
     Confirmed(View),
@@ -295,10 +312,14 @@ pub enum Event {
     /// A checkpoint was completed at this position.
     #[error("made a checkpoint at position {0}")]
     Checkpointed(Position),
+    /// This replica has given up its local copy of archived history.
     #[error("history through position {through} is now only in the archive, as {reason}")]
     Pruned {
+        /// The last position that is pruned.
         through: Position,
+        /// How many epochs are pruned in all.
         epochs: u32,
+        /// Why it pruned them now.
         reason: crate::PruneReason,
     },
     /// A state transfer has begun, to the peers' checkpoint at this position.
@@ -363,33 +384,65 @@ pub enum Event {
         "replica {peer} is ignored, as its committed log differs from this one's at or before block {block}; one of \
          the two disks is from a copy of the cluster"
     )]
-    DivergedPeer { peer: ReplicaId, block: u64 },
+    DivergedPeer {
+        /// The peer.
+        peer: ReplicaId,
+        /// The index of a block at which the logs differ.
+        block: u64,
+    },
+    /// Calls to one of the archive's buckets are failing.
     #[error(
         "the archive's store {bucket} cannot be used ({outage}); payments go on, and it will catch up"
     )]
-    BucketFailing { bucket: String, outage: Outage },
+    BucketFailing {
+        /// The bucket's name.
+        bucket: String,
+        /// How they fail.
+        outage: Outage,
+    },
+    /// The bucket with this name is answering again.
     #[error("the archive's store {0} can be used again")]
     BucketRecovered(String),
+    /// The bucket with this name has lost its contents.
     #[error("the archive's store {0} no longer has what it had, and will be filled again")]
     BucketEmptied(String),
+    /// Missing or damaged blocks were written to a bucket again.
     #[error(
         "{bucket} lacked an intact copy of {blocks} blocks, from {first} on; they have been uploaded again"
     )]
     BucketRepaired {
+        /// The bucket's name.
         bucket: String,
+        /// The first of the blocks.
         first: Address,
+        /// How many there were.
         blocks: u64,
     },
+    /// A bucket now holds a base checkpoint and all history before it.
     #[error("the first {epochs} epochs have been uploaded to {bucket}")]
-    EpochSealed { bucket: String, epochs: u32 },
+    EpochSealed {
+        /// The bucket's name.
+        bucket: String,
+        /// How many epochs that covers.
+        epochs: u32,
+    },
+    /// This replica has read sealed history back from a bucket, and verified it.
     #[error("the first {epochs} epochs have been read back from {bucket}")]
-    EpochReadBack { bucket: String, epochs: u32 },
+    EpochReadBack {
+        /// The bucket's name.
+        bucket: String,
+        /// How many epochs that covers.
+        epochs: u32,
+    },
+    /// No reachable replica has this block, and a bucket that may have it is not answering.
     #[error(
         "no replica in reach has an intact copy of {0}; the archive may have one, but is not answering"
     )]
     AwaitingArchive(Address),
+    /// Archived entries have no intact copy on any replica or in any bucket.
     #[error("no replica in reach and no store has an intact copy of {0}")]
     ArchivedEntriesLost(ArchiveLoss),
+    /// This archived block has no intact copy, and is no longer looked for.
     #[error("no store has an intact copy of {0}, and the archive goes on without it")]
     ArchivedBlockGivenUp(Address),
     /// This replica has stopped for good.
@@ -430,7 +483,12 @@ pub enum StopReason {
         "replicas {peers:?} have committed other entries than this disk has, at or before block {block} of the log, \
          so it is from a copy of the cluster that has run on its own"
     )]
-    Diverged { peers: ReplicaSet, block: u64 },
+    Diverged {
+        /// The peers whose logs differ.
+        peers: ReplicaSet,
+        /// The index of a block at which they differ.
+        block: u64,
+    },
 }
 
 impl StopReason {
@@ -455,8 +513,7 @@ impl StopReason {
 }
 
 impl Event {
-    /// The label of its cause, if it tells of a resignation, an abandoned candidacy or a failing
-    /// bucket.
+    /// The label of the cause, for a resignation, an abandoned view change or a failing bucket.
     pub fn reason(&self) -> Option<&'static str> {
         match self {
             Self::Resigned { reason, .. } | Self::Withdrew { reason, .. } => Some(reason.label()),
@@ -504,7 +561,7 @@ pub struct ArchiveLoss {
     pub block: Address,
 }
 
-/// Why a replica raised its floor.
+/// Why a replica has pruned history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PruneReason {
     /// The epochs are older than `--keep`.
@@ -513,7 +570,7 @@ pub enum PruneReason {
     /// The disk is short of room.
     #[error("the disk is short of room")]
     Room,
-    /// It had yet to fetch them, and no peer has them any more.
+    /// The replica had yet to fetch the epochs, and no peer has them any more.
     #[error("the peers have pruned it too")]
     Peers,
 }

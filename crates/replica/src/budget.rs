@@ -50,7 +50,7 @@ const SNAPSHOT_BYTES: f64 = 180.0;
 /// The lowest rate for a snapshot, in bytes a second.
 const SNAPSHOT_FLOOR: f64 = 24.0 * MB;
 
-/// What each bucket's passes and catching up may move for each entry, and the least. An entry's log
+/// The bytes that archiving may move to or from each bucket, for each entry applied. An entry's log
 /// and tables come to about 100 bytes, and a replica may have to both upload them and read them
 /// back.
 const ARCHIVE_BYTES: f64 = 400.0;

@@ -213,6 +213,7 @@ pub(crate) enum Finished {
 pub(crate) struct Payload(Box<dyn Any + Send>);
 
 impl Payload {
+    /// Wraps a job's result.
     pub fn new(result: impl Any + Send) -> Self {
         Self(Box::new(result))
     }

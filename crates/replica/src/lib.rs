@@ -35,6 +35,8 @@
 //!   has yet to fetch after a state transfer. A block is *lost* if no reachable replica has it.
 //! - "Rule N" refers to `docs/design/protocol.md`.
 
+#![warn(missing_docs)]
+
 mod aimd;
 mod api;
 mod apply;

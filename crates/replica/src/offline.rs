@@ -77,21 +77,25 @@ fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
 pub struct Verification {
     /// The founding that the disk belongs to, unless it has yet to join one.
     pub founding: Option<Founding>,
+    /// How many blocks were read.
     pub checked_blocks: u64,
     /// How many blocks a state transfer has yet to fetch. They do not count as damage.
     pub missing_blocks: u64,
     /// How many log blocks have been deleted from this disk because the archive has them. They are
     /// not checked.
     pub pruned_blocks: u64,
+    /// The damaged blocks, in order of file and offset.
     pub damage: Vec<Finding>,
 }
 
 /// One damaged block.
 #[derive(Clone, Debug)]
 pub struct Finding {
+    /// The file that it is in.
     pub file: FileName,
     /// Where the block starts in that file, in bytes.
     pub offset: u64,
+    /// Which block it is, and what is wrong with it.
     pub what: String,
 }
 
@@ -235,8 +239,11 @@ impl Verification {
 /// Where an entry's bytes are on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
+    /// The file that it is in.
     pub file: FileName,
+    /// Where it starts in that file, in bytes.
     pub offset: u64,
+    /// The length of the entry, in bytes.
     pub length: u64,
 }
 

@@ -21,9 +21,9 @@ pub enum Effect {
     /// Make this replica's log match the view's (rule 9), truncating it at the first mismatch. A
     /// backup gets the missing blocks from its peers, and a primary from what it fetched.
     InstallView {
-        /// The view that it campaigned for.
+        /// The view to install.
         view: View,
-        /// The log that the view starts from.
+        /// The log that the view started from.
         start: Head,
         /// Whether the view was installed before a restart. If not, also truncate whatever lies
         /// beyond `start`.
@@ -34,19 +34,27 @@ pub enum Effect {
 
     /// This replica has become the primary.
     Leading {
+        /// The new view.
         view: View,
+        /// The log that the view starts from.
         start: Head,
         /// Whether the view change had to rely on suspect replicas, as it does after a power cut.
         cold_start: bool,
     },
     /// This replica has stopped being the primary.
     Resigned {
+        /// The view that it led.
+        view: View,
+        /// Why it stopped.
+        reason: Reason,
+    },
+    /// This replica has abandoned a view change in which it was the candidate.
+    Withdrew {
+        /// The view that it campaigned for.
         view: View,
         /// Why it gave up.
         reason: Reason,
     },
-    /// This replica has abandoned a view change in which it was the candidate.
-    Withdrew { view: View, reason: Reason },
     /// This replica has been confirmed in this view, so its acks now count.
     Confirmed(View),
     /// The candidate is ignoring this replica's report, because no intact copy of the log that it

@@ -34,6 +34,8 @@
 //! | 13, 14 | Acking only what the superblock records | `log_state`, and the caller |
 //! | 15 | Replacing a primary that makes no progress | `primary`, `election_timer` |
 
+#![warn(missing_docs)]
+
 mod ack_tracker;
 mod backup;
 mod candidate;

@@ -24,7 +24,10 @@ pub enum TrustLevel {
     /// Its disk was blank. It may have acknowledged anything, and remembers none of it.
     Empty,
     /// It has lost its newest superblock, so it may have acknowledged more than its head (rule 14).
-    Unsure { ceiling: u64 },
+    Unsure {
+        /// The most blocks that it can have acknowledged.
+        ceiling: u64,
+    },
     /// It has restarted, and its disk may have been rolled back to an earlier state.
     Suspect,
     /// It holds everything that it ever acknowledged, and has forgotten no promise that still
@@ -70,9 +73,19 @@ impl Report {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Progress {
     /// The backup is suspect, so it does not ack (rule 1).
-    Suspect { boot: BootId, round: u64 },
+    Suspect {
+        /// The backup's process.
+        boot: BootId,
+        /// The latest heartbeat that it has heard.
+        round: u64,
+    },
     /// The backup is confirmed, and was in this view when the heartbeat arrived.
-    Confirmed { round: u64, ack: Option<Head> },
+    Confirmed {
+        /// The latest heartbeat that it has heard.
+        round: u64,
+        /// How much of the view's log it has flushed, once it has installed the view.
+        ack: Option<Head>,
+    },
 }
 
 /// A message of the protocol.
@@ -93,42 +106,68 @@ pub enum Progress {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
     /// Asks whether the receiver has lost the primary too. It changes no state.
-    PreVote { asker: BootId, sent: u64 },
+    PreVote {
+        /// The sender's process.
+        asker: BootId,
+        /// The sender's clock. The reply echoes it, so that a late one can be ignored.
+        sent: u64,
+    },
     /// Grants a pre-vote.
     PreVoteOk {
         /// The process that asked.
         asker: BootId,
         /// The `sent` of the request.
         sent: u64,
-        /// The primary's view.
+        /// The sender's view.
         view: View,
-        /// The read index.
+        /// The sender's commit point.
         commit: Head,
     },
 
     /// From a candidate: asks the receiver to promise to follow no lower view (rule 5).
-    StartViewChange { asker: BootId, view: View },
+    StartViewChange {
+        /// The candidate's process.
+        asker: BootId,
+        /// The view that it campaigns for.
+        view: View,
+    },
     /// From a voter, once its promise is flushed.
     DoViewChange {
+        /// The candidate's process.
         asker: BootId,
+        /// The promised view.
         view: View,
-        /// The voter's log, which must not have changed.
+        /// The voter's log.
         report: Report,
     },
     /// From a candidate that has fetched the chosen log: asks whether the promise still stands
     /// (rule 7).
-    ConfirmViewChange { asker: BootId, view: View },
+    ConfirmViewChange {
+        /// The candidate's process.
+        asker: BootId,
+        /// The promised view.
+        view: View,
+    },
     /// From a voter whose promise still stands.
     ConfirmViewChangeOk {
+        /// The candidate's process.
         asker: BootId,
+        /// The promised view.
         view: View,
+        /// The voter's log, which must not have changed.
         report: Report,
     },
     /// Tells a view's owner that the sender will neither promise nor follow that view.
-    Refuse { view: View, seen: View },
+    Refuse {
+        /// The view that is refused.
+        view: View,
+        /// The sender's own view.
+        seen: View,
+    },
 
     /// From the primary. Each one has all that is needed to join the view.
     Heartbeat {
+        /// The primary's view.
         view: View,
         /// The log that the view started from.
         start: Head,
@@ -136,6 +175,7 @@ pub enum Message {
         counted: Vec<BootId>,
         /// The end of the primary's log.
         head: Head,
+        /// The primary's commit point.
         commit: Head,
         /// The number of this heartbeat.
         round: u64,
@@ -145,6 +185,7 @@ pub enum Message {
     },
     /// From a backup, after each heartbeat and whenever its ack advances.
     PrepareOk {
+        /// The view that the backup follows.
         view: View,
         /// How many blocks of the view's log it has, flushed or not.
         received: u64,
@@ -153,13 +194,21 @@ pub enum Message {
     },
     /// From a primary or candidate that has given up its view, so that the others need not wait for
     /// a timeout.
-    Resign { view: View },
+    Resign {
+        /// The view that is given up.
+        view: View,
+    },
 
     /// From a suspect backup: asks for the receiver's view, in order to become confirmed (rule 11).
-    Recovery { asker: BootId },
+    Recovery {
+        /// The sender's process.
+        asker: BootId,
+    },
     /// From a confirmed replica, in answer to `Recovery`.
     RecoveryResponse {
+        /// The process that asked.
         asker: BootId,
+        /// The sender's view.
         view: View,
         /// The end of the sender's log, if it is the primary.
         leading: Option<Head>,
@@ -167,19 +216,32 @@ pub enum Message {
 
     /// Asks the primary how much must be applied before the reads that have arrived so far are
     /// answered (rule 12).
-    ReadIndex { asker: BootId, read: ReadId },
+    ReadIndex {
+        /// The sender's process.
+        asker: BootId,
+        /// Identifies the request.
+        read: ReadId,
+    },
     /// The primary's answer to `ReadIndex`.
     ReadIndexOk {
+        /// The process that asked.
         asker: BootId,
         /// The request that this answers.
         read: ReadId,
+        /// The primary's view.
         view: View,
+        /// The read index.
         commit: Head,
     },
 
     /// A confirmed replica's ack, broadcast so that backups far from the primary can count acks
     /// themselves.
-    Ack { view: View, head: Head },
+    Ack {
+        /// The sender's view.
+        view: View,
+        /// How much of the view's log it has flushed.
+        head: Head,
+    },
 }
 
 impl Message {

@@ -51,7 +51,7 @@ pub enum RoleInfo {
     Candidate,
     /// It follows a primary.
     Backup {
-        /// The view that it leads.
+        /// The view that it follows.
         view: View,
         /// That view's primary.
         primary: ReplicaId,
@@ -60,6 +60,7 @@ pub enum RoleInfo {
     },
     /// It is the primary.
     Primary {
+        /// The view that it leads.
         view: View,
         /// The log that the view started from.
         start: Head,

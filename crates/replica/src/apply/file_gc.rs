@@ -1,6 +1,8 @@
-//! Removing the tables that two checkpoints have left behind, and the history below the floor.
+//! Deletes the tables that neither of the last two checkpoints needs, and the history below the
+//! floor.
 //!
-//! A checkpoint that a peer is fetching stays, or that peer could be outrun by new ones for ever.
+//! The tables of a checkpoint that a peer is fetching are kept. Otherwise new checkpoints could
+//! keep replacing it before the peer had finished.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -20,7 +22,7 @@ use crate::superblock::Critical;
 pub(super) struct FileGc {
     /// How many segments the checkpoint had at the last collection.
     after: u32,
-    /// The floor that it last removed history up to.
+    /// The floor up to which history has been deleted.
     removed: Floor,
     /// For each horizon of the ID window, the segments of the first checkpoint seen to have it.
     horizons: BTreeMap<u32, u32>,
@@ -32,11 +34,13 @@ pub(super) struct FileGc {
 }
 
 impl FileGc {
+    /// Whether the history below this floor has been deleted.
     pub fn has_removed(&self, floor: Floor) -> bool {
         self.removed >= floor && !self.removing
     }
 
-    /// `removable` is as much of the history below the floor as may be removed at present.
+    /// Starts a listing of the disk, if there is a new checkpoint or floor. `removable` is how much
+    /// of the history below the floor may be deleted at present.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -58,8 +62,8 @@ impl FileGc {
         }
     }
 
-    /// `wanted` has the other checkpoints whose files must stay, each by the number of its
-    /// segments.
+    /// Starts deleting the obsolete files in a listing. `wanted` has the other checkpoints whose
+    /// files must stay, each by its number of segments.
     pub fn on_listed(
         &mut self,
         cx: &mut Context,
@@ -117,7 +121,7 @@ impl FileGc {
         });
     }
 
-    /// The least that the horizon can be in the checkpoint with so many segments.
+    /// A lower bound on the ID window's horizon in the checkpoint with this many segments.
     fn horizon_by(&self, segments: u32) -> u32 {
         let reached = self.horizons.iter().rfind(|&(_, &first)| first <= segments);
         reached.map_or(0, |(&horizon, _)| horizon)

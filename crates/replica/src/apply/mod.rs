@@ -51,9 +51,9 @@ pub(crate) struct Manifests {
 
 /// Why the manifests could not be read.
 pub(crate) struct Unread {
-    /// At least one block.
+    /// The damaged blocks. There is at least one.
     pub damage: Vec<Damage>,
-    /// The current manifest without its epochs' segments, if only the epochs' tables are at fault.
+    /// The current manifest without its epochs' segments, if only the epochs' tables are damaged.
     pub listing: Option<Manifest>,
 }
 
@@ -125,7 +125,8 @@ pub(crate) struct CheckpointSet {
     pub previous: Option<Checkpoint>,
     /// What a state transfer has yet to fetch.
     pub gap: Option<Gap>,
-    /// History before this is only in the archive. It is never past either checkpoint.
+    /// The *floor*: history before it has been pruned, and is only in the archive. It is never past
+    /// either checkpoint.
     pub floor: Floor,
     /// See [`Unread::listing`].
     listing: Option<Manifest>,
@@ -180,7 +181,7 @@ impl CheckpointSet {
             .is_some_and(|epoch| epoch.number < accepted)
     }
 
-    /// The epochs that the log had called archived by then.
+    /// The epochs that the log had declared archived, as of the checkpoint.
     pub fn archived_epochs(&self) -> &[Epoch] {
         let count = self
             .manifest()
@@ -197,7 +198,7 @@ impl CheckpointSet {
             .map(|epoch| epoch.span().end)
     }
 
-    /// How many epochs the log had called archived at the older of the two checkpoints.
+    /// How many epochs the log had declared archived, as of the older of the two checkpoints.
     pub fn archived_in_both(&self) -> u32 {
         let previous = self
             .manifests
@@ -208,7 +209,8 @@ impl CheckpointSet {
             .min(self.archived_epochs().len() as u32)
     }
 
-    /// The first segment that this replica lacks, or cannot find for want of its epoch's table.
+    /// The first segment that this replica lacks, or cannot locate because it lacks its epoch's
+    /// table.
     pub fn first_lacking(&self) -> Option<u32> {
         let unlisted = self.listing.is_some().then_some(self.floor.segments);
         unlisted.or(self
@@ -217,7 +219,7 @@ impl CheckpointSet {
             .map(|gap| gap.from))
     }
 
-    /// Whether the superblock on the disk speaks of the same checkpoints and floor.
+    /// Whether the superblock on the disk names the same checkpoints and floor.
     pub fn is_recorded(&self, critical: &Critical) -> bool {
         (critical.checkpoint, critical.previous, critical.floor)
             == (self.current, self.previous, self.floor)
@@ -240,7 +242,8 @@ impl CheckpointSet {
         assert!(floor > self.floor && floor.segments <= self.segments());
         self.floor = floor;
         self.gap = self.gap.map(|gap| gap.above(floor));
-        // Nothing could be recomputed from it, since the log that follows it is going.
+        // Drop a previous checkpoint that is below the floor. Nothing could be recomputed from it,
+        // since the log after it is being deleted.
         if self
             .previous
             .take_if(|previous| previous.head.blocks < floor.blocks)
@@ -303,8 +306,8 @@ impl CheckpointSet {
                 .is_some_and(|state_machine| state_machine.needs(name))
     }
 
-    /// Tells damage from a gap, for a committed or derived block. `None` if it is pruned, or no
-    /// longer matters.
+    /// Classifies a bad committed or derived block as damage or as part of the gap. Returns `None`
+    /// if it is pruned, or its table is no longer in use.
     pub fn cause(&self, address: Address, urgent: bool) -> Option<Cause> {
         let in_gap = |gap: Gap| match address {
             Address::Log(index) => self

@@ -141,8 +141,8 @@ pub(crate) struct RecoveryActions {
     adopted_for: Option<(BlockRef, u32)>,
     /// The account table that was last rewritten, and when.
     rewrote: Option<(TableName, Instant)>,
-    /// The archived base checkpoints, from the first, once a table has been lost. If one turns out
-    /// not to be in the archive, no manifest is left to name the one before it.
+    /// The archived base checkpoints, oldest first, noted when a table is lost. If one turns out to
+    /// be missing from the archive, there would be no manifest left to name the one before it.
     bases: Vec<Checkpoint>,
 }
 
@@ -331,12 +331,12 @@ impl RecoveryActions {
         self.recompute(checkpoints, name, risk)
     }
 
-    /// A replay that makes a lost table again, unless that must wait for the archive.
+    /// Chooses a replay that recreates a lost table, unless that must wait for the archive.
     ///
-    /// It begins at one of our own checkpoints if it can, and otherwise at the start of the log.
-    /// Once that is pruned, it begins at an archived base checkpoint. A bucket that is not
-    /// answering may well have the table, and such a replay would wait for that bucket too, so it
-    /// must not cost a working state machine or lower the floor.
+    /// It starts at a local checkpoint if it can, and otherwise at the beginning of the log. If
+    /// that is pruned, it starts at an archived base checkpoint. While a bucket is not answering,
+    /// such a replay would stall, and the bucket may well have the table. So it is not then worth
+    /// closing a working state machine or lowering the floor.
     fn recompute(
         &mut self,
         checkpoints: &CheckpointSet,
@@ -350,8 +350,8 @@ impl RecoveryActions {
         if own.is_some() || checkpoints.floor == Floor::default() {
             return Some(RecoveryAction::Recompute(own));
         }
-        // An account table's name does not say when it was made, so each try goes back an epoch
-        // further.
+        // An account table's name does not say when it was written, so each attempt goes back one
+        // epoch further.
         let made_at = if name.kind == TableKind::AccountTable {
             u32::MAX
         } else {

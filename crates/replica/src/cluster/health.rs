@@ -62,7 +62,7 @@ impl Health {
             .map_or(Duration::ZERO, |since| cx.now - since)
     }
 
-    /// `None` until it has been measured.
+    /// The free space, or `None` until it has been measured.
     pub fn free_bytes(&self) -> Option<u64> {
         self.free_bytes
     }

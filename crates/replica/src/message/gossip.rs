@@ -107,9 +107,9 @@ pub(crate) struct WantedTimeouts {
 pub(crate) struct ArchiveGossip {
     /// How many buckets it has been given.
     pub configured: u8,
-    /// Those whose identity it knows.
+    /// The buckets whose identity it knows.
     pub buckets: [Option<BucketGossip>; ArchiveConfig::MAX_BUCKETS],
-    /// How many epochs it sees as read back in all of them.
+    /// How many epochs it has seen verified in all of its buckets.
     pub verified_epochs: u32,
     /// A block that it has deleted and cannot find in any bucket, with its epoch.
     pub missing: Option<(u32, Address)>,
@@ -125,7 +125,7 @@ pub(crate) struct BucketGossip {
     pub is_fit: bool,
     /// The seal that it is making progress towards writing, by its number of epochs.
     pub sealing: Option<u32>,
-    /// Likewise the seal that it is reading back.
+    /// The seal that it is reading back, by its number of epochs.
     pub reading: Option<u32>,
     /// How many seals and read-back statements it has written. A change tells its peers to list
     /// them again.

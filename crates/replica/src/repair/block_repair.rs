@@ -58,7 +58,8 @@ pub(super) struct BlockRepair {
     /// Since when rounds have ended with a majority lacking the block, but some reachable peer not
     /// answering.
     pub inconclusive_since: Option<Instant>,
-    /// Since when no replica in reach has had it. A bucket that does not answer still might.
+    /// Since when no reachable replica has had the block. A bucket that is not answering may still
+    /// have it.
     pub lost_at: Option<Instant>,
     pub archive: ArchiveSearch,
     /// The position of the first entry that no copy has intact, if known.
@@ -229,7 +230,7 @@ impl BlockRepair {
         }
     }
 
-    /// Whether no replica in reach has it, and no bucket does either.
+    /// Whether no reachable replica has the block, and no bucket does either.
     pub fn is_lost_everywhere(&self) -> bool {
         self.lost_at.is_some() && self.archive.has_failed()
     }

@@ -46,6 +46,7 @@ pub(crate) struct FetchedFromArchive {
 }
 
 impl ArchiveSearch {
+    /// A search in which no bucket has been asked yet.
     pub const NEW: Self = Self {
         to_ask: [false; _],
         awaited: [false; _],
@@ -164,8 +165,8 @@ fn fetch(
         .collect()
 }
 
-/// A log block, and up to `count` of those before it in its part. Each is vouched for by the one
-/// after.
+/// Reads a log block, and up to `count` of those before it in the same part. Each is verified by
+/// the parent hash in the next.
 fn with_ancestors(archive: &Archive, block: Block, count: u16) -> Vec<Block> {
     let part = block.address().index() / archive.part_blocks();
     let earlier = if count > 0 {

@@ -1,18 +1,20 @@
-//! Getting the block with this address and this hash from someone.
+//! Repair: getting the block with a given address and hash from whoever has it.
 //!
-//! Repair, catch-up and a candidate's fetch are all this one mechanism. A wanted block goes round
-//! until it is had:
+//! Repairing damage, state transfer and a candidate's fetch of the log all use this one mechanism.
+//! Each wanted block goes through rounds of these steps until it is found:
 //!
-//! 1. Ask each peer in turn for an intact copy. The first usually has one, so a block costs a
-//!    block.
-//! 2. Ask the archive's buckets, and look at our own disk again in case the bytes have been put
-//!    back.
-//! 3. For a log block, ask each peer for whatever it has there, and splice entries from those. If
-//!    its header is gone from them all, do that again with more and more of the blocks before it.
-//! 4. Rest. If everyone in reach has said no, the block is *lost*, until some later round finds it.
+//! 1. Ask each peer in turn for an intact copy. The first usually has one, so only that block
+//!    crosses the network.
+//! 2. Ask the archive's buckets, and reread the local disk in case an operator has restored the
+//!    bytes.
+//! 3. For a log block, ask each peer for its damaged copy, and *splice* the intact entries of all
+//!    copies. If the header is damaged in every copy, do that with more and more of the preceding
+//!    blocks.
+//! 4. Pause. If every reachable peer and every bucket lacks the block, it counts as *lost* until a
+//!    later round finds it.
 //!
-//! Whoever needs the block holds its name, and goes on when it is no longer
-//! [wanted](Repairer::wants).
+//! A module that needs the block keeps its name, and continues once [`Repairer::wants`] returns
+//! false.
 
 mod block_repair;
 mod from_archive;

@@ -130,6 +130,7 @@ impl<T> Default for FairQueue<T> {
 }
 
 impl<T> FairQueue<T> {
+    /// Whether no request is waiting.
     pub fn is_empty(&self) -> bool {
         self.items == 0
     }
@@ -147,6 +148,7 @@ impl<T> FairQueue<T> {
         }
     }
 
+    /// Adds a tenant's request of so many `items`.
     pub fn push(&mut self, now: Instant, tenant: Tenant, items: usize, request: T) {
         if self.is_empty() {
             self.oldest = now;
@@ -250,7 +252,7 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Gives a flow that has no turn its next one, or removes it if it is empty.
+    /// Schedules a flow's next request, or removes the flow if it is empty.
     fn schedule(&mut self, tenant: Tenant) {
         match self.flows[&tenant].tag() {
             Some(tag) => drop(self.turns.insert((tag, tenant))),
@@ -334,7 +336,7 @@ struct VirtualClock {
 }
 
 impl VirtualClock {
-    /// Takes a new request, and gives the virtual time at which it will be started.
+    /// Charges a new request, and returns the virtual time at which the ideal server will start it.
     fn charge(&mut self, tenant: Tenant, items: usize) -> u64 {
         let finish = match self.busy.entry(tenant) {
             Entry::Occupied(entry) => entry.into_mut(),

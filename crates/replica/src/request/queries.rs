@@ -1,14 +1,14 @@
-//! Looking things up in the state machine: clients' reads, and the original answers to their
-//! retries. A look-up that meets damage waits for it to be mended, and is made again.
+//! Runs look-ups in the state machine: clients' reads, and the original answers to retried writes.
+//! A look-up that meets damage waits for the repair, and then runs again.
 //!
-//! Look-ups begin in one of two queues, each [fair](super::fair_queue) between banks. *Point* reads
-//! ask for a few accounts or transfers, and always run at once. *Scans* are statements, pages of
+//! Look-ups start in one of two queues, each [fair](super::fair_queue) between banks. *Point* reads
+//! ask for a few accounts or transfers, and are never throttled. *Scans* are statements, pages of
 //! the log and large look-ups. They make many reads of the disk that the log is flushed to, so the
-//! [budget](crate::budget) limits how many run.
+//! [budget](crate::budget) limits how many run at once.
 //!
-//! A look-up that meets pruned history moves to a third queue, and is made again through the
-//! archive. These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing
-//! else. They write nothing to the disk.
+//! A look-up that meets pruned history moves to a third queue, and runs again through the archive.
+//! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
+//! They write nothing to the disk.
 
 use mendlog_base::Instant;
 use mendlog_state::{Answer, Query, RetryLookup, StateMachine};
@@ -32,7 +32,8 @@ const POINT_JOBS: usize = 6;
 /// How many old reads may run at once. Each has a job to itself, and mostly waits for the network.
 const OLD_JOBS: usize = 8;
 
-/// For an old read that cannot be made. A retry that gets this has not run again.
+/// The rejection for a read of pruned history that the archive cannot serve. A retry that gets it
+/// has not run again.
 const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
 
 /// What look-ups may use at present.
@@ -215,7 +216,7 @@ impl QueryScheduler {
         }
     }
 
-    /// Starts what jobs it may.
+    /// Starts as many jobs as the limits allow.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -310,10 +311,9 @@ impl QueryScheduler {
         }
     }
 
-    /// `checkpoints` is `None` if these were looked up in state machine that have since been put
-    /// away.
-    ///
-    /// Returns the pruned blocks that the archive answered for, and did not have.
+    /// Answers the look-ups of a finished job. `checkpoints` is `None` if the state machine has
+    /// been restarted since the job began. Returns the pruned blocks that the archive said it does
+    /// not have.
     pub fn on_looked(
         &mut self,
         cx: &mut Context,
@@ -350,8 +350,8 @@ impl QueryScheduler {
                         );
                         continue;
                     }
-                    // One answer from a bucket does not establish a loss. The archiver looks into
-                    // it, and the operator has the last word.
+                    // One answer from a bucket does not prove a loss. The archiver investigates it,
+                    // and only the operator can accept it.
                     let is_missing = damage.flaw != Flaw::Unreachable;
                     let rejection =
                         if is_missing && checkpoints.is_loss_accepted(damage.block.address) {

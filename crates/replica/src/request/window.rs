@@ -133,7 +133,7 @@ impl ReplicationWindow {
         }
     }
 
-    /// Gives back a request's room.
+    /// Frees a request's room.
     pub fn release(&mut self, request: &Request) {
         self.in_flight -= request.count();
         if Size::of(request.count()) == Size::Small {

@@ -42,7 +42,7 @@ pub struct Status {
     pub checkpoint: Position,
     /// Entries up to here are only in the archive.
     pub pruned: Position,
-    /// How many epochs that is.
+    /// How many epochs have been pruned.
     pub pruned_epochs: u32,
     /// The number of accounts. It is zero while the state machine is being opened.
     pub accounts: u64,
@@ -187,7 +187,7 @@ pub struct Counters {
     pub repair_bytes: u64,
     /// Bytes fetched to catch up.
     pub catch_up_bytes: u64,
-    /// Fetched from the archive, for either purpose, because no peer had them.
+    /// Blocks fetched from the archive, for a repair or to catch up, because no peer had them.
     pub blocks_from_archive: u64,
     /// Blocks of new batches sent to backups, as the primary or as a relay. Each copy counts.
     pub pushed_blocks: u64,

@@ -157,20 +157,27 @@ impl RecordedLog {
 /// Why a disk could not be opened or formatted.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
+    /// The disk belongs to another replica or cluster.
     #[error("it belongs to replica {replica} of {:?}, a cluster of {}", cluster.name, cluster.replicas)]
     Mismatch {
+        /// The cluster that its superblock names.
         cluster: Cluster,
+        /// The replica that its superblock names.
         replica: ReplicaId,
     },
+    /// The disk has this format version, which is not the current one.
     #[error("it has format version {0}, and this mendlog reads only version {FORMAT_VERSION}")]
     Version(u8),
+    /// The disk has no intact superblock.
     #[error("it holds no readable superblock")]
     NoSuperblock,
+    /// The disk cannot be formatted, because it already has a replica's files.
     #[error("it already holds a replica's files")]
     NotEmpty,
     /// The settings are unusable, so the disk was not read.
     #[error(transparent)]
     Tuning(#[from] InvalidTuning),
+    /// The disk could not be read or written.
     #[error(transparent)]
     Io(#[from] io::Error),
 }

@@ -23,31 +23,32 @@ use crate::config::{FLUSH_ATTEMPTS, MAX_WRITE_BLOCKS};
 use crate::walk::last_block;
 use crate::{Cluster, Founding};
 
-/// The most that a crash can leave beyond a certain head: one write, and this is the largest.
+/// The most blocks that a crash can leave beyond the newest superblock's head, which is one write
+/// of the largest size.
 const UNRECORDED_BLOCKS: u64 = (MAX_WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
-/// Blocks read at a time.
+/// How many blocks are read at a time.
 const STRIDE: u64 = 256;
-/// The most times that a disk in doubt is read in search of two passes that agree.
+/// If the newest superblock may be lost, the disk is read until two passes agree, up to this many
+/// times.
 const PASSES: u32 = 6;
 
-/// What a disk says.
+/// What a start has found on its disk.
 pub(crate) struct Recovered {
     /// Whether it has a superblock at all.
     pub has_superblock: bool,
     pub state: State,
     pub reading: Reading,
-    /// Beyond the head and up to this index, the log's files may hold the remains of an interrupted
-    /// write.
+    /// Between the head and this index, the log's files may hold what an interrupted write left.
     pub debris_end: u64,
     /// Where the log came from, on a disk that has no superblock.
     pub logged: LogOrigin,
-    /// Set if `state` might have been better, or not ours, had every read succeeded. It names a
-    /// read that failed.
+    /// A read that failed, if `state` might have been better had it succeeded, or might belong to
+    /// another replica.
     pub obstacle: Option<String>,
 }
 
 impl Recovered {
-    /// What is assumed while a disk cannot be read. Nothing is ever written or promised on the
+    /// A placeholder for a disk that cannot be read yet. Nothing is ever written or promised on the
     /// strength of it.
     pub fn unknown() -> Self {
         let mut state = State::default();
@@ -63,7 +64,7 @@ impl Recovered {
         }
     }
 
-    /// Whether the replica would give up all that it knew, and not only the end of its log.
+    /// Whether the replica would count as empty, rather than as only unsure of its head.
     pub fn is_empty(&self) -> bool {
         self.state.critical.hard_state.empty && self.state.critical.hard_state.ceiling.is_none()
     }
@@ -80,8 +81,8 @@ pub(crate) fn recover(
     me: ReplicaId,
 ) -> Result<Recovered, OpenError> {
     let mut found = recover_once(disk, cluster, me)?;
-    // A read can return wrong bytes without failing, and what is concluded here will soon be
-    // written down.
+    // Read again, because a read can return wrong bytes without failing, and this result will soon
+    // be written to the superblock.
     for _ in 1..PASSES {
         if found.reading.doubt == Doubt::None || found.obstacle.is_some() {
             break;
@@ -112,8 +113,8 @@ fn recover_once(
         return Err(io::Error::other(cause).into());
     }
     match decoded {
-        // No log is written before the superblock names its founding, so this record is not the
-        // log's.
+        // No log is written before the superblock names a founding, so this superblock must have
+        // been copied in beside the log.
         Ok(superblock)
             if superblock.state.critical.membership.founding().is_none() && has_log(&**disk)? =>
         {
@@ -156,8 +157,8 @@ pub(crate) fn read_own_superblock(
     let is_stray = reading.owned_slots == 1 && has_other_owner;
     if let Some(stray) = reading.newest.as_ref().filter(|_| is_stray) {
         let rest = superblock::read_without(disk, stray.directory);
-        // With no copy of our own in sight, the slots that cannot be read may well be the other
-        // replica's.
+        // If no other superblock is readable, the unreadable slots may be the other replica's too,
+        // so keep the first reading.
         if rest.newest.is_some() || rest.unreadable.is_empty() {
             reading = rest;
         }
@@ -165,9 +166,9 @@ pub(crate) fn read_own_superblock(
     Ok(without_another_foundings_superblock(disk, &reading)?.unwrap_or(reading))
 }
 
-/// Reads the slots again without their apparent owner, if the log shows that to be a stray from
-/// another founding. It must have only one slot, or else have to share the directory with a whole
-/// file of the log's own superblock.
+/// Detects that the apparent superblock was copied in from another founding than the log's, and if
+/// so reads the slots again without it. That requires it to fill only one slot, or the log's own
+/// superblock to fill a whole file beside it.
 fn without_another_foundings_superblock(
     disk: &dyn Disk,
     reading: &Reading,
@@ -211,7 +212,8 @@ fn without_another_foundings_superblock(
     Ok((has_rival || reading.owned_slots == 1).then_some(rest))
 }
 
-/// The replica is empty. Its log, if it has one, says which founding it may join.
+/// The state of a disk with no superblock, which counts as empty. Its log, if it has one, decides
+/// which founding it may join.
 fn recover_without_superblock(
     disk: &Arc<dyn Disk>,
     cluster: &Cluster,
@@ -239,8 +241,8 @@ fn has_log(disk: &dyn Disk) -> io::Result<bool> {
         .any(|file| matches!(file, FileName::LogFile(_))))
 }
 
-/// Reads the superblock's slots. It fails if one of their files cannot be opened, which is not
-/// damage to its contents.
+/// Reads the superblock's slots. It fails if one of their files cannot be opened, since that file's
+/// contents may be intact.
 fn read_superblock(disk: &dyn Disk) -> io::Result<Reading> {
     let reading = superblock::read(disk);
     reading
@@ -258,23 +260,23 @@ pub(crate) fn first_error(reading: &Reading) -> Option<String> {
         .map(|(file, error)| format!("cannot read {file}: {error}"))
 }
 
-/// Rule 14: makes up for a later superblock that may have been lost.
+/// Works out the state, allowing for a newer superblock that may have been lost (rule 14).
 ///
-/// | The lost superblock could have said | The log beyond our head | So |
+/// | The lost superblock could have said | The log beyond the head | So the replica |
 /// |---|---|---|
-/// | nothing that was acted on | | take any whole batches that follow the head |
-/// | that the log grew | ends cleanly | take the head from the log |
-/// | that the log grew | ends in damage | we may have acknowledged that too: report where it ends |
-/// | that the log grew | may have lost its last file | any amount may be gone: count as empty |
-/// | anything | | we may have promised anything: count as empty |
+/// | Nothing that was acted on | | Takes any whole batches that follow the head |
+/// | That the log grew | Ends cleanly | Takes the head from the log |
+/// | That the log grew | Ends in damage | May have acked that too, and reports where it ends |
+/// | That the log grew | May have lost its last file | Counts as empty, since any amount may be gone |
+/// | Anything | | Counts as empty, since it may have promised anything |
 ///
-/// A replica that counts as empty keeps its blocks, and serves them to anyone who knows their
+/// A replica that counts as empty keeps its blocks, and serves them to any peer that knows their
 /// hashes.
 pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
     account_for_pruning(store, &mut state)?;
     let hard_state = state.critical.hard_state;
-    // A replica acknowledges only in a view that it has installed, and not once it has promised a
-    // later one.
+    // A replica acks only in a view that it has installed, and stops once it has promised a later
+    // one.
     let may_have_acked_more =
         reading.doubt == Doubt::Growth && is_installed(hard_state) && !hard_state.empty;
 
@@ -318,8 +320,8 @@ fn is_installed(hard_state: HardState) -> bool {
 }
 
 /// The head of the newest checkpoint on the disk that lies in the log between these heads, and so
-/// is committed. A candidate holds all of its log beyond the commit point in memory, which could be
-/// too much with an old superblock.
+/// is committed. It serves as the commit point, because a candidate holds its whole log beyond that
+/// in memory, which could be too much with an old superblock.
 fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Option<Head>> {
     let files = store.disk().list()?;
     let mut heads = checkpoints_on_disk(store, &files).map(|checkpoint| checkpoint.head);
@@ -327,10 +329,10 @@ fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Op
     Ok(heads.find(|it| is_within(it) && store.read(last_block(*it)).is_ok()))
 }
 
-/// [`resolve`]s, and flushes the superblock and whatever lies beyond its head. Otherwise the
-/// replica could come to rely on blocks that are not durable, or a power cut could destroy them
-/// together with the next record. A flush that fails may have dropped them, so then the log must be
-/// read again.
+/// Calls [`resolve`], and then flushes the superblock and the log beyond its head. Otherwise the
+/// replica could rely on blocks that are not durable, and a power cut could destroy them together
+/// with the next superblock. A failed flush may have dropped them, so the caller must then try
+/// again.
 fn resolve_durably(recorded: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
     let found = resolve(recorded, reading, store)?;
     let files = log_files(store, recorded.head.blocks..found.debris_end)?;
@@ -394,8 +396,8 @@ fn log_end(store: &Store, from: u64) -> io::Result<u64> {
 /// Whether a replica may move its head to the end of a batch of this view, which it has found
 /// beyond its superblock's.
 fn may_adopt(hard_state: HardState, view: View) -> bool {
-    // An empty replica's ceiling belongs to its log view, and a recovery's views to another
-    // incarnation.
+    // An empty replica's ceiling is valid only for its log view. The views after a recovery belong
+    // to another incarnation.
     let is_same_incarnation =
         Founding::generation_of(view) == Founding::generation_of(hard_state.log_view);
     view == hard_state.log_view && is_installed(hard_state)
@@ -416,18 +418,18 @@ struct Tail {
 }
 
 impl Tail {
-    /// Reads on from `recorded`, and moves the head over batches of the log view or a later one.
-    /// Any other block is a leftover.
+    /// Reads forward from the `recorded` head, and moves the head over whole batches of the log
+    /// view or a later view. Any other block is left over from an abandoned view.
     ///
-    /// If the superblock is certain, only batches that follow the head without a break are taken.
-    /// After a crash they were never acknowledged here, but may be the only proof that a peer which
-    /// is unsure of its own head has lost nothing. If the superblock was restored from a backup
-    /// they were, and there may be any number. A primary orders blocks only after its view's
-    /// starting log, so a batch of a later view raises the log view too.
+    /// If the superblock is known to be the newest, only batches that follow the head without a
+    /// break are taken. After a crash this replica never acked them, but they may be the only proof
+    /// that a peer which is unsure of its own head has lost nothing. If the superblock was restored
+    /// from a backup it did ack them, and there may be any number. A primary orders blocks only
+    /// after its view's starting log, so a batch of a later view raises the log view too.
     ///
-    /// If it is `in_doubt`, every file is read to its end. Since the log view was raised, all
-    /// growth has been that view's, and a view has only one log. So a block with its stamp vouches
-    /// for itself, whatever is missing before.
+    /// If a newer superblock may have been lost (`in_doubt`), every file is read to its end. Since
+    /// the log view was raised, the log has grown only by that view's blocks, and a view has only
+    /// one log. So a block of that view is a valid head, whatever is missing before it.
     fn scan(
         store: &Store,
         recorded: Head,
@@ -466,7 +468,7 @@ impl Tail {
         Ok(tail)
     }
 
-    /// Accounts for one block, and gives it back if it is sound.
+    /// Records a block that is damaged or unreadable. Returns the block if it is intact.
     fn event(&mut self, index: u64, found: Result<Option<LogBlock>, Flaw>) -> Option<LogBlock> {
         match found {
             Err(Flaw::Unreadable) => {
@@ -478,10 +480,10 @@ impl Tail {
         found.ok()?
     }
 
-    /// Whether the log could have gone on where nothing is left to show it.
+    /// Whether the log may once have gone further, with nothing left on the disk to show it.
     fn may_be_cut_short(&self, store: &Store, recorded: &State, reading: &Reading) -> bool {
-        // With one file lost, the next may be too. That would leave a log that stops exactly at the
-        // end of a file.
+        // The main superblock file is lost, so a log file may be too. That would leave a log that
+        // ends exactly at the end of a file.
         let fills_last_file = self
             .used_end
             .is_multiple_of(store.geometry().log_file_blocks.into());

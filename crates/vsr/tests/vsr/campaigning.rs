@@ -1,4 +1,4 @@
-//! Canvassing, and being a candidate.
+//! Tests of the pre-vote and of the candidate's role.
 
 use crate::*;
 

@@ -1,4 +1,4 @@
-//! Promising, following, and asking for reads.
+//! Tests of the voter's and backup's roles, and of requests for a read index.
 
 use crate::*;
 
@@ -198,7 +198,7 @@ fn reads_share_a_question_which_is_asked_again_until_it_is_answered() {
         "a new primary is asked at once"
     );
 
-    // A grant that could only be a guess, and one that comes twice, change nothing.
+    // An answer to a request that has not been sent, and a repeated answer, change nothing.
     let later = rig.node.begin_read();
     let grant = |read, blocks| Message::ReadIndexOk {
         asker: ME,

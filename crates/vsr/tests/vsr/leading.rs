@@ -1,4 +1,4 @@
-//! Being the primary.
+//! Tests of the primary's role.
 
 use crate::*;
 
@@ -6,8 +6,8 @@ fn has_resigned(rig: &mut Rig) -> bool {
     rig.role_info() == RoleInfo::None
 }
 
-/// How long it stays, with three backups that say this all the while. It has a sixth block to
-/// commit.
+/// How many milliseconds a primary with an uncommitted sixth block lasts, while three backups keep
+/// reporting what `follow` returns.
 fn tenure(mut rig: Rig, follow: impl Fn(u64) -> (u64, Progress)) -> Option<u64> {
     rig.hold(OURS, head(rig.log_state.durable.head.blocks.max(6)));
     (1..20 * TIMEOUT).find(|&elapsed| {

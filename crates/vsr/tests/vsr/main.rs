@@ -1,6 +1,6 @@
-//! One node of six, spoken to a message at a time. The simulator tells the stories of whole
-//! clusters; these pin down the checks that such stories seldom reach, because another check
-//! usually acts first.
+//! Tests of one node of six, which is given one message at a time. The simulator tests whole
+//! clusters. These cover the checks that it seldom reaches, because another check usually acts
+//! first.
 
 mod campaigning;
 mod following;
@@ -20,9 +20,9 @@ const GRACE: u64 = 200;
 const REACH: u64 = 100;
 
 const ME: BootId = BootId(1);
-/// The first view that the node, which is replica 1, stands for. It starts in replica 0's view 6.
+/// The first view that the node campaigns for. It is replica 1, and starts in replica 0's view 6.
 const OURS: View = View(7);
-/// Replica 2's.
+/// The next view, which replica 2 owns.
 const THEIRS: View = View(8);
 
 fn head(blocks: u64) -> Head {
@@ -95,7 +95,7 @@ impl Rig {
         }
     }
 
-    /// Standing for [`OURS`].
+    /// A node that is the candidate for [`OURS`].
     fn candidate() -> Self {
         let mut rig = Self::new();
         assert_eq!(
@@ -105,7 +105,7 @@ impl Rig {
         rig
     }
 
-    /// Leading [`OURS`], with three backups that have acked the starting log.
+    /// A node that is the primary of [`OURS`], with three backups that have acked the starting log.
     fn primary() -> Self {
         let mut rig = Self::candidate();
         rig.elect(|replica| report(replica, 5))
@@ -120,7 +120,7 @@ impl Rig {
         rig
     }
 
-    /// Following [`THEIRS`].
+    /// A node that is a backup in [`THEIRS`].
     fn backup() -> Self {
         let mut rig = Self::new();
         rig.hear(2, lead(THEIRS));
@@ -131,7 +131,7 @@ impl Rig {
         self.node.role_info()
     }
 
-    /// Gives how long the node says that it can be left.
+    /// Polls the node, and returns how long it may be left before the next poll.
     fn poll(&mut self) -> Duration {
         loop {
             let deadline = self.node.poll(&self.log_state);
@@ -175,14 +175,14 @@ impl Rig {
         self
     }
 
-    /// How many milliseconds it takes.
+    /// Advances time until a condition holds, and returns how many milliseconds that took.
     fn time_until(&mut self, has_come: impl Fn(&mut Self) -> bool) -> u64 {
         (1..10_000)
             .find(|_| has_come(self.wait(1)))
             .expect("it never came about")
     }
 
-    /// The messages of a kind that it has sent since this was last asked.
+    /// The messages of a kind that the node has sent since the last call.
     fn sent(&mut self, kind: &str) -> Vec<Message> {
         let messages = std::mem::take(&mut self.effects)
             .into_iter()
