@@ -7,7 +7,7 @@
 
 use mendlog_base::Hash;
 
-use crate::{BankId, Horizon, IdWindow, Limit};
+use crate::{Horizon, IdWindow, SetLimit};
 
 /// One instruction from the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,18 +49,6 @@ impl Control {
             Self::Archived { .. } | Self::SetIdWindow(_) | Self::MoveHorizon(_)
         )
     }
-}
-
-/// A change to one limit of one bank, or to its default.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SetLimit {
-    /// `None` changes the default, which applies to every bank that has no value of its own.
-    pub bank: Option<BankId>,
-    /// Which limit.
-    pub limit: Limit,
-    /// `None` removes the setting: a bank returns to the default, and the default to its built-in
-    /// value.
-    pub value: Option<u64>,
 }
 
 /// The first entry after those that a restore kept.

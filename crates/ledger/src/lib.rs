@@ -5,40 +5,40 @@
 //! memory, know nothing of disks or peers, and produce the same results and the same snapshot bytes
 //! on every replica.
 //!
-//! The rules themselves are in `validation.rs` and `rules.rs`. The other modules are data
+//! The rules themselves are in `validation.rs` and `ledger/rules.rs`. The other modules are data
 //! structures that hold forty million accounts without ever pausing to grow or to write a snapshot.
 
 #![warn(missing_docs)]
 
 mod accounts;
+mod chunks;
 mod clients;
 mod codec;
 mod control;
 mod expiry;
 mod hash_table;
 mod holds;
+mod ids;
 mod ledger;
 mod limits;
 mod operation;
 mod posting;
 mod request;
 mod restores;
-mod rules;
-mod snapshot;
 mod validation;
 mod window;
 
+pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsRestore, ClientsScan, Seen, TrackedBy};
-pub use control::{Control, Restored, SetLimit};
-pub use ledger::Ledger;
-pub use limits::{Limit, Limits};
+pub use control::{Control, Restored};
+pub use ids::{AccountId, BankId, Caller, TransferId};
+pub use ledger::{Ledger, Restore, ScanId};
+pub use limits::{Limit, Limits, SetLimit};
 pub use operation::{
-    Account, AccountId, AccountState, BankId, Caller, Currency, Operation, Outcome, Reference,
-    Transfer, TransferId, TransferKind,
+    Account, AccountState, Currency, Operation, Outcome, Reference, Transfer, TransferKind,
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
 pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
 pub use restores::{Restores, StaleCursor};
-pub use snapshot::{BadSnapshot, Restore, ScanId};
 pub use validation::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
 pub use window::{Horizon, IdWindow, MAX_DATE_LEAD, WindowState};

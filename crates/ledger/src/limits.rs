@@ -7,7 +7,19 @@
 
 use std::collections::BTreeMap;
 
-use crate::{BankId, SetLimit};
+use crate::BankId;
+
+/// A change to one limit of one bank, or to its default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SetLimit {
+    /// `None` changes the default, which applies to every bank that has no value of its own.
+    pub bank: Option<BankId>,
+    /// Which limit.
+    pub limit: Limit,
+    /// `None` removes the setting: a bank returns to the default, and the default to its built-in
+    /// value.
+    pub value: Option<u64>,
+}
 
 /// A kind of limit. Numbered as in the API and the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -14,44 +14,36 @@
 
 #![warn(missing_docs)]
 
-mod account_table;
-mod apply;
 mod archive_marks;
-mod balances;
+mod bank_index;
 mod catalog;
+mod checkpoint;
 mod client_table;
 mod epoch;
 pub mod feed;
-mod id_window;
+mod feed_pages;
 pub mod index;
-mod limits;
-mod lookup;
-mod maintenance;
 mod manifest;
 mod open_segment;
 mod outcome;
 mod payload;
 mod query;
 mod reader;
-mod resolve;
-mod retry_lookup;
 mod segment_index;
-mod snapshot;
 mod state_machine;
 mod statement;
 mod work;
 
-pub use apply::{Receipt, RequestResult};
 pub use archive_marks::ArchiveMarks;
+pub use checkpoint::Checkpoint;
 pub use epoch::Epoch;
-pub use limits::{BankLimits, HoldCounts, LimitValue};
-pub use maintenance::{MaintenanceKind, MaintenanceTask};
-pub use manifest::{Checkpoint, Manifest};
+pub use manifest::Manifest;
 pub use payload::{MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, seal_prefix, weight};
-pub use query::{Answer, Found, Query};
+pub use query::{Answer, BankLimits, Found, LimitValue, Query};
 pub use reader::Entry;
-pub use resolve::Resolved;
-pub use retry_lookup::RetryLookup;
 pub use segment_index::SegmentIndex;
-pub use state_machine::{StateMachine, Stats};
+pub use state_machine::{
+    HoldCounts, MaintenanceKind, MaintenanceTask, Receipt, RequestResult, Resolved, RetryLookup,
+    StateMachine, Stats,
+};
 pub use work::{BoxedWork, Work};

@@ -10,17 +10,7 @@ use mendlog_store::{Address, BODY_SIZE, Damage, Geometry, Store, Table, TableKin
 
 use crate::epoch::{SegmentRow, advances};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
-use crate::{ArchiveMarks, Epoch, SegmentIndex, account_table};
-
-/// A reference to the state machine's state at the end of a segment. It is identical on every
-/// replica that writes it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Checkpoint {
-    /// The head of the log that the checkpoint covers.
-    pub head: Head,
-    /// The table that holds the manifest. The `end` of its name is the number of segments.
-    pub manifest: Table,
-}
+use crate::{ArchiveMarks, Checkpoint, Epoch, SegmentIndex};
 
 /// The decoded list of everything that a checkpoint consists of.
 #[derive(Clone, Debug)]
@@ -181,7 +171,7 @@ impl Manifest {
                 .account_tables
                 .iter()
                 .zip(0..)
-                .all(|(it, number)| it.name == account_table::name(number))
+                .all(|(it, number)| it.name == account_table_name(number))
     }
 }
 
@@ -261,5 +251,14 @@ impl Listing {
             snapshot: self.snapshot,
             archive: self.archive,
         })
+    }
+}
+
+/// Returns the name of account table `number`.
+pub(crate) fn account_table_name(number: u32) -> TableName {
+    TableName {
+        kind: TableKind::AccountTable,
+        first: number,
+        end: number + 1,
     }
 }

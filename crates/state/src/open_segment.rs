@@ -12,8 +12,7 @@ use mendlog_ledger::{BankId, Outcome};
 use mendlog_store::{Batch, BlockRef, Store, TableWriter};
 use parking_lot::RwLock;
 
-use crate::feed::Recipients;
-use crate::feed::index::{self as bank_index, BankKey};
+use crate::bank_index::{self, BankKey, Recipients};
 use crate::index::{AnyBankKey, Key, Memtable, Run};
 use crate::outcome::OutcomeRecord;
 use crate::segment_index::{RECORDS_PER_LEAF, ROWS_PER_LEAF, Row, SegmentIndex};

@@ -1,24 +1,14 @@
-//! Clients' read queries, and the rules for who may see their results.
-//!
-//! A query locks the ledger once, briefly, to get the position and any account state that it needs.
-//! Everything else is read from history up to that position. History never changes, so that part
-//! needs no lock.
+//! Clients' read queries, and their answers. [`StateMachine::query`](crate::StateMachine::query) runs
+//! them.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{
-    AccountId, AccountState, BankId, Caller, Horizon, Operation, Restores, TransferId,
-};
-use mendlog_store::Damage;
+use mendlog_ledger::Limit;
+use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Horizon, Restores, TransferId};
 
-use crate::balances::ITEMS_PER_TURN;
-use crate::feed::{Page, history};
-use crate::{BankLimits, Entry, StateMachine, limits, statement};
-
-/// The most entries in a page of the log.
-const MAX_PAGE: usize = 10_000;
+use crate::Entry;
 
 /// A read request. Its sizes must already have been checked against the API's limits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,88 +104,25 @@ pub enum Found {
     Restores(Arc<Restores>),
 }
 
-impl StateMachine {
-    /// Runs a query for `caller`, at the applied position.
-    pub fn query(&self, caller: Caller, query: &Query) -> Result<Answer, Damage> {
-        let (position, found) = match *query {
-            Query::Accounts(ref ids) => {
-                let (position, mut accounts) = self.accounts(ids);
-                accounts.retain(|state| may_see(caller, state));
-                (position, Found::Accounts(accounts))
-            }
-            Query::Transfers(ref ids) => self.transfers(caller, None, ids)?,
-            Query::TransfersFrom(sender, ref ids) => self.transfers(caller, Some(sender), ids)?,
-            Query::TransfersDuring {
-                sender,
-                ref ids,
-                ref times,
-            } => self.transfers_during(caller, sender, ids, times)?,
-            Query::Statement {
-                account,
-                before,
-                limit,
-            } => {
-                match self.with_ledger(|ledger| {
-                    ledger
-                        .account(account)
-                        .filter(|it| may_see(caller, &it.state))
-                }) {
-                    (position, None) => (position, Found::NoAccount),
-                    (position, Some(account_head)) => {
-                        let mut page = self.read(position, |reader| {
-                            statement::page(reader, account_head, before, limit)
-                        })?;
-                        page.iter_mut().for_each(|entry| entry.redact_for(caller));
-                        (position, Found::Statement(account_head.state, page))
-                    }
-                }
-            }
-            Query::Log { after, limit } => {
-                let position = self.position();
-                let limit = limit.min(MAX_PAGE);
-                let Page { entries, through } = self.read(position, |reader| match caller {
-                    Caller::Operator => history::whole_page(reader, after, limit),
-                    Caller::Bank(bank) => history::bank_page(reader, bank, after, limit),
-                })?;
-                (position, Found::Log { entries, through })
-            }
-            Query::Restores => {
-                self.with_ledger(|ledger| Found::Restores(ledger.restores().clone()))
-            }
-            Query::Limits(bank) => {
-                self.with_ledger(|ledger| Found::Limits(limits::query(ledger, caller, bank)))
-            }
-        };
-        Ok(Answer { position, found })
-    }
-
-    /// Keeps the entries that name one of the caller's accounts, redacted for the caller.
-    pub(crate) fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
-        let Caller::Bank(bank) = caller else {
-            return entries;
-        };
-        let mut visible = Vec::with_capacity(entries.len());
-        for entries in entries.chunks(ITEMS_PER_TURN) {
-            self.with_ledger(|ledger| {
-                let owns = |account| ledger.bank_of(account) == Some(bank);
-                visible.extend(entries.iter().map(|entry| match entry.result {
-                    Some((Operation::Account(account), _)) => owns(account.id),
-                    Some((Operation::Transfer(transfer), _)) => {
-                        owns(transfer.debit) || owns(transfer.credit)
-                    }
-                    Some((Operation::Control(_), _)) | None => false,
-                }));
-            });
-        }
-        let mut visible = visible.into_iter();
-        entries.retain(|_| visible.next() == Some(true));
-        entries
-            .iter_mut()
-            .for_each(|entry| entry.redact_for(caller));
-        entries
-    }
+/// The limits of one bank, or the defaults, at one position.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BankLimits {
+    /// `None` for the defaults.
+    pub bank: Option<BankId>,
+    /// One for each of [`Limit::ALL`].
+    pub limits: [LimitValue; Limit::ALL.len()],
+    /// How many holds the bank has open. For the defaults, how many all banks have.
+    pub open_holds: u64,
 }
 
-fn may_see(caller: Caller, state: &AccountState) -> bool {
-    caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
+/// The value of a limit, and where it comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LimitValue {
+    /// Which limit.
+    pub limit: Limit,
+    /// The value that is in force.
+    pub value: u64,
+    /// Whether the operator set it. If not, a bank has the default, and the default its built-in
+    /// value.
+    pub is_set: bool,
 }

@@ -3,7 +3,7 @@
 //! The table has three parts. First comes a [`Row`] for each log block, with its hash and its first
 //! position, so that an old block can be found and verified without following the hash chain back
 //! to it. Next comes an [`OutcomeRecord`] for each entry. Last is the [bank
-//! index](crate::feed::index).
+//! index](crate::bank_index).
 
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
@@ -14,7 +14,7 @@ use mendlog_store::{
     Address, BODY_SIZE, Block, BlockRef, Damage, Store, Table, TableKind, TableName,
 };
 
-use crate::feed::index::{self, BankKey};
+use crate::bank_index::{self, BankKey};
 use crate::outcome::OutcomeRecord;
 use crate::work::nonsense;
 
@@ -249,7 +249,7 @@ impl SegmentIndex {
         let first = self.start.position + 1;
         let bound = |position: Position| BankKey::lower_bound(bank, position - first);
         let first_leaf = self.table_leaves() + entries.div_ceil(RECORDS_PER_LEAF as u64);
-        index::scan(
+        bank_index::scan(
             store,
             self.table,
             first_leaf,

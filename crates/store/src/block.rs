@@ -10,10 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::Hash;
 
-use crate::{Address, LedgerId, TableKind, TableName};
+use crate::{Address, FORMAT_VERSION, LedgerId, TableKind, TableName};
 
-/// The version of the on-disk format, stored in every block and superblock.
-pub const FORMAT_VERSION: u8 = 4;
 /// The size of a block in bytes.
 pub const BLOCK_SIZE: usize = 4096;
 /// The bytes of a block that are available for its body.

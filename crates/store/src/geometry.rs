@@ -6,7 +6,10 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Hash;
 
-use crate::{Address, FORMAT_VERSION, FileName};
+use crate::{Address, FileName};
+
+/// The version of the on-disk format, stored in every block and superblock.
+pub const FORMAT_VERSION: u8 = 4;
 
 /// The sizes of a cluster's files, segments and tables, fixed when it is formatted. Production
 /// clusters use the default. Tests use smaller sizes, so that a few entries cross every boundary.

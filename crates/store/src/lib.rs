@@ -31,13 +31,13 @@ mod table;
 
 pub use address::{Address, FileName, TableKind, TableName};
 pub use batch::{Batch, BatchWriter, MAX_BATCH_BLOCKS};
-pub use block::{BLOCK_SIZE, BODY_SIZE, Block, BlockRef, Damage, FORMAT_VERSION, Fault, Flaw};
+pub use block::{BLOCK_SIZE, BODY_SIZE, Block, BlockRef, Damage, Fault, Flaw};
 pub use chain_splicer::ChainSplicer;
 pub use disk::Disk;
 pub use durable_write::{DurableWrite, Extent};
 pub use entry::{LogBlock, RawEntry, Stamp};
 pub use floor::Floor;
-pub use geometry::{ClusterId, Geometry, LedgerId};
+pub use geometry::{ClusterId, FORMAT_VERSION, Geometry, LedgerId};
 pub use memory::MemoryDisk;
 pub use overlay::RepairOverlay;
 pub use splice::{find_entry, splice};

@@ -9,8 +9,8 @@ use mendlog_base::varint;
 
 use super::numbers::{NextFloor, Numbers, Span};
 use super::{Client, ClientLimits, Clients};
+use crate::chunks::{ChunkBuffer, require};
 use crate::codec::{take_array, take_flag, take_u32};
-use crate::snapshot::{ChunkBuffer, require};
 use crate::{BadSnapshot, Caller, ClientId};
 
 const USUAL_CLIENT_SIZE: u64 = 32;

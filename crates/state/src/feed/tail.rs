@@ -10,8 +10,8 @@ use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::Damage;
 
-use super::index::BankKey;
-use super::{Page, history};
+use crate::bank_index::BankKey;
+use crate::feed_pages::{self, Page};
 use crate::{Entry, StateMachine};
 
 /// The most entries in a chunk, which bounds one job to a few milliseconds.
@@ -89,7 +89,7 @@ impl StateMachine {
                     reaches_end: true,
                 });
             };
-            let Page { entries, through } = history::whole_page(reader, after, CHUNK_ENTRIES)?;
+            let Page { entries, through } = feed_pages::whole_page(reader, after, CHUNK_ENTRIES)?;
             let mut keys = open_segment.bank_keys(after + 1..through + 1);
             keys.sort_unstable();
             Ok(TailChunk {

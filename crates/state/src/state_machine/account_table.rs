@@ -6,22 +6,14 @@
 //! includes attributes only for the accounts that are not in an account table yet.
 
 use mendlog_ledger::Ledger;
-use mendlog_store::{BODY_SIZE, Geometry, Table, TableKind, TableName};
+use mendlog_store::{BODY_SIZE, Geometry, Table};
 
-use crate::state_machine::Shared;
+use super::Shared;
+use crate::manifest::account_table_name;
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
 
 /// How many leaves are filled each time the ledger's lock is taken: about 2,000 accounts.
 const SLICE_LEAVES: usize = 8;
-
-/// Returns the name of account table `number`.
-pub(crate) fn name(number: u32) -> TableName {
-    TableName {
-        kind: TableKind::AccountTable,
-        first: number,
-        end: number + 1,
-    }
-}
 
 /// How many account tables the ledger's accounts fill.
 pub(crate) fn count(ledger: &Ledger, geometry: Geometry) -> u32 {
@@ -35,20 +27,24 @@ pub(crate) fn write(state_machine: &Shared, number: u32) -> BoxedWork<Table> {
         state_machine.store.geometry().account_table_accounts,
     );
     let mut places = number * size..(number + 1) * size;
-    work::write_table(&state_machine.store, name(number), move |writer| {
-        for _ in 0..STEP_BLOCKS / SLICE_LEAVES {
-            let state = state.read();
-            let pages = [(); SLICE_LEAVES]
-                .map(|()| state.ledger.account_table_page(&mut places, BODY_SIZE));
-            drop(state);
-            pages
-                .iter()
-                .filter(|page| !page.is_empty())
-                .for_each(|page| writer.push(page));
-            if places.is_empty() {
-                return true;
+    work::write_table(
+        &state_machine.store,
+        account_table_name(number),
+        move |writer| {
+            for _ in 0..STEP_BLOCKS / SLICE_LEAVES {
+                let state = state.read();
+                let pages = [(); SLICE_LEAVES]
+                    .map(|()| state.ledger.account_table_page(&mut places, BODY_SIZE));
+                drop(state);
+                pages
+                    .iter()
+                    .filter(|page| !page.is_empty())
+                    .for_each(|page| writer.push(page));
+                if places.is_empty() {
+                    return true;
+                }
             }
-        }
-        false
-    })
+            false
+        },
+    )
 }

@@ -1,14 +1,18 @@
 //! The [`Ledger`]: applies committed operations in log order, and returns a [`Posting`] for each.
 
+mod rules;
+mod snapshot;
+
 use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
 
+use self::rules::EntryContext;
+use self::snapshot::Scans;
+pub use self::snapshot::{Restore, ScanId};
 use crate::accounts::Accounts;
 use crate::hash_table::Burst;
 use crate::holds::Holds;
-use crate::rules::EntryContext;
-use crate::snapshot::Scans;
 use crate::{
     AccountHead, AccountId, BankId, Caller, Control, Limits, Operation, Outcome, Posting,
     Reference, Restores, Transfer, TransferId, TransferKind, WindowState,

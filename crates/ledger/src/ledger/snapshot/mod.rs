@@ -8,13 +8,10 @@
 //! the newest accounts are written once, to *account tables*, and are left out of every snapshot.
 
 mod account_table;
-mod chunks;
+mod loader;
 mod records;
-mod restore;
 mod scan;
 
-pub use chunks::BadSnapshot;
-pub(crate) use chunks::{ChunkBuffer, require};
-pub use restore::Restore;
+pub use loader::Restore;
 pub use scan::ScanId;
 pub(crate) use scan::Scans;

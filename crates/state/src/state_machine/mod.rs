@@ -10,6 +10,18 @@
 //! The event loop resolves and applies small batches itself, but only if it gets the first two
 //! locks without waiting.
 
+mod account_table;
+mod apply;
+mod balances;
+mod id_window;
+mod limits;
+mod lookup;
+mod maintenance;
+mod queries;
+mod resolve;
+mod retry_lookup;
+mod snapshot;
+
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position, Timestamp};
@@ -17,15 +29,20 @@ use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer, WindowState};
 use mendlog_store::{Damage, Flaw, Store};
 use parking_lot::{Mutex, RwLock};
 
-use crate::balances::ChangeTrackers;
+pub use self::apply::{Receipt, RequestResult};
+use self::balances::ChangeTrackers;
+pub use self::limits::HoldCounts;
+use self::limits::Published;
+use self::maintenance::Maintenance;
+pub use self::maintenance::{MaintenanceKind, MaintenanceTask};
+pub use self::resolve::Resolved;
+pub use self::retry_lookup::RetryLookup;
+use self::snapshot::{Mark, Scan};
 use crate::catalog::Catalog;
 use crate::client_table::ClientTables;
 use crate::index::Run;
-use crate::limits::Published;
-use crate::maintenance::Maintenance;
 use crate::open_segment::OpenSegment;
 use crate::reader::LogReader;
-use crate::snapshot::{self, Mark, Scan};
 use crate::work::{self, BoxedWork};
 use crate::{ArchiveMarks, MAX_EXPIRIES, Manifest};
 

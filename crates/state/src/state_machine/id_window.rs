@@ -8,9 +8,9 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Horizon, Ledger, WindowState};
 use mendlog_store::Geometry;
 
+use super::resolve::{Decoded, Findings};
 use crate::catalog::Catalog;
 use crate::index::{Key, schedule};
-use crate::resolve::{Decoded, Findings};
 use crate::{ArchiveMarks, StateMachine};
 
 /// How many open holds are prefetched at a time.

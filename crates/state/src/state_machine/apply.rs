@@ -12,16 +12,17 @@ use mendlog_ledger::{Caller, Clients, Control, Operation, Outcome, Posting, Trac
 use mendlog_store::Damage;
 use parking_lot::RwLockWriteGuard;
 
+use super::resolve::{Decoded, Findings, Group};
+use super::snapshot::{Mark, Scan};
+use super::{State, Stats};
+use super::{account_table, id_window};
+use crate::bank_index::Recipients;
 use crate::catalog::Catalog;
 use crate::client_table::Flush;
-use crate::feed::Recipients;
 use crate::index::Key;
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;
-use crate::resolve::{Decoded, Findings, Group};
-use crate::snapshot::{Mark, Scan};
-use crate::state_machine::{State, Stats};
-use crate::{Resolved, StateMachine, account_table, id_window};
+use crate::{Resolved, StateMachine};
 
 /// The size of the first segment, in blocks. Each segment is twice as large as the previous one, up
 /// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and a bug in

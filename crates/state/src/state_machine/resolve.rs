@@ -18,12 +18,12 @@ use mendlog_ledger::{Caller, Clients, Operation, RequestId, Seen, Transfer, Tran
 use mendlog_store::{Batch, Damage};
 use parking_lot::RwLockReadGuard;
 
+use super::Shared;
 use crate::StateMachine;
 use crate::catalog::Catalog;
 use crate::client_table::ClientHistory;
 use crate::index::Key;
 use crate::payload::{Label, payloads};
-use crate::state_machine::Shared;
 
 /// A decoded batch whose IDs have already been looked up on disk.
 pub struct Resolved {

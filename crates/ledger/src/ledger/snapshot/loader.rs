@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use super::chunks::{BadSnapshot, ChunkBuffer, require};
 use super::records::{Counts, Digest, take_balances, take_hold, take_window};
 use crate::accounts::{Balances, Record};
+use crate::chunks::{BadSnapshot, ChunkBuffer, require};
 use crate::codec::take_u32;
 use crate::expiry::ExpiryKey;
 use crate::hash_table::{Burst, Slot};

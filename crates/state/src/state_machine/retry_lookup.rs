@@ -14,10 +14,10 @@ use mendlog_base::Position;
 use mendlog_ledger::{Request, Seen};
 use mendlog_store::Damage;
 
+use super::resolve::claim_of;
 use crate::index::Key;
 use crate::payload::Label;
 use crate::reader::LogReader;
-use crate::resolve::claim_of;
 use crate::{Receipt, StateMachine};
 
 /// The result of looking for an earlier request with the same ID.

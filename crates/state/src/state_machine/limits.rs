@@ -9,30 +9,7 @@ use std::sync::Arc;
 use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller, Ledger, Limit, Limits, RequestId, Seen};
 
-use crate::StateMachine;
-
-/// The limits of one bank, or the defaults, at one position.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BankLimits {
-    /// `None` for the defaults.
-    pub bank: Option<BankId>,
-    /// One for each of [`Limit::ALL`].
-    pub limits: [LimitValue; Limit::ALL.len()],
-    /// How many holds the bank has open. For the defaults, how many all banks have.
-    pub open_holds: u64,
-}
-
-/// The value of a limit, and where it comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LimitValue {
-    /// Which limit.
-    pub limit: Limit,
-    /// The value that is in force.
-    pub value: u64,
-    /// Whether the operator set it. If not, a bank has the default, and the default its built-in
-    /// value.
-    pub is_set: bool,
-}
+use crate::{BankLimits, LimitValue, StateMachine};
 
 /// Each bank that has holds open, in order, and how many it has.
 pub type HoldCounts = Arc<[(BankId, u64)]>;

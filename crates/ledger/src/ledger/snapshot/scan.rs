@@ -19,7 +19,7 @@ use crate::accounts::{Accounts, Balances};
 use crate::expiry::ExpiryKey;
 use crate::hash_table::Slot;
 use crate::holds::{Hold, Holds};
-use crate::rules::Change;
+use crate::ledger::rules::Change;
 use crate::{Ledger, Limits, PackedLink, Restores, WindowState};
 
 /// Saved balances are kept unsorted, in one list for each range of this many accounts.

@@ -7,9 +7,18 @@ use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller, Outcome};
 use mendlog_store::Damage;
 
-use super::Page;
 use crate::Entry;
 use crate::reader::{Caching, LogReader};
+
+/// One page of a feed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Page {
+    /// All of the feed's entries after the previous page, up to and including `through`. There may
+    /// be none.
+    pub entries: Vec<Entry>,
+    /// How far the log has been read. The next page starts after this position.
+    pub through: Position,
+}
 
 /// The most segments that one page searches. Each costs a few reads even if it holds nothing for
 /// the bank.

@@ -18,9 +18,10 @@ use mendlog_ledger::{
 use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Store, Table, TableKind, TableName};
 use parking_lot::{RwLock, RwLockWriteGuard};
 
-use crate::state_machine::{Shared, State};
+use super::account_table;
+use super::{Shared, State};
+use crate::Manifest;
 use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
-use crate::{Manifest, account_table};
 
 /// The first byte of each leaf, which says whether it continues the ledger's stream or the client
 /// table's.

@@ -5,16 +5,58 @@
 //! directory of each leaf's first key precedes the list, so a look-up reads one directory leaf and
 //! then only the bank's own leaves.
 
+use std::num::NonZeroU32;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::varint;
-use mendlog_ledger::BankId;
+use mendlog_ledger::{BankId, Ledger, Operation, Posting};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
 use crate::work::nonsense;
 
 /// How many leaves of keys one directory leaf describes.
 const DIRECTORY_WIDTH: usize = BODY_SIZE / size_of::<u64>();
+
+/// The banks whose feeds hold an entry: those that owned the accounts it names, when it was
+/// applied.
+///
+/// A refused transfer may name an account that is opened later. It does not join that bank's feed
+/// then, because a feed must be the same whenever it is read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Recipients([Option<NonZeroU32>; 2]);
+
+impl Recipients {
+    /// No recipients, for a placeholder entry.
+    pub const NONE: Self = Self([None; 2]);
+
+    /// Computes the recipients of an operation that `ledger` has just applied with this result.
+    #[inline]
+    pub fn of(ledger: &Ledger, operation: &Operation, posting: &Posting) -> Self {
+        let (first, second) = match (operation, posting.debit.zip(posting.credit)) {
+            (Operation::Transfer(_), Some((debit, credit))) => {
+                (Some(debit.bank), Some(credit.bank))
+            }
+            (Operation::Transfer(refused), None) => (
+                ledger.bank_of(refused.debit),
+                ledger.bank_of(refused.credit),
+            ),
+            (Operation::Account(account), _) => (ledger.bank_of(account.id), None),
+            (Operation::Control(_), _) => (None, None),
+        };
+        let second = second.filter(|_| second != first);
+        Self([first, second].map(|bank| NonZeroU32::new(bank?.0)))
+    }
+
+    /// Each of the banks, once.
+    pub fn banks(self) -> impl Iterator<Item = BankId> {
+        self.0.into_iter().flatten().map(|bank| BankId(bank.get()))
+    }
+
+    /// Returns whether the entry is in `bank`'s feed.
+    pub fn contains(self, bank: BankId) -> bool {
+        self.banks().any(|recipient| recipient == bank)
+    }
+}
 
 /// One entry of one bank's feed, packed so that keys sort by bank and then in log order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -13,6 +13,8 @@ use std::sync::Arc;
 use mendlog_base::Position;
 use mendlog_store::{Geometry, Table, TableKind, TableName};
 
+use super::account_table;
+use super::snapshot::Scan;
 use crate::catalog::Catalog;
 use crate::client_table::Flush;
 use crate::epoch::SegmentRow;
@@ -20,9 +22,8 @@ use crate::index::Run;
 use crate::index::schedule::{self, Span};
 use crate::manifest::{EpochRow, Listing};
 use crate::open_segment::OpenSegment;
-use crate::snapshot::Scan;
 use crate::work::{self, BoxedWork};
-use crate::{ArchiveMarks, Epoch, Manifest, SegmentIndex, StateMachine, account_table};
+use crate::{ArchiveMarks, Epoch, Manifest, SegmentIndex, StateMachine};
 
 /// How many segments may be flushed at the same time. Each needs memory for a sorted copy of its
 /// keys.

@@ -1,0 +1,53 @@
+//! The identifiers of accounts, banks, transfers and callers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// An account's number, chosen by whoever opens it. Never 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AccountId(pub u64);
+
+/// A bank's number, as on its certificate. Never 0.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct BankId(pub u32);
+
+/// A UUID, read as a big-endian number. Each [`Caller`] has its own transfer IDs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct TransferId(pub u128);
+
+impl TransferId {
+    /// The nil ID. Only expiries have it, since no client sent them.
+    pub const NIL: Self = Self(0);
+}
+
+/// The authenticated sender of a request.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub enum Caller {
+    /// May do and see anything. With authorization off, everyone is the operator.
+    Operator,
+    /// A bank, which may spend from and see only its own accounts.
+    Bank(BankId),
+}
+
+impl Caller {
+    /// Returns the caller's encoding in the log and in snapshots: 0 for the operator, or the bank's
+    /// number plus 1.
+    #[inline]
+    pub fn number(self) -> u64 {
+        match self {
+            Self::Operator => 0,
+            Self::Bank(bank) => u64::from(bank.0) + 1,
+        }
+    }
+
+    /// The inverse of [`Self::number`]. Returns `None` if the bank's number is out of range.
+    #[inline]
+    pub fn from_number(number: u64) -> Option<Self> {
+        number.checked_sub(1).map_or(Some(Self::Operator), |bank| {
+            Some(Self::Bank(BankId(bank.try_into().ok()?)))
+        })
+    }
+}

@@ -1,0 +1,102 @@
+//! Runs clients' read queries, and applies the rules for who may see their results.
+//!
+//! A query locks the ledger once, briefly, to get the position and any account state that it needs.
+//! Everything else is read from history up to that position. History never changes, so that part
+//! needs no lock.
+
+use super::balances::ITEMS_PER_TURN;
+use super::limits;
+use crate::feed_pages::{self, Page};
+use crate::{Answer, Found, Query};
+use crate::{Entry, StateMachine, statement};
+use mendlog_ledger::{AccountState, Caller, Operation};
+use mendlog_store::Damage;
+
+/// The most entries in a page of the log.
+const MAX_PAGE: usize = 10_000;
+
+impl StateMachine {
+    /// Runs a query for `caller`, at the applied position.
+    pub fn query(&self, caller: Caller, query: &Query) -> Result<Answer, Damage> {
+        let (position, found) = match *query {
+            Query::Accounts(ref ids) => {
+                let (position, mut accounts) = self.accounts(ids);
+                accounts.retain(|state| may_see(caller, state));
+                (position, Found::Accounts(accounts))
+            }
+            Query::Transfers(ref ids) => self.transfers(caller, None, ids)?,
+            Query::TransfersFrom(sender, ref ids) => self.transfers(caller, Some(sender), ids)?,
+            Query::TransfersDuring {
+                sender,
+                ref ids,
+                ref times,
+            } => self.transfers_during(caller, sender, ids, times)?,
+            Query::Statement {
+                account,
+                before,
+                limit,
+            } => {
+                match self.with_ledger(|ledger| {
+                    ledger
+                        .account(account)
+                        .filter(|it| may_see(caller, &it.state))
+                }) {
+                    (position, None) => (position, Found::NoAccount),
+                    (position, Some(account_head)) => {
+                        let mut page = self.read(position, |reader| {
+                            statement::page(reader, account_head, before, limit)
+                        })?;
+                        page.iter_mut().for_each(|entry| entry.redact_for(caller));
+                        (position, Found::Statement(account_head.state, page))
+                    }
+                }
+            }
+            Query::Log { after, limit } => {
+                let position = self.position();
+                let limit = limit.min(MAX_PAGE);
+                let Page { entries, through } = self.read(position, |reader| match caller {
+                    Caller::Operator => feed_pages::whole_page(reader, after, limit),
+                    Caller::Bank(bank) => feed_pages::bank_page(reader, bank, after, limit),
+                })?;
+                (position, Found::Log { entries, through })
+            }
+            Query::Restores => {
+                self.with_ledger(|ledger| Found::Restores(ledger.restores().clone()))
+            }
+            Query::Limits(bank) => {
+                self.with_ledger(|ledger| Found::Limits(limits::query(ledger, caller, bank)))
+            }
+        };
+        Ok(Answer { position, found })
+    }
+
+    /// Keeps the entries that name one of the caller's accounts, redacted for the caller.
+    pub(crate) fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
+        let Caller::Bank(bank) = caller else {
+            return entries;
+        };
+        let mut visible = Vec::with_capacity(entries.len());
+        for entries in entries.chunks(ITEMS_PER_TURN) {
+            self.with_ledger(|ledger| {
+                let owns = |account| ledger.bank_of(account) == Some(bank);
+                visible.extend(entries.iter().map(|entry| match entry.result {
+                    Some((Operation::Account(account), _)) => owns(account.id),
+                    Some((Operation::Transfer(transfer), _)) => {
+                        owns(transfer.debit) || owns(transfer.credit)
+                    }
+                    Some((Operation::Control(_), _)) | None => false,
+                }));
+            });
+        }
+        let mut visible = visible.into_iter();
+        entries.retain(|_| visible.next() == Some(true));
+        entries
+            .iter_mut()
+            .for_each(|entry| entry.redact_for(caller));
+        entries
+    }
+}
+
+fn may_see(caller: Caller, state: &AccountState) -> bool {
+    caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
+}
