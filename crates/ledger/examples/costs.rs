@@ -23,7 +23,7 @@ fn main() {
         .map(|number| number.parse::<u64>().expect("a number"));
     let accounts = arguments.next().unwrap_or(40_000_000);
     for _ in 0..arguments.next().unwrap_or(2) {
-        std::thread::spawn(mendlog_base::memory::warm_forever);
+        std::thread::spawn(mendlog_base::memory::prefault_forever);
     }
     let ledger = Ledger::new(1);
     let mut bench = Bench {
@@ -59,7 +59,8 @@ struct Bench {
 
 impl Bench {
     fn open_accounts(&mut self) {
-        let (before, mut timer) = (resident(), Timer::default());
+        let before = resident();
+        let mut timer = Timer::default();
         for first in (0..self.accounts).step_by(BATCH) {
             let account = |number| Account {
                 id: account_id(number),
@@ -110,9 +111,12 @@ impl Bench {
     /// transfers, which is 50 MB/s at 150,000 transfers a second.
     fn scan_under_load(&mut self) {
         let [mut begin, mut slices, mut transfers] = <[Timer; 3]>::default();
-        let rostered = self.rostered();
-        let (before, mut bytes, mut done) = (resident(), Vec::new(), false);
-        let (scan, mut peak) = (begin.time(1, || self.ledger.begin_scan(rostered)), before);
+        let tabled_accounts = self.tabled_accounts();
+        let before = resident();
+        let mut bytes = Vec::new();
+        let mut done = false;
+        let scan = begin.time(1, || self.ledger.begin_scan(tabled_accounts));
+        let mut peak = before;
         while !done {
             let batch = self.batch(TransferKind::Immediate, false);
             transfers.time(BATCH, || self.apply(&batch));
@@ -132,7 +136,7 @@ impl Bench {
         );
     }
 
-    fn rostered(&self) -> u32 {
+    fn tabled_accounts(&self) -> u32 {
         self.accounts as u32 / ACCOUNT_TABLE * ACCOUNT_TABLE
     }
 
@@ -146,15 +150,23 @@ impl Bench {
     }
 
     fn scan_and_restore(&mut self, which: &str) {
-        let (mut scanning, mut restoring) = (Timer::default(), Timer::default());
-        let (scan, mut restore) = (self.ledger.begin_scan(self.rostered()), Restore::new(2));
-        let (mut listing, mut places, mut listed) = (Timer::default(), 0..self.rostered(), 0);
+        let mut scanning = Timer::default();
+        let mut restoring = Timer::default();
+        let scan = self.ledger.begin_scan(self.tabled_accounts());
+        let mut restore = SnapshotLoader::new(2);
+        let mut listing = Timer::default();
+        let mut places = 0..self.tabled_accounts();
+        let mut listed = 0;
         while !places.is_empty() {
             let page = listing.time(1, || self.ledger.account_table_page(&mut places, SLICE));
-            restoring.time(1, || restore.enroll(&page)).unwrap();
+            restoring
+                .time(1, || restore.load_account_page(&page))
+                .unwrap();
             listed += page.len();
         }
-        let (mut bytes, mut size, mut done) = (Vec::new(), 0, false);
+        let mut bytes = Vec::new();
+        let mut size = 0;
+        let mut done = false;
         while !done {
             bytes.clear();
             done = scanning.time(1, || self.ledger.scan(scan, &mut bytes, SLICE));
@@ -163,10 +175,10 @@ impl Bench {
         }
         self.ledger.end_scan(scan);
         restoring.time(1, || restore.finish()).unwrap();
-        listing.report("32 KiB of a roster");
+        listing.report("32 KiB of an account table");
         scanning.report("slices of 32 KiB when idle");
         restoring.report("restore them all");
-        println!("  {which}: {size} bytes of snapshot, and {listed} of rosters");
+        println!("  {which}: {size} bytes of snapshot, and {listed} of account tables");
     }
 
     /// As in card traffic: each hold is posted soon after it is opened, so the banks' queues stay
@@ -182,10 +194,8 @@ impl Bench {
             );
             opening.time(BATCH, || self.apply(&holds));
             let post = |hold: &Transfer| {
-                let (id, kind) = (
-                    TransferId(self.rng.u128(1..)),
-                    TransferKind::Post { hold: hold.id },
-                );
+                let id = TransferId(self.rng.u128(1..));
+                let kind = TransferKind::Post { hold: hold.id };
                 Operation::Transfer(Transfer { id, kind, ..*hold })
             };
             let posts = Vec::from_iter(holds.iter().filter_map(Operation::as_transfer).map(post));
@@ -197,7 +207,8 @@ impl Bench {
 
     fn holds(&mut self) {
         let [mut opening, mut posting, mut expiring] = <[Timer; 3]>::default();
-        let (count, mut posts) = (self.accounts as usize / 8 / BATCH * BATCH, Vec::new());
+        let count = self.accounts as usize / 8 / BATCH * BATCH;
+        let mut posts = Vec::new();
         let before = resident();
         for _ in 0..count / BATCH {
             let batch = self.batch(
@@ -217,10 +228,8 @@ impl Bench {
             .into_iter()
             .step_by(2)
         {
-            let (id, hold) = (
-                TransferId(self.rng.u128(1..)),
-                expiry.kind.closes().unwrap(),
-            );
+            let id = TransferId(self.rng.u128(1..));
+            let hold = expiry.kind.closes().unwrap();
             posts.push(Operation::Transfer(Transfer {
                 id,
                 kind: TransferKind::Post { hold },
@@ -257,7 +266,8 @@ impl Bench {
             // The busy accounts are scattered over the table, and are not simply the oldest.
             let [debit, credit] =
                 [debit, credit].map(|rank| account_id(rank * 1_000_003 % self.accounts));
-            let (id, amount) = (TransferId(self.rng.u128(1..)), self.rng.u64(1..100_000));
+            let id = TransferId(self.rng.u128(1..));
+            let amount = self.rng.u64(1..100_000);
             Operation::Transfer(Transfer {
                 id,
                 kind,
@@ -273,10 +283,8 @@ impl Bench {
     }
 
     fn apply(&mut self, operations: &[Operation]) {
-        let (time, taken) = (
-            Timestamp(self.next.0 * 1000),
-            &[false; BATCH][..operations.len()],
-        );
+        let time = Timestamp(self.next.0 * 1000);
+        let taken = &[false; BATCH][..operations.len()];
         self.out.clear();
         self.ledger.apply(
             Caller::Operator,
@@ -297,7 +305,8 @@ impl Bench {
 
 fn clients() {
     for count in [1000, 500_000] {
-        let (mut clients, mut timer) = (Clients::new(1, ClientLimits::default()), Timer::default());
+        let mut clients = Clients::new(1, ClientLimits::default());
+        let mut timer = Timer::default();
         for first in (0..5_000_000).step_by(BATCH) {
             timer.time(BATCH, || {
                 for request in first..first + BATCH as u64 {

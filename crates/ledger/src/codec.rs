@@ -256,7 +256,8 @@ impl Transfer {
     }
 
     fn decode(flags: u8, mut bytes: &[u8]) -> Option<Self> {
-        let (kind, bytes) = (flags & !TRANSFER_FLAGS, &mut bytes);
+        let kind = flags & !TRANSFER_FLAGS;
+        let bytes = &mut bytes;
         Some(Self {
             id: if kind == EXPIRE {
                 TransferId::NIL

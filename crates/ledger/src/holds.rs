@@ -20,7 +20,7 @@ pub(crate) struct Hold {
     pub debit: Slot,
     pub credit: Slot,
     pub amount: u64,
-    pub turn: ExpiryKey,
+    pub expiry_key: ExpiryKey,
 }
 
 /// All open holds.
@@ -73,7 +73,7 @@ impl Holds {
             None => self.records.push(hold),
         };
         self.index.insert(self.tag(hold.sender, hold.id), slot);
-        self.queues.insert(hold.turn, slot);
+        self.queues.insert(hold.expiry_key, slot);
     }
 
     /// Removes an open hold.
@@ -82,7 +82,7 @@ impl Holds {
             .find(hold.sender, hold.id)
             .expect("only an open hold is closed");
         self.index.remove(self.tag(hold.sender, hold.id), slot);
-        self.queues.remove(self.records[slot].turn);
+        self.queues.remove(self.records[slot].expiry_key);
         self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
     }
 
@@ -92,8 +92,10 @@ impl Holds {
     }
 
     /// Iterates over the holds whose keys are above the given one, in order.
-    pub fn after(&self, turn: ExpiryKey) -> impl Iterator<Item = &Hold> {
-        self.queues.after(turn).map(|slot| &self.records[slot])
+    pub fn after(&self, expiry_key: ExpiryKey) -> impl Iterator<Item = &Hold> {
+        self.queues
+            .after(expiry_key)
+            .map(|slot| &self.records[slot])
     }
 
     /// See [`ExpiryQueues::due`].
@@ -113,7 +115,7 @@ impl Holds {
     pub fn prefetch_record(&self, sender: Caller, id: TransferId, burst: &mut Burst) {
         if let Some(slot) = self.index.find(self.tag(sender, id), |_| true) {
             burst.add(&self.records[slot].id);
-            burst.add(&self.records[slot].turn);
+            burst.add(&self.records[slot].expiry_key);
         }
     }
 

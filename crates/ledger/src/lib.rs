@@ -29,10 +29,10 @@ mod validation;
 mod window;
 
 pub use chunks::BadSnapshot;
-pub use clients::{Activity, ClientLimits, Clients, ClientsRestore, ClientsScan, Seen, TrackedBy};
+pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
 pub use control::{Control, Restored};
 pub use ids::{AccountId, BankId, Caller, TransferId};
-pub use ledger::{Ledger, Restore, ScanId};
+pub use ledger::{Ledger, ScanId, SnapshotLoader};
 pub use limits::{Limit, Limits, SetLimit};
 pub use operation::{
     Account, AccountState, Currency, Operation, Outcome, Reference, Transfer, TransferKind,

@@ -92,7 +92,8 @@ impl Request {
 
     fn check(&self) -> Result<(), Invalid> {
         check_heading(self.id, self.count())?;
-        let (mut rest, mut first) = (&self.items[..], None);
+        let mut rest = &self.items[..];
+        let mut first = None;
         for index in 0..self.count() {
             let Some(operation) = take_item(&mut rest).and_then(Operation::decode) else {
                 return Err(Invalid(format!("item {index} is not an operation")));

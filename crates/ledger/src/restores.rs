@@ -185,9 +185,10 @@ mod tests {
     fn a_snapshot_keeps_the_restores() {
         let mut ledger = crate::Ledger::new(1);
         ledger.restores = restored(&[(101, 7, 0), (201, u64::MAX, 7)]).into();
-        let (scan, mut bytes) = (ledger.begin_scan(0), Vec::new());
+        let scan = ledger.begin_scan(0);
+        let mut bytes = Vec::new();
         assert!(ledger.scan(scan, &mut bytes, usize::MAX));
-        let mut loader = crate::Restore::new(2);
+        let mut loader = crate::SnapshotLoader::new(2);
         loader.feed(&bytes).unwrap();
         assert_eq!(loader.finish().unwrap().restores, ledger.restores);
     }

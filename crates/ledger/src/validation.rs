@@ -76,7 +76,7 @@ impl SetLimit {
 impl Transfer {
     fn flaw(&self) -> Option<Flaw> {
         Some(match self.kind {
-            TransferKind::Expire { .. } if !self.is_bare() => {
+            TransferKind::Expire { .. } if !self.has_no_client_fields() => {
                 "kind is an expiry, which has no ID, link or text"
             }
             TransferKind::Hold { timeout_seconds }
@@ -108,7 +108,7 @@ impl Transfer {
         })
     }
 
-    fn is_bare(&self) -> bool {
+    fn has_no_client_fields(&self) -> bool {
         self.id == TransferId::NIL
             && !self.linked
             && self.reference == Reference::EMPTY

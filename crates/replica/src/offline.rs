@@ -310,7 +310,7 @@ fn search(
     }
     let mut unreadable = None;
     for index in blocks {
-        let Some(damaged_copies) = store.damaged_copies(Address::Log(index)) else {
+        let Some(damaged_copies) = store.raw_block(Address::Log(index)) else {
             unreadable.get_or_insert(Address::Log(index));
             continue;
         };

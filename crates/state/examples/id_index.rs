@@ -25,7 +25,8 @@ fn main() -> Result<(), Box<dyn Error>> {
             .nth(nth)
             .map_or(Ok(default), |text| text.parse::<u64>())
     };
-    let (total, segment_keys) = (argument(1, 40)? * 1_000_000, argument(2, 800_000)?);
+    let total = argument(1, 40)? * 1_000_000;
+    let segment_keys = argument(2, 800_000)?;
     let mut index = Index::new();
 
     println!(
@@ -116,7 +117,8 @@ impl Index {
     fn new() -> Self {
         let disk = Arc::new(MemoryDisk::default());
         let store = Store::new(disk.clone(), LedgerId(0), Geometry::default(), 16_384);
-        let (memtable, costs) = (Memtable::new(0), Costs::default());
+        let memtable = Memtable::new(0);
+        let costs = Costs::default();
         Self {
             disk,
             store,

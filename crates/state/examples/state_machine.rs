@@ -64,7 +64,8 @@ fn main() {
     }
     bench.report("accounts", accounts);
 
-    let (rng, before) = (&mut Rng::with_seed(1), bench.bytes_kept());
+    let rng = &mut Rng::with_seed(1);
+    let before = bench.bytes_kept();
     for _ in 0..transfers / (requests * items) {
         let batch: Vec<_> = (0..requests)
             .map(|_| bench.request((0..items).map(|_| payment(rng, accounts))))
@@ -78,24 +79,20 @@ fn main() {
         (bytes - old_bytes) / (entries - old_entries).max(1)
     );
 
-    let (start, query) = (
-        Instant::now(),
-        Query::Statement {
-            account: AccountId(1),
-            before: None,
-            limit: MAX_ITEMS,
-        },
-    );
+    let start = Instant::now();
+    let query = Query::Statement {
+        account: AccountId(1),
+        before: None,
+        limit: MAX_ITEMS,
+    };
     bench.state_machine.query(Caller::Operator, &query).unwrap();
     println!("the busiest account's statement: {:.1?}", start.elapsed());
 
     let Some(manifest) = bench.checkpoint.lock().clone() else {
         return;
     };
-    let (start, behind) = (
-        Instant::now(),
-        bench.head.position - manifest.checkpoint.head.position,
-    );
+    let start = Instant::now();
+    let behind = bench.head.position - manifest.checkpoint.head.position;
     let size = (manifest.snapshot.blocks() * BLOCK_SIZE as u64) >> 20;
     let _state_machine = StateMachine::open(&bench.store, Some(manifest), 2)
         .finish()
@@ -108,10 +105,8 @@ fn main() {
 
 impl Bench {
     fn request(&mut self, operations: impl Iterator<Item = Operation>) -> Request {
-        let (client, number) = (
-            ClientId((self.requests % CLIENTS + 1).into()),
-            self.requests / CLIENTS + 1,
-        );
+        let client = ClientId((self.requests % CLIENTS + 1).into());
+        let number = self.requests / CLIENTS + 1;
         self.requests += 1;
         Request::new(
             RequestId {
@@ -145,11 +140,9 @@ impl Bench {
     /// Starts every maintenance task that is ready, and returns the backlog.
     fn start_maintenance(&self) -> usize {
         while let Some(mut task) = self.state_machine.next_maintenance_task() {
-            let (store, state_machine, checkpoint) = (
-                self.store.clone(),
-                self.state_machine.clone(),
-                self.checkpoint.clone(),
-            );
+            let store = self.store.clone();
+            let state_machine = self.state_machine.clone();
+            let checkpoint = self.checkpoint.clone();
             std::thread::spawn(move || {
                 let Some(manifest) = task.work.finish().unwrap() else {
                     return;
@@ -204,13 +197,15 @@ impl Bench {
 }
 
 fn timed<T>(times: &mut Vec<Duration>, act: impl FnOnce() -> T) -> T {
-    let (start, result) = (Instant::now(), act());
+    let start = Instant::now();
+    let result = act();
     times.push(start.elapsed());
     result
 }
 
 fn account(id: u64) -> Operation {
-    let (bank, currency) = (BankId((id % CLIENTS + 1) as u32), Currency(*b"GBP"));
+    let bank = BankId((id % CLIENTS + 1) as u32);
+    let currency = Currency(*b"GBP");
     Operation::Account(Account {
         id: AccountId(id),
         bank,

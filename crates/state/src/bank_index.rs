@@ -12,7 +12,7 @@ use mendlog_base::varint;
 use mendlog_ledger::{BankId, Ledger, Operation, Posting};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
-use crate::work::nonsense;
+use crate::work::malformed;
 
 /// How many leaves of keys one directory leaf describes.
 const DIRECTORY_WIDTH: usize = BODY_SIZE / size_of::<u64>();
@@ -160,7 +160,7 @@ pub(crate) fn scan<B>(
         while !bytes.is_empty() {
             let next =
                 varint::take(&mut bytes).and_then(|difference| key.0.checked_add(difference));
-            key = BankKey(next.ok_or_else(|| nonsense(table))?);
+            key = BankKey(next.ok_or_else(|| malformed(table))?);
             if key >= wanted.end {
                 return Ok(ControlFlow::Continue(()));
             }
@@ -205,7 +205,7 @@ mod tests {
             2048,
         );
         let mut writer = TableWriter::new(&store, SegmentIndex::table_name(0));
-        writer.push(b"another part of the volume");
+        writer.push(b"another part of the table");
         leaves.iter().for_each(|leaf| writer.push(leaf));
         let table = writer.finish().unwrap();
 

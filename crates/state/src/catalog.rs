@@ -139,7 +139,7 @@ impl Catalog {
     pub fn open(&self) -> &OpenSegment {
         self.open_segments
             .last()
-            .expect("one chapter is always open")
+            .expect("one segment is always open")
     }
 
     /// Returns the finished segments that are waiting to be written.

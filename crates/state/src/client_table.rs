@@ -22,7 +22,7 @@ use mendlog_store::{
     BODY_SIZE, Block, Damage, Fault, Store, Table, TableKind, TableName, TableWriter,
 };
 
-use crate::work::{BoxedWork, Work, nonsense};
+use crate::work::{BoxedWork, Work, malformed};
 
 /// A key, an epoch and two numbers.
 const ROW_SIZE: usize = Hash::SIZE + 4 + 8 + 8;
@@ -70,7 +70,7 @@ enum Leaf {
 
 impl Leaf {
     fn decode(block: &Block, table: Table) -> Result<Self, Damage> {
-        Self::try_from_slice(block.body()).map_err(|_| nonsense(table))
+        Self::try_from_slice(block.body()).map_err(|_| malformed(table))
     }
 
     fn read(store: &Store, table: Table, leaf: u32) -> Result<Self, Damage> {
@@ -224,7 +224,7 @@ fn find(
             return Ok(());
         };
         if child.leaf >= number {
-            return Err(nonsense(table));
+            return Err(malformed(table));
         }
         number = child.leaf;
         leaf = Leaf::read(store, table, number)?;

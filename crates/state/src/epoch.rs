@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head};
 use mendlog_store::{BODY_SIZE, Damage, Floor, Geometry, Store, Table, TableKind, TableName};
 
-use crate::work::{self, BoxedWork, nonsense};
+use crate::work::{self, BoxedWork, malformed};
 use crate::{Checkpoint, SegmentIndex};
 
 /// An epoch that has ended.
@@ -72,7 +72,7 @@ impl Epoch {
             .and_then(|rows| SegmentRow::link(self.start, self.span(), &rows));
         segments
             .filter(|all| all.last().is_some_and(|last| last.end == self.end))
-            .ok_or_else(|| nonsense(self.table))
+            .ok_or_else(|| malformed(self.table))
     }
 
     /// The indexes of its table's leaves.

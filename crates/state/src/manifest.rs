@@ -9,7 +9,7 @@ use mendlog_base::Head;
 use mendlog_store::{Address, BODY_SIZE, Damage, Geometry, Store, Table, TableKind, TableName};
 
 use crate::epoch::{SegmentRow, advances};
-use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
+use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
 use crate::{ArchiveMarks, Checkpoint, Epoch, SegmentIndex};
 
 /// The decoded list of everything that a checkpoint consists of.
@@ -74,7 +74,8 @@ impl Manifest {
     /// Reads only the manifest's own file, so the result has only the segments since the last
     /// epoch.
     pub fn read_listing(store: &Store, checkpoint: Checkpoint) -> Result<Self, Damage> {
-        let (table, mut bytes) = (checkpoint.manifest, Vec::new());
+        let table = checkpoint.manifest;
+        let mut bytes = Vec::new();
         for first in (0..u64::from(table.leaves)).step_by(STEP_BLOCKS) {
             let leaves = table.read_leaves(store, first..first + STEP_BLOCKS as u64)?;
             leaves
@@ -85,7 +86,7 @@ impl Manifest {
         let manifest = listing.and_then(|listing| listing.into_manifest(table, store.geometry()));
         manifest
             .filter(|it| it.checkpoint == checkpoint && it.is_whole(store.geometry()))
-            .ok_or_else(|| nonsense(table))
+            .ok_or_else(|| malformed(table))
     }
 
     /// Reconstructs a checkpoint from its manifest's file, if that is intact. This is for a disk

@@ -78,7 +78,7 @@ impl OpenSegment {
     /// position that failed to claim it.
     pub fn claim(&self, claims: &[(Key, Position)], mut lost: impl FnMut(Position)) {
         let mut keys = self.keys.write();
-        let keys = Arc::get_mut(&mut keys).expect("only the open chapter takes keys");
+        let keys = Arc::get_mut(&mut keys).expect("only the open segment takes keys");
         for claims in claims.chunks(PREFETCH_KEYS) {
             keys.prefetch(claims.iter().map(|&(key, _)| key));
             for &(key, position) in claims {
@@ -140,7 +140,8 @@ impl OpenSegment {
 
     /// As [`SegmentIndex::records`].
     pub fn records(&self, positions: Range<Position>) -> Vec<OutcomeRecord> {
-        let (records, first) = (&self.contents.read().records, self.start.position + 1);
+        let records = &self.contents.read().records;
+        let first = self.start.position + 1;
         let offsets = (positions.start - first) as usize..(positions.end - first) as usize;
         offsets
             .map(|offset| records[offset / RECORDS_PER_LEAF][offset % RECORDS_PER_LEAF])
@@ -184,11 +185,9 @@ impl OpenSegment {
 
     /// Writes the segment's table. The segment must be finished.
     pub fn write_table(self: Arc<Self>, store: &Store) -> BoxedWork<SegmentIndex> {
-        let (start, end, name) = (
-            self.start,
-            self.end(),
-            SegmentIndex::table_name(self.number),
-        );
+        let start = self.start;
+        let end = self.end();
+        let name = SegmentIndex::table_name(self.number);
         let mut index_leaves = None;
         let table = work::write_table(store, name, move |writer| {
             let positions = start.position + 1..end.position + 1;

@@ -22,8 +22,8 @@ impl OutcomeRecord {
 
     /// Packs the result of applying an entry.
     pub fn of(posting: &Posting) -> Self {
-        let link = |trail: Option<StatementLink>| {
-            u128::from(PackedLink::of(trail.and_then(|it| it.previous)).0)
+        let link = |link: Option<StatementLink>| {
+            u128::from(PackedLink::of(link.and_then(|it| it.previous)).0)
         };
         let links = link(posting.debit) | link(posting.credit) << LINK_BITS;
         let bits = posting.outcome as u128 | links << OUTCOME_BITS;
@@ -57,7 +57,7 @@ mod tests {
             position: Position((1 << 45) - 1),
             side: Side::Credit,
         });
-        let trail = |previous| {
+        let link = |previous| {
             Some(StatementLink {
                 previous,
                 ordinal: 1,
@@ -67,8 +67,8 @@ mod tests {
         for (debit, credit) in [(far, None), (None, far)] {
             let posting = Posting {
                 outcome: Outcome::Accepted,
-                debit: trail(debit),
-                credit: trail(credit),
+                debit: link(debit),
+                credit: link(credit),
             };
             let record = OutcomeRecord::of(&posting);
             assert_eq!(record.outcome(), Some(Outcome::Accepted));

@@ -38,10 +38,8 @@ pub fn seal(
     expiries: &[Transfer],
 ) -> Batch {
     let entries = requests.iter().map(Request::count).sum::<usize>() + expiries.len();
-    let (mut writer, mut bytes) = (
-        BatchWriter::new(ledger, parent, view, now, entries),
-        Vec::new(),
-    );
+    let mut writer = BatchWriter::new(ledger, parent, view, now, entries);
+    let mut bytes = Vec::new();
     for request in requests {
         for (item, index) in request.items().zip(0..) {
             if index == 0 || writer.would_start_block(1 + item.len()) {
@@ -134,10 +132,8 @@ impl Label {
             client,
             number: varint::take(bytes)?,
         };
-        let (index, count) = (
-            varint::take(bytes)?.try_into().ok()?,
-            varint::take(bytes)?.try_into().ok()?,
-        );
+        let index = varint::take(bytes)?.try_into().ok()?;
+        let count = varint::take(bytes)?.try_into().ok()?;
         (index < count).then_some(Self {
             request,
             index,
@@ -174,7 +170,8 @@ impl Payload<'_> {
 
 /// Parses the entries of a block, in order.
 pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
-    let (time, mut before) = (block.stamp().time, None::<Label>);
+    let time = block.stamp().time;
+    let mut before = None::<Label>;
     block.entries().map(move |entry| {
         let mut rest = entry.payload;
         let mark = rest.split_off_first().copied();

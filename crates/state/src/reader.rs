@@ -197,10 +197,8 @@ impl<'a> LogReader<'a> {
         stretch: Range<Position>,
         visit: impl FnMut(Payload),
     ) -> Result<(), Damage> {
-        let (first, last) = (
-            self.locate(stretch.start)?,
-            self.locate(Position(stretch.end.0 - 1))?,
-        );
+        let first = self.locate(stretch.start)?;
+        let last = self.locate(Position(stretch.end.0 - 1))?;
         let indexes = first.address.index()..last.address.index() + 1;
         let names = match self.source(stretch.start)? {
             Source::Disk(segment) => segment.log_blocks(self.store, indexes)?,
@@ -382,10 +380,10 @@ impl<'a> LogReader<'a> {
         }
         *old = self
             .pruned_epoch(position)
-            .expect("every position is in some chapter")
+            .expect("every position is in some segment")
             .segments(self.store)?;
         Ok(Source::Disk(
-            find(&old).expect("an epoch's chapters cover it"),
+            find(&old).expect("an epoch's segments cover it"),
         ))
     }
 }

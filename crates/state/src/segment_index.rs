@@ -16,7 +16,7 @@ use mendlog_store::{
 
 use crate::bank_index::{self, BankKey};
 use crate::outcome::OutcomeRecord;
-use crate::work::nonsense;
+use crate::work::malformed;
 
 /// How many [`Row`]s fit in a leaf.
 pub(crate) const ROWS_PER_LEAF: usize = BODY_SIZE / Row::SIZE;
@@ -110,10 +110,8 @@ impl SegmentIndex {
 
     /// Returns the address and hash of each log block in `indexes` that is in this segment.
     pub fn log_blocks(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
-        let (first, end) = (
-            indexes.start.max(self.start.blocks),
-            indexes.end.min(self.end.blocks),
-        );
+        let first = indexes.start.max(self.start.blocks);
+        let end = indexes.end.min(self.end.blocks);
         let rows = self.items(
             store,
             0,
@@ -141,10 +139,8 @@ impl SegmentIndex {
         // Interpolation search. Blocks hold similar numbers of entries, so the first guess usually
         // finds the right leaf. After two misses the traffic must have been uneven, so fall back to
         // binary search.
-        let (mut leaves, mut positions) = (
-            0..self.table_leaves(),
-            self.start.position + 1..self.end.position + 1,
-        );
+        let mut leaves = 0..self.table_leaves();
+        let mut positions = self.start.position + 1..self.end.position + 1;
         let mut best = None;
         for attempt in 0.. {
             if leaves.is_empty() || !positions.contains(&position) {
@@ -175,7 +171,7 @@ impl SegmentIndex {
             leaves.start = leaf + 1;
             positions.start = row.first;
         }
-        best.ok_or_else(|| nonsense(self.table))
+        best.ok_or_else(|| malformed(self.table))
     }
 
     /// Returns the outcome record of one entry. The caller is likely to read the entry too, so if
@@ -203,7 +199,7 @@ impl SegmentIndex {
         record
             .copied()
             .map(OutcomeRecord)
-            .ok_or_else(|| nonsense(self.table))
+            .ok_or_else(|| malformed(self.table))
     }
 
     /// The leaf that is likely to have an entry's row of the table, and the leaf that has its
@@ -244,7 +240,7 @@ impl SegmentIndex {
     ) -> Result<ControlFlow<B>, Damage> {
         let entries = self.end.position - self.start.position;
         if entries >= BankKey::MAX_OFFSET {
-            return Err(nonsense(self.table));
+            return Err(malformed(self.table));
         }
         let first = self.start.position + 1;
         let bound = |position: Position| BankKey::lower_bound(bank, position - first);
@@ -269,17 +265,16 @@ impl SegmentIndex {
         first_leaf: u64,
         mut wanted: Range<u64>,
     ) -> Result<Vec<[u8; SIZE]>, Damage> {
-        let (per_leaf, mut items) = ((BODY_SIZE / SIZE) as u64, Vec::new());
+        let per_leaf = (BODY_SIZE / SIZE) as u64;
+        let mut items = Vec::new();
         if store.is_read_through() && !wanted.is_empty() {
             let leaves =
                 first_leaf + wanted.start / per_leaf..first_leaf + wanted.end.div_ceil(per_leaf);
             self.table.prefetch(store, &leaves.collect::<Vec<_>>());
         }
         while !wanted.is_empty() {
-            let (leaf, slot) = (
-                first_leaf + wanted.start / per_leaf,
-                wanted.start % per_leaf,
-            );
+            let leaf = first_leaf + wanted.start / per_leaf;
+            let slot = wanted.start % per_leaf;
             let count = (wanted.end - wanted.start).min(per_leaf - slot);
             let block = self.table.block(store, leaf)?;
             let found = block
@@ -287,7 +282,7 @@ impl SegmentIndex {
                 .as_chunks()
                 .0
                 .get(slot as usize..(slot + count) as usize);
-            items.extend_from_slice(found.ok_or_else(|| nonsense(self.table))?);
+            items.extend_from_slice(found.ok_or_else(|| malformed(self.table))?);
             wanted.start += count;
         }
         Ok(items)

@@ -110,7 +110,8 @@ pub(crate) fn write_table(
     name: TableName,
     mut fill: impl FnMut(&mut TableWriter) -> bool + Send + 'static,
 ) -> BoxedWork<Table> {
-    let (mut writer, mut filled) = (TableWriter::new(store, name), false);
+    let mut writer = TableWriter::new(store, name);
+    let mut filled = false;
     steps(move || {
         // Buffered leaves remain only after a failed write. Add no more until they are written, or
         // a full disk would fill the memory too.
@@ -143,7 +144,7 @@ pub(crate) fn write_leaves(
 
 /// Returns the error for a table that has the expected hash but malformed contents. No correct
 /// replica writes such a table.
-pub(crate) fn nonsense(table: Table) -> Damage {
+pub(crate) fn malformed(table: Table) -> Damage {
     let address = Address::Table(table.name, table.blocks() - 1);
     Damage {
         block: BlockRef {

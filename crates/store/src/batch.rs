@@ -24,7 +24,8 @@ impl Batch {
     /// know that the first block starts a batch, for example by checking that the result
     /// [`follows`](Self::follows) a head.
     pub fn split(blocks: impl IntoIterator<Item = Block>) -> Vec<Self> {
-        let (mut batches, mut open) = (Vec::<Self>::new(), Vec::<LogBlock>::new());
+        let mut batches = Vec::<Self>::new();
+        let mut open = Vec::<LogBlock>::new();
         for block in blocks.into_iter().map_while(LogBlock::parse) {
             let before = open.last().or(batches.last().map(Self::last_block));
             if open.len() == MAX_BATCH_BLOCKS

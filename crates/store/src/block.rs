@@ -126,13 +126,11 @@ impl Block {
             && header.index < Self::INDEX_LIMIT
             && header.hash == Hash::of(&unhashed);
         let address = header.address().filter(|_| sound).ok_or(Flaw::Garbled)?;
-        let (name, ledger) = (
-            BlockRef {
-                address,
-                hash: header.hash,
-            },
-            LedgerId(header.ledger),
-        );
+        let name = BlockRef {
+            address,
+            hash: header.hash,
+        };
+        let ledger = LedgerId(header.ledger);
         Ok(Self {
             name,
             parent: header.parent,

@@ -76,7 +76,8 @@ impl Cache {
 
     /// Returns the block with this hash, if it is cached.
     pub(crate) fn get(&self, hash: Hash) -> Option<Block> {
-        let (mut shard, key) = (self.shard(hash).lock(), hash.short());
+        let mut shard = self.shard(hash).lock();
+        let key = hash.short();
         let block = match shard.young.get(&key).or_else(|| shard.pinned.get(&key)) {
             Some(block) => block.clone(),
             None => {

@@ -79,7 +79,8 @@ impl ChainSplicer {
         for earlier in first..index {
             parents.push(self.guesses(earlier, &parents[parents.len() - 1]));
         }
-        let (mut blocks, mut wanted) = (Vec::new(), self.wanted);
+        let mut blocks = Vec::new();
+        let mut wanted = self.wanted;
         for (index, parents) in (first..=index).rev().zip(parents.iter().rev()) {
             let parents: Vec<Hash> = parents.iter().map(|parent| parent.hash).collect();
             let Some(block) = splice(self.ledger, wanted, self.at(index), &parents) else {
@@ -147,7 +148,8 @@ impl ChainSplicer {
 
     /// Returns the candidates for block `index`'s hash, given the candidates for its parent's.
     fn guesses(&self, index: u64, parents: &[Guess]) -> Vec<Guess> {
-        let (copies, address) = (self.at(index), Address::Log(index));
+        let copies = self.at(index);
+        let address = Address::Log(index);
         let headers = copies.iter().filter_map(|copy| Header::claimed(copy));
         let headers =
             headers.filter(|header| (header.hash, header.parent) != (Hash::ZERO, Hash::ZERO));

@@ -136,7 +136,9 @@ impl LogBlock {
         if !(1..Self::POSITION_LIMIT).contains(&stamp.first.0) {
             return None;
         }
-        let (mut offset, mut count, mut ends_batch) = (0, 0, false);
+        let mut offset = 0;
+        let mut count = 0;
+        let mut ends_batch = false;
         while offset < body.len() {
             let frame = Frame::at(body, offset)?;
             if ends_batch || !frame.is_tagged(stamp.first + u64::from(count)) {
@@ -202,7 +204,8 @@ impl LogBlock {
 
     /// Iterates over the block's entries in order.
     pub fn entries(&self) -> impl Iterator<Item = RawEntry<'_>> {
-        let (body, mut offset) = (self.block.body(), 0);
+        let body = self.block.body();
+        let mut offset = 0;
         (0..u64::from(self.count)).map_while(move |nth| {
             let frame = Frame::at(body, offset)?;
             let start = HEADER_SIZE + offset;

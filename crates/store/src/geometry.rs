@@ -125,8 +125,8 @@ pub struct ClusterId(pub u64);
 impl ClusterId {
     /// Computes the ID for these settings.
     pub fn new(name: &str, replicas: u8, geometry: Geometry) -> Self {
-        let terms = borsh::to_vec(&(FORMAT_VERSION, name, replicas, geometry))
+        let settings = borsh::to_vec(&(FORMAT_VERSION, name, replicas, geometry))
             .expect("a Vec takes any write");
-        Self(Hash::of(&terms).short())
+        Self(Hash::of(&settings).short())
     }
 }

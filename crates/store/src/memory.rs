@@ -53,7 +53,8 @@ impl Disk for MemoryDisk {
         if self.full.load(Ordering::Relaxed) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let (start, data) = (first_block as usize * BLOCK_SIZE, blocks.concat());
+        let start = first_block as usize * BLOCK_SIZE;
+        let data = blocks.concat();
         self.edit(file, |bytes| {
             bytes.resize(bytes.len().max(start + data.len()), 0);
             bytes[start..][..data.len()].copy_from_slice(&data);

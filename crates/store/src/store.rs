@@ -345,7 +345,8 @@ impl Store {
     /// Like [`check`](Self::check), but also flushes the blocks' files, because a killed process
     /// may have written them without flushing.
     pub fn check_durable(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
-        let (mut results, mut flushed) = (self.check(names), None);
+        let mut results = self.check(names);
+        let mut flushed = None;
         for (result, &block) in results
             .iter_mut()
             .zip(names)
@@ -419,20 +420,21 @@ impl Store {
     }
 
     /// Returns the raw, unverified bytes at an address, for splicing.
-    pub fn damaged_copies(&self, address: Address) -> Option<Bytes> {
+    pub fn raw_block(&self, address: Address) -> Option<Bytes> {
         let (file, offset) = self.0.geometry.place(address);
         Some(padded(&self.0.disk.read(file, offset, 1).ok()?))
     }
 
     /// Returns the raw bytes of log block `index` and of the `reach` blocks before it, with their
     /// indexes. At most `most` blocks are returned, starting from the earliest.
-    pub fn damaged_copy_before(
+    pub fn raw_blocks_through(
         &self,
         index: u64,
         reach: u64,
         most: u64,
     ) -> impl Iterator<Item = (u64, Bytes)> {
-        let (mut next, mut found) = (index.saturating_sub(reach), Vec::new());
+        let mut next = index.saturating_sub(reach);
+        let mut found = Vec::new();
         let end = index.saturating_add(1).min(next.saturating_add(most));
         while next < end {
             let (file, offset) = self.0.geometry.place(Address::Log(next));
@@ -443,7 +445,7 @@ impl Store {
                     Some(row) => padded(row.get(nth as usize * BLOCK_SIZE..).unwrap_or_default()),
                     // Read the blocks one at a time, so that one unreadable sector does not hide
                     // its neighbours.
-                    None => self.damaged_copies(Address::Log(next + nth))?,
+                    None => self.raw_block(Address::Log(next + nth))?,
                 };
                 Some((next + nth, copy))
             }));

@@ -58,7 +58,7 @@ const PROBE: (FileName, u64) = (FileName::Superblock, 128);
 const SEQUENCE_SKIP: u64 = 1 << 32;
 
 /// Returns the pair that holds the version with this sequence number.
-fn turn(sequence: u64) -> usize {
+fn pair_for(sequence: u64) -> usize {
     (sequence % 2) as usize
 }
 
@@ -113,7 +113,7 @@ impl Writer {
         Self {
             directory: newest.directory,
             next: newest.sequence + skip + 1,
-            bad: reading.illegible,
+            bad: reading.destroyed_pairs,
         }
     }
 
@@ -129,7 +129,8 @@ impl Writer {
     /// leaves no [`Doubt`]: either the own pair still holds an older version, which shows that the
     /// write never finished, or the spare pair holds the new one.
     pub fn write(&mut self, disk: &dyn Disk, contents: &[u8], change: Change) -> io::Result<()> {
-        let (own, other) = (turn(self.next), turn(self.next.wrapping_add(1)));
+        let own = pair_for(self.next);
+        let other = pair_for(self.next.wrapping_add(1));
         let mut pairs = match change {
             Change::Growth => vec![own],
             Change::Other if self.bad[other] => vec![other, SPARES, own],
@@ -148,12 +149,12 @@ impl Writer {
     /// performs the write, and calls [`end_growth`](Self::end_growth) if it succeeds. Otherwise the
     /// same contents must be written again.
     pub fn begin_growth(&mut self, contents: &[u8]) -> DurableWrite {
-        self.begin_pair(turn(self.next), contents)
+        self.begin_pair(pair_for(self.next), contents)
     }
 
     /// Notes that the write from [`begin_growth`](Self::begin_growth) is durable.
     pub fn end_growth(&mut self) {
-        self.bad[turn(self.next)] = false;
+        self.bad[pair_for(self.next)] = false;
         self.next = self.next.wrapping_add(1);
     }
 
@@ -178,13 +179,14 @@ impl Writer {
     /// count as damage.
     pub fn check(&mut self, disk: &dyn Disk) -> Reading {
         let reading = Reading::of(read_slots(disk), Some((FORMAT_VERSION, self.directory)));
-        self.bad = reading.illegible;
+        self.bad = reading.destroyed_pairs;
         reading
     }
 
     fn encode(&self, slot: usize, contents: &[u8]) -> Bytes {
         assert!(contents.len() <= CONTENTS_SIZE);
-        let (mut sector, mut end) = ([0; SECTOR_SIZE], Hash::SIZE);
+        let mut sector = [0; SECTOR_SIZE];
+        let mut end = Hash::SIZE;
         for field in [
             &MAGIC[..],
             &[FORMAT_VERSION, slot as u8],
@@ -260,10 +262,8 @@ fn decode(slot: usize, sector: &[u8]) -> Option<Copy> {
     let (&[version, written_to], rest) = covered.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (sequence, rest) = rest.split_first_chunk()?;
     let (contents, directory) = rest.split_last_chunk()?;
-    let (sequence, directory) = (
-        u64::from_le_bytes(*sequence),
-        DirectoryId(u64::from_le_bytes(*directory)),
-    );
+    let sequence = u64::from_le_bytes(*sequence);
+    let directory = DirectoryId(u64::from_le_bytes(*directory));
     let intact =
         Hash(*hash) == Hash::of(covered) && usize::from(written_to) == slot && sequence < 1 << 63;
     intact.then(|| Copy {
@@ -311,7 +311,7 @@ pub struct Reading {
     /// The number of the newest superblock in the spare file.
     pub spare: Option<u64>,
     /// For each pair, whether it has no intact copy.
-    illegible: [bool; PAIRS],
+    destroyed_pairs: [bool; PAIRS],
 }
 
 /// The reading of a blank disk.
@@ -328,7 +328,7 @@ impl Reading {
     /// Returns whether both main pairs are destroyed. Any number of versions may then be lost. A
     /// power cut alone cannot cause this.
     pub fn has_only_spares(&self) -> bool {
-        self.illegible == [true, true, false]
+        self.destroyed_pairs == [true, true, false]
     }
 
     /// Interprets the slots for the given owner or, if none is given, for the one with the most
@@ -361,7 +361,7 @@ impl Reading {
             .for_each(|copies| copies.retain(|copy| Some(copy.origin()) == owner));
 
         let sequence = |copies: &[Copy]| copies.iter().map(|copy| copy.sequence).max();
-        let illegible = std::array::from_fn(|pair| {
+        let destroyed_pairs = std::array::from_fn(|pair| {
             slots[2 * pair].is_empty() && slots[2 * pair + 1].is_empty()
         });
         let newest = slots
@@ -370,8 +370,8 @@ impl Reading {
             .max_by_key(|copy| copy.sequence)
             .cloned();
         let doubt = match &newest {
-            Some(newest) if !illegible[turn(newest.sequence + 1)] => Doubt::None,
-            Some(_) if !illegible[SPARES] => Doubt::Growth,
+            Some(newest) if !destroyed_pairs[pair_for(newest.sequence + 1)] => Doubt::None,
+            Some(_) if !destroyed_pairs[SPARES] => Doubt::Growth,
             _ => Doubt::Anything,
         };
         let damaged = SLOTS
@@ -394,7 +394,7 @@ impl Reading {
                 .iter()
                 .filter_map(|copies| sequence(copies))
                 .max(),
-            illegible,
+            destroyed_pairs,
         }
     }
 }

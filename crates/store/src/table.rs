@@ -45,7 +45,8 @@ impl Table {
     pub fn names(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
         let mut names = Vec::new();
         for level in self.levels() {
-            let (mut index, end) = (indexes.start.max(level.start), indexes.end.min(level.end));
+            let mut index = indexes.start.max(level.start);
+            let end = indexes.end.min(level.end);
             while index < end {
                 let address = |index| Address::Table(self.name, index);
                 if level.end - level.start == 1 {
@@ -55,10 +56,8 @@ impl Table {
                     });
                     break;
                 }
-                let (parent, slot) = (
-                    (index - level.start) / FAN_OUT,
-                    (index - level.start) % FAN_OUT,
-                );
+                let parent = (index - level.start) / FAN_OUT;
+                let slot = (index - level.start) % FAN_OUT;
                 let parent = self.directory_block(store, level.end + parent)?;
                 let count = (end - index).min(FAN_OUT - slot);
                 let hashes = parent
@@ -214,10 +213,8 @@ impl TableWriter {
     /// Adds a leaf of at most [`BODY_SIZE`] bytes. It stays in memory until the next `drain`.
     pub fn push(&mut self, body: &[u8]) {
         assert!(self.table.is_none());
-        let (index, parent) = (
-            self.hashes.len() as u64,
-            self.hashes.last().copied().unwrap_or(Hash::ZERO),
-        );
+        let index = self.hashes.len() as u64;
+        let parent = self.hashes.last().copied().unwrap_or(Hash::ZERO);
         let block = Block::seal(
             self.store.ledger(),
             Address::Table(self.name, index),

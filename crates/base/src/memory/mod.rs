@@ -4,4 +4,4 @@ mod cache;
 mod pages;
 
 pub use cache::{Burst, prefetch};
-pub use pages::{HUGE_PAGE, prefer_huge_pages, warm_forever, will_write};
+pub use pages::{HUGE_PAGE, prefault_forever, prefer_huge_pages, will_write};

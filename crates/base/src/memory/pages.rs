@@ -28,21 +28,22 @@ pub fn prefer_huge_pages<T>(memory: &mut [MaybeUninit<T>]) {
 }
 
 /// The addresses of huge pages that are waiting to be prefaulted.
-static COLD: Mutex<VecDeque<usize>> = Mutex::new(VecDeque::new());
-static MORE_COLD: Condvar = Condvar::new();
-static WARMING: AtomicBool = AtomicBool::new(false);
+static TO_PREFAULT: Mutex<VecDeque<usize>> = Mutex::new(VecDeque::new());
+static MORE_TO_PREFAULT: Condvar = Condvar::new();
+static PREFAULTING: AtomicBool = AtomicBool::new(false);
 
 /// Queues the huge pages that begin in `memory` for prefaulting, because they will soon be written.
-/// Does nothing unless a thread is running [`warm_forever`].
+/// Does nothing unless a thread is running [`prefault_forever`].
 pub fn will_write<T>(memory: &[MaybeUninit<T>]) {
-    if WARMING.load(Ordering::Relaxed) {
+    if PREFAULTING.load(Ordering::Relaxed) {
         let range = memory.as_ptr_range();
         let pages =
             (range.start.addr().next_multiple_of(HUGE_PAGE)..range.end.addr()).step_by(HUGE_PAGE);
-        COLD.lock()
+        TO_PREFAULT
+            .lock()
             .unwrap_or_else(PoisonError::into_inner)
             .extend(pages);
-        MORE_COLD.notify_all();
+        MORE_TO_PREFAULT.notify_all();
     }
 }
 
@@ -51,11 +52,11 @@ pub fn will_write<T>(memory: &[MaybeUninit<T>]) {
 /// On a virtual machine, the first write to a huge page can take five milliseconds while the host
 /// finds memory for it. Without prefaulting, a growing table would pause payments for that long,
 /// and a large ledger would take three times as long to load.
-pub fn warm_forever() -> ! {
-    WARMING.store(true, Ordering::Relaxed);
+pub fn prefault_forever() -> ! {
+    PREFAULTING.store(true, Ordering::Relaxed);
     loop {
-        let cold = COLD.lock().unwrap_or_else(PoisonError::into_inner);
-        let cold = MORE_COLD.wait_while(cold, |cold| cold.is_empty());
+        let cold = TO_PREFAULT.lock().unwrap_or_else(PoisonError::into_inner);
+        let cold = MORE_TO_PREFAULT.wait_while(cold, |cold| cold.is_empty());
         let page = cold.unwrap_or_else(PoisonError::into_inner).pop_front();
         page.into_iter().for_each(populate);
     }

@@ -23,7 +23,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use self::numbers::{Numbers, Span};
-pub use self::snapshot::{ClientsRestore, ClientsScan};
+pub use self::snapshot::{ClientsLoader, ClientsScan};
 use crate::hash_table::{Burst, Hasher, Index, Pages, Slot, Tag};
 use crate::{Caller, ClientId, RequestId};
 
@@ -127,7 +127,8 @@ pub struct Clients {
 impl Clients {
     /// Creates an empty table. `seed` is as for [`Ledger::new`](crate::Ledger::new).
     pub fn new(seed: u64, limits: ClientLimits) -> Self {
-        let (index, hasher) = (Index::new(Pages::Small), Hasher::new(seed));
+        let index = Index::new(Pages::Small);
+        let hasher = Hasher::new(seed);
         Self {
             limits,
             groups: Vec::new(),
@@ -318,7 +319,7 @@ mod tests {
             .map(|number| id(name(number), number))
             .collect();
         let mut clients = Clients::new(1, ClientLimits::default());
-        let (known, strangers) = ids.split_at(200_000);
+        let (known, unknown) = ids.split_at(200_000);
         known.iter().for_each(|&id| _ = clients.insert(id, 0));
         let first_with_tag = |id: &RequestId| {
             clients
@@ -340,7 +341,7 @@ mod tests {
         );
         assert!(
             clients
-                .check_all(strangers)
+                .check_all(unknown)
                 .iter()
                 .all(|&seen| seen == Seen::New)
         );

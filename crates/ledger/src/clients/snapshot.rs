@@ -64,12 +64,12 @@ impl ClientsScan {
 
 /// Loads a client table from the bytes that [`ClientsScan::scan`] wrote. They may arrive in chunks
 /// of any size.
-pub struct ClientsRestore {
+pub struct ClientsLoader {
     feed: ChunkBuffer,
     reader: Reader,
 }
 
-impl ClientsRestore {
+impl ClientsLoader {
     /// Starts loading a table. The arguments are as for [`Clients::new`].
     pub fn new(seed: u64, limits: ClientLimits) -> Self {
         let reader = Reader {

@@ -120,34 +120,36 @@ impl ExpiryQueues {
     }
 
     /// Adds the hold in `slot` to its queue.
-    pub fn insert(&mut self, turn: ExpiryKey, slot: Slot) {
+    pub fn insert(&mut self, expiry_key: ExpiryKey, slot: Slot) {
         let number = self
-            .find(turn.queue)
-            .unwrap_or_else(|| self.add_queue(turn.queue));
-        self.queues[number].1.insert(turn.key(), slot);
+            .find(expiry_key.queue)
+            .unwrap_or_else(|| self.add_queue(expiry_key.queue));
+        self.queues[number].1.insert(expiry_key.key(), slot);
         if self
             .earliest
             .get(number)
-            .is_none_or(|earliest| turn.deadline < earliest)
+            .is_none_or(|earliest| expiry_key.deadline < earliest)
         {
-            self.earliest.set(number, Some(turn.deadline));
+            self.earliest.set(number, Some(expiry_key.deadline));
         }
         self.len += 1;
-        self.opened_by_banks += usize::from(!turn.queue.is_operators());
+        self.opened_by_banks += usize::from(!expiry_key.queue.is_operators());
     }
 
     /// Removes a hold from its queue. It must be there.
-    pub fn remove(&mut self, turn: ExpiryKey) {
-        let number = self.find(turn.queue).expect("an open hold has a queue");
-        self.queues[number].1.remove(turn.key());
-        if self.earliest.get(number) == Some(turn.deadline) {
+    pub fn remove(&mut self, expiry_key: ExpiryKey) {
+        let number = self
+            .find(expiry_key.queue)
+            .expect("an open hold has a queue");
+        self.queues[number].1.remove(expiry_key.key());
+        if self.earliest.get(number) == Some(expiry_key.deadline) {
             self.earliest.set(
                 number,
                 self.queue(number).first().map(|(deadline, _)| deadline),
             );
         }
         self.len -= 1;
-        self.opened_by_banks -= usize::from(!turn.queue.is_operators());
+        self.opened_by_banks -= usize::from(!expiry_key.queue.is_operators());
     }
 
     /// Returns the earliest deadline of any open hold.
@@ -180,13 +182,13 @@ impl ExpiryQueues {
     }
 
     /// Iterates over the holds whose keys are above the given one, in order.
-    pub fn after(&self, turn: ExpiryKey) -> impl Iterator<Item = Slot> {
+    pub fn after(&self, expiry_key: ExpiryKey) -> impl Iterator<Item = Slot> {
         let holds = self
             .ordered
-            .range(turn.queue..)
+            .range(expiry_key.queue..)
             .flat_map(move |(&id, &number)| {
-                self.queue(number).after(if id == turn.queue {
-                    turn.key()
+                self.queue(number).after(if id == expiry_key.queue {
+                    expiry_key.key()
                 } else {
                     Key::default()
                 })

@@ -158,7 +158,8 @@ mod tests {
     fn agrees_with_an_ordered_map_whatever_the_order_of_deadlines() {
         for seed in 0..24 {
             let mut rng = Rng::with_seed(seed);
-            let (mut queue, mut model) = (Queue::default(), BTreeMap::new());
+            let mut queue = Queue::default();
+            let mut model = BTreeMap::new();
             for step in 1..6000 {
                 let is_growing = step / 1500 % 2 == 0;
                 if model.is_empty() || rng.u8(..10) < if is_growing { 8 } else { 1 } {

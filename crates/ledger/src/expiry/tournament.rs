@@ -92,7 +92,8 @@ mod tests {
     #[test]
     fn agrees_with_a_list_as_it_grows() {
         let mut rng = fastrand::Rng::with_seed(1);
-        let (mut tournament, mut model) = (Tournament::default(), [None; 100]);
+        let mut tournament = Tournament::default();
+        let mut model = [None; 100];
         for step in 0..5000 {
             let queue = rng.usize(..=step / 50);
             model[queue] = rng.bool().then(|| Timestamp(rng.u64(..200)));

@@ -252,7 +252,8 @@ mod tests {
 
     #[test]
     fn coming_and_going_leaves_nothing_behind() {
-        let (mut index, hasher) = (Index::new(Pages::Small), Hasher::new(1));
+        let mut index = Index::new(Pages::Small);
+        let hasher = Hasher::new(1);
         for round in 0..50 {
             let slots = round * 2000..(round + 1) * 2000;
             slots

@@ -9,7 +9,7 @@ use mendlog_base::{Position, Timestamp};
 
 use self::rules::EntryContext;
 use self::snapshot::Scans;
-pub use self::snapshot::{Restore, ScanId};
+pub use self::snapshot::{ScanId, SnapshotLoader};
 use crate::accounts::Accounts;
 use crate::hash_table::Burst;
 use crate::holds::Holds;
@@ -87,14 +87,12 @@ impl Ledger {
         let mut prefetched = usize::from(operations.len() == 1);
         let mut done = 0;
         for chain in operations.chunk_by(are_linked) {
-            let (context, end) = (
-                EntryContext {
-                    caller,
-                    time,
-                    position: first + done as u64,
-                },
-                done + chain.len(),
-            );
+            let context = EntryContext {
+                caller,
+                time,
+                position: first + done as u64,
+            };
+            let end = done + chain.len();
             while prefetched < end {
                 self.prefetch(operations[prefetched..].iter().take(WINDOW));
                 prefetched += WINDOW;
@@ -104,7 +102,7 @@ impl Ledger {
                     out.push(self.open_account(caller, *account).into())
                 }
                 [Operation::Transfer(transfer)] => {
-                    out.push(self.run_alone(context, transfer, taken[done]))
+                    out.push(self.run_unlinked(context, transfer, taken[done]))
                 }
                 [Operation::Control(Control::MoveHorizon(_))] if taken[done] => {
                     out.push(Outcome::NotPermitted.into())
@@ -125,7 +123,8 @@ impl Ledger {
     pub fn prefetch<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) {
         let mut operations = operations.into_iter().peekable();
         while let Some(&filler) = operations.peek() {
-            let (mut window, mut count) = ([filler; WINDOW], 0);
+            let mut window = [filler; WINDOW];
+            let mut count = 0;
             Burst::of(|burst| {
                 for operation in operations.by_ref().take(WINDOW) {
                     self.prefetch_indexes(operation, burst);
@@ -251,7 +250,9 @@ impl Ledger {
     /// The position of the open hold that `sender` placed under this ID. It owns the ID, however
     /// old it is.
     pub fn open_hold(&self, sender: Caller, id: TransferId) -> Option<Position> {
-        self.holds.get(sender, id).map(|hold| hold.turn.position)
+        self.holds
+            .get(sender, id)
+            .map(|hold| hold.expiry_key.position)
     }
 
     /// Brings what [`Self::open_hold`] will need for a few dozen IDs into the cache.

@@ -1,8 +1,8 @@
 //! The rules for applying accounts, transfers and controls, as `ledger.proto` states them.
 //!
-//! A transfer is applied in two steps. `judge` changes nothing, and tests for each refusal in the
-//! order of their numbers. If none applies, it returns a [`Change`], which `make` carries out
-//! without further checks and `undo` can reverse exactly.
+//! A transfer is applied in two steps. `check_transfer` changes nothing, and tests for each refusal
+//! in the order of their numbers. If none applies, it returns a [`Change`], which `apply_change`
+//! carries out without further checks and `undo` can reverse exactly.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -88,16 +88,16 @@ impl Ledger {
 
     /// Runs a transfer that is not part of a chain.
     #[inline]
-    pub(crate) fn run_alone(
+    pub(crate) fn run_unlinked(
         &mut self,
         context: EntryContext,
         transfer: &Transfer,
         taken: bool,
     ) -> Posting {
-        match self.judge(context, transfer, taken, 0) {
+        match self.check_transfer(context, transfer, taken, 0) {
             Ok(change) => {
                 self.scans.preserve(&change);
-                self.make(&change, context.position)
+                self.apply_change(&change, context.position)
             }
             Err(refusal) => refusal.into(),
         }
@@ -120,7 +120,7 @@ impl Ledger {
         let mut chain_total = 0u64;
         for (index, (transfer, taken)) in transfers.clone().enumerate() {
             let position = first.position + index as u64;
-            match self.judge(
+            match self.check_transfer(
                 EntryContext { position, ..first },
                 transfer,
                 taken,
@@ -128,7 +128,7 @@ impl Ledger {
             ) {
                 Ok(change) => {
                     chain_total = chain_total.saturating_add(moved_or_held(transfer));
-                    out.push(self.make(&change, position));
+                    out.push(self.apply_change(&change, position));
                     made.push(change);
                 }
                 Err(refusal) => {
@@ -149,7 +149,7 @@ impl Ledger {
     /// Decides whether a transfer is accepted, without changing anything. `chain_total` is the
     /// amount that earlier transfers in its chain have moved or held.
     #[inline(always)]
-    fn judge(
+    fn check_transfer(
         &self,
         context: EntryContext,
         transfer: &Transfer,
@@ -169,10 +169,8 @@ impl Ledger {
             .accounts
             .find(transfer.credit)
             .ok_or(Outcome::AccountNotFound)?;
-        let (payer, payee) = (
-            &self.accounts.records[debit],
-            &self.accounts.records[credit],
-        );
+        let payer = &self.accounts.records[debit];
+        let payee = &self.accounts.records[credit];
         if let Caller::Bank(bank) = context.caller {
             let permitted =
                 payer.account.bank == bank || kind.closes().is_some() && payee.account.bank == bank;
@@ -224,7 +222,7 @@ impl Ledger {
                 )?;
                 let deadline = context.time + Duration::from_secs(timeout_seconds.into());
                 let queue = QueueId::of(context.caller, payer.account.bank);
-                let turn = ExpiryKey {
+                let expiry_key = ExpiryKey {
                     queue,
                     deadline,
                     position: context.position,
@@ -235,12 +233,13 @@ impl Ledger {
                     debit,
                     credit,
                     amount,
-                    turn,
+                    expiry_key,
                 })
             }
             _ => None,
         };
-        let (debit, credit) = ((debit, payer.balances), (credit, payee.balances));
+        let debit = (debit, payer.balances);
+        let credit = (credit, payee.balances);
         Ok(Change {
             debit,
             credit,
@@ -292,7 +291,7 @@ impl Ledger {
         match self.hold_between(id, debit, credit) {
             // This is not the hold that was due. That one has been closed, and the other possible
             // sender has since placed a hold with the same ID.
-            Some(hold) if is_expiry && hold.turn.deadline > context.time => {
+            Some(hold) if is_expiry && hold.expiry_key.deadline > context.time => {
                 Err(Outcome::HoldNotOpen)
             }
             Some(hold) => Ok(hold),
@@ -318,7 +317,7 @@ impl Ledger {
     /// Carries out a change. No sum here can overflow: `balance - held` stays at or above
     /// `-overdraft_limit`, and both fit in 63 bits.
     #[inline(always)]
-    fn make(&mut self, change: &Change, position: Position) -> Posting {
+    fn apply_change(&mut self, change: &Change, position: Position) -> Posting {
         let Record {
             account,
             balances: payer,

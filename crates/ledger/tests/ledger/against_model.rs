@@ -18,7 +18,8 @@ const ACCOUNTS: u64 = 9;
 
 #[test]
 fn the_ledger_agrees_with_the_model_and_its_scans_ignore_what_happens_meanwhile() {
-    let (mut outcomes, mut scans_finished) = (BTreeSet::new(), 0);
+    let mut outcomes = BTreeSet::new();
+    let mut scans_finished = 0;
     for seed in 0..300 {
         let mut run = Run::new(seed);
         (0..150).for_each(|_| run.step());
@@ -67,7 +68,7 @@ impl Run {
     }
 
     fn step(&mut self) {
-        let rostered = self.rng.u32(..=self.busy.ledger.account_count() as u32);
+        let tabled_accounts = self.rng.u32(..=self.busy.ledger.account_count() as u32);
         match self.rng.u8(..100) {
             0..3 => self.open_account(),
             3..45 => self.request(),
@@ -75,16 +76,14 @@ impl Run {
             45..50 => self.expire(),
             50..57 if self.scans.len() < 3 => {
                 self.scans.push((
-                    self.busy.ledger.begin_scan(rostered),
+                    self.busy.ledger.begin_scan(tabled_accounts),
                     Vec::new(),
-                    self.calm.snapshot_after(rostered),
+                    self.calm.snapshot_after(tabled_accounts),
                 ));
             }
             57 => {
-                let (account_table, snapshot) = (
-                    self.busy.account_table(rostered),
-                    self.busy.snapshot_after(rostered),
-                );
+                let account_table = self.busy.account_table(tabled_accounts);
+                let snapshot = self.busy.snapshot_after(tabled_accounts);
                 self.busy.ledger = restore_after(
                     &account_table,
                     &snapshot,
@@ -109,18 +108,14 @@ impl Run {
     }
 
     fn open_account(&mut self) {
-        let (id, limit) = (
-            self.rng.u64(1..=ACCOUNTS),
-            [0, 100, 1000, MAX_AMOUNT][self.rng.usize(..4)],
-        );
+        let id = self.rng.u64(1..=ACCOUNTS);
+        let limit = [0, 100, 1000, MAX_AMOUNT][self.rng.usize(..4)];
         let currency = Currency(if id == 1 { *b"EUR" } else { *b"GBP" });
-        let (caller, account) = (
-            self.caller(),
-            Account {
-                currency,
-                ..account(id, limit)
-            },
-        );
+        let caller = self.caller();
+        let account = Account {
+            currency,
+            ..account(id, limit)
+        };
         let expected = self.model.open(caller, account);
         self.apply(caller, &[Operation::Account(account)], &[expected.into()]);
     }
@@ -251,7 +246,8 @@ impl Run {
     }
 
     fn expire(&mut self) {
-        let (seconds, limit) = (self.rng.u64(..5), self.rng.usize(1..4));
+        let seconds = self.rng.u64(..5);
+        let limit = self.rng.usize(1..4);
         self.busy.wait(seconds);
         self.calm.wait(seconds);
         let now = self.busy.time;

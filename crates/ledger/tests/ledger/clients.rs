@@ -28,7 +28,7 @@ fn drain(mut scan: ClientsScan, budget: usize) -> Vec<u8> {
 }
 
 fn restore(bytes: &[u8], chunk: usize, limits: ClientLimits) -> Result<Clients, BadSnapshot> {
-    let mut restore = ClientsRestore::new(chunk as u64, limits);
+    let mut restore = ClientsLoader::new(chunk as u64, limits);
     bytes
         .chunks(chunk)
         .try_for_each(|chunk| restore.feed(chunk))?;
@@ -204,8 +204,10 @@ fn no_request_is_ever_mistaken_through_spills_flushes_scans_and_restores() {
             ranges_per_client: rng.usize(..30),
             ranges: rng.usize(..500),
         };
-        let (mut busy, mut calm) = (Clients::new(seed, limits), Clients::new(!seed, limits));
-        let (mut disk, mut scans) = (Disk::default(), Vec::new());
+        let mut busy = Clients::new(seed, limits);
+        let mut calm = Clients::new(!seed, limits);
+        let mut disk = Disk::default();
+        let mut scans = Vec::new();
         // For each client, the epoch in which it used each number.
         let mut used: BTreeMap<ClientId, BTreeMap<u64, u32>> = BTreeMap::new();
         let window = if seed % 3 == 0 {

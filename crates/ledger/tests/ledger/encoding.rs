@@ -41,16 +41,15 @@ fn one_of_each() -> Vec<Operation> {
 
 #[test]
 fn the_bytes_are_as_documented() {
-    let (id, reference) = (TransferId(0xab), Reference::new("rent").unwrap());
+    let id = TransferId(0xab);
+    let reference = Reference::new("rent").unwrap();
     let held = Transfer {
         id,
         reference,
         ..linked(hold(1, 2, 300, 60))
     };
-    let (id, attributes) = (
-        &id.0.to_be_bytes()[..],
-        &b"\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\xac\x02"[..],
-    );
+    let id = &id.0.to_be_bytes()[..];
+    let attributes = &b"\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\xac\x02"[..];
     assert_eq!(
         encode(Operation::Transfer(held)),
         [&[9], id, attributes, &[60], b"rent"].concat()
@@ -103,8 +102,10 @@ fn each_operation_has_one_encoding_and_other_bytes_are_refused() {
 }
 
 #[test]
-fn a_malformed_operation_is_stopped_at_the_frontend_by_name_and_is_never_decoded() {
-    let (good, held, nil) = (account(1, 0), hold(1, 2, 5, 60), TransferId::NIL);
+fn a_malformed_operation_is_refused_by_field_name_and_is_never_decoded() {
+    let good = account(1, 0);
+    let held = hold(1, 2, 5, 60);
+    let nil = TransferId::NIL;
     let accounts = [
         (
             "id",

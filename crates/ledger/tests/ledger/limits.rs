@@ -126,7 +126,8 @@ fn a_snapshot_has_the_limits_and_counts_of_the_moment_when_it_began() {
     world.set_limit(1, OpenHolds, 3);
     world.accept(hold(1, 4, 1, 60));
     world.as_bank(1).accept(hold(1, 4, 1, 60));
-    let (scan, mut bytes) = (world.ledger.begin_scan(0), Vec::new());
+    let scan = world.ledger.begin_scan(0);
+    let mut bytes = Vec::new();
     world.set_limit(1, OpenHolds, 9);
     assert!(world.ledger.scan(scan, &mut bytes, usize::MAX));
     assert!(

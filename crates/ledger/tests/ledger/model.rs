@@ -110,7 +110,9 @@ impl Model {
     ) -> Vec<Posting> {
         let mut postings = Vec::<Posting>::new();
         for chain in all.split_inclusive(|transfer| !transfer.linked) {
-            let (before, start, mut failed) = (self.history.clone(), postings.len(), false);
+            let before = self.history.clone();
+            let start = postings.len();
+            let mut failed = false;
             for transfer in chain {
                 let duplicate =
                     transfer.id != TransferId::NIL && !self.owned.insert((caller, transfer.id));
@@ -120,9 +122,9 @@ impl Model {
                         TooOld
                     }
                     (_, true) => ChainFailed,
-                    _ => self.judge(caller, transfer, &self.history[before.len()..]),
+                    _ => self.check_transfer(caller, transfer, &self.history[before.len()..]),
                 };
-                let trail = |id| {
+                let link = |id| {
                     let account_head = self.account_head(id).filter(|_| outcome == Accepted)?;
                     Some(StatementLink {
                         previous: account_head.newest,
@@ -132,8 +134,8 @@ impl Model {
                 };
                 let posting = Posting {
                     outcome,
-                    debit: trail(transfer.debit),
-                    credit: trail(transfer.credit),
+                    debit: link(transfer.debit),
+                    credit: link(transfer.credit),
                 };
                 if outcome == Accepted {
                     self.history
@@ -149,7 +151,7 @@ impl Model {
     }
 
     /// `chain` is the part of the history that the transfer's chain has added.
-    fn judge(
+    fn check_transfer(
         &self,
         caller: Caller,
         transfer: &Transfer,
@@ -161,7 +163,9 @@ impl Model {
         ) else {
             return AccountNotFound;
         };
-        let (payer, payee, amount) = (payer.state, payee.state, i128::from(transfer.amount));
+        let payer = payer.state;
+        let payee = payee.state;
+        let amount = i128::from(transfer.amount);
         let owns = |state: AccountState| {
             caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
         };

@@ -101,7 +101,8 @@ fn a_void_must_repeat_the_holds_accounts_and_amount() {
 #[test]
 fn only_an_accepted_hold_can_be_closed() {
     let mut world = World::with_limits([100, 0]);
-    let (refused, paid) = (hold(1, 2, 500, 60), pay(1, 2, 5));
+    let refused = hold(1, 2, 500, 60);
+    let paid = pay(1, 2, 5);
     assert_eq!(
         world.request([refused, paid]),
         [InsufficientFunds, Accepted]
@@ -177,7 +178,8 @@ fn a_chain_may_spend_what_its_earlier_transfers_bring() {
 #[test]
 fn a_failed_chain_leaves_no_trace() {
     let mut world = World::with_limits([100, 0]);
-    let (old, new) = (world.accept(hold(1, 2, 10, 60)), hold(1, 2, 20, 60));
+    let old = world.accept(hold(1, 2, 10, 60));
+    let new = hold(1, 2, 20, 60);
     let before = world.snapshot();
 
     let chain = [

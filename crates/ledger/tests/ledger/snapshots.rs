@@ -37,7 +37,7 @@ fn the_bytes_are_as_documented() {
 }
 
 #[test]
-fn an_account_table_takes_the_terms_out_of_a_snapshot_and_leaves_a_digest() {
+fn an_account_table_takes_the_attributes_out_of_a_snapshot_and_leaves_a_digest() {
     let mut world = small_world();
     assert_eq!(
         world.account_table(2),
@@ -78,12 +78,13 @@ fn an_untouched_account_takes_one_byte_and_as_much_of_the_budget_as_any_other() 
 #[test]
 fn a_snapshot_is_refused_after_account_tables_that_are_not_its_own() {
     let mut world = small_world();
-    let (one, snapshot) = (world.account_table(1).concat(), world.snapshot_after(1));
+    let one = world.account_table(1).concat();
+    let snapshot = world.snapshot_after(1);
     for (account_table, why) in [
-        (vec![], "does not begin where the rosters end"),
+        (vec![], "does not begin where the account tables end"),
         (
             world.account_table(2),
-            "does not begin where the rosters end",
+            "does not begin where the account tables end",
         ),
         (vec![one.clone(), one.clone()], "two accounts have one ID"),
         (vec![one[..12].to_vec()], "cut short"),
@@ -107,10 +108,8 @@ fn a_snapshot_is_refused_after_account_tables_that_are_not_its_own() {
 #[test]
 fn a_large_ledger_is_scanned_in_small_slices_while_it_grows_and_changes() {
     const ACCOUNTS: u64 = 10_000;
-    let (mut world, mut rng) = (
-        World::with_limits([1_000_000; ACCOUNTS as usize]),
-        Rng::with_seed(1),
-    );
+    let mut world = World::with_limits([1_000_000; ACCOUNTS as usize]);
+    let mut rng = Rng::with_seed(1);
     let mut pair = move || {
         (
             rng.u64(1..=ACCOUNTS / 2) * 2,
@@ -127,10 +126,13 @@ fn a_large_ledger_is_scanned_in_small_slices_while_it_grows_and_changes() {
         (world.ledger.account_count(), world.ledger.hold_count()),
         (10_000, 8000)
     );
-    let (expected, hint) = (world.snapshot(), world.ledger.scan_size_hint());
+    let expected = world.snapshot();
+    let hint = world.ledger.scan_size_hint();
     assert!((hint / 2..hint * 2).contains(&(expected.len() as u64)));
 
-    let (scan, mut bytes, mut written) = (world.ledger.begin_scan(0), Vec::new(), 0);
+    let scan = world.ledger.begin_scan(0);
+    let mut bytes = Vec::new();
+    let mut written = 0;
     while !world.ledger.scan(scan, &mut bytes, 200) {
         assert!(bytes.len() - std::mem::replace(&mut written, bytes.len()) < 200 + 64);
         let (a, b) = pair();
@@ -154,7 +156,8 @@ fn a_scan_ends_however_fast_new_holds_arrive_ahead_of_it() {
     world.accept(hold(1, 2, 1, MAX_TIMEOUT_SECONDS));
     let expected = world.snapshot();
 
-    let (scan, mut bytes) = (world.ledger.begin_scan(0), Vec::new());
+    let scan = world.ledger.begin_scan(0);
+    let mut bytes = Vec::new();
     let done = (0..200).any(|_| {
         world.request([(); 20].map(|()| hold(1, 2, 1, 60)));
         world.ledger.scan(scan, &mut bytes, 1)

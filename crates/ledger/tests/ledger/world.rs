@@ -19,7 +19,8 @@ pub struct World {
 
 impl World {
     pub fn new(seed: u64) -> Self {
-        let (ledger, caller) = (Ledger::new(seed), Caller::Operator);
+        let ledger = Ledger::new(seed);
+        let caller = Caller::Operator;
         Self {
             ledger,
             caller,
@@ -117,9 +118,10 @@ impl World {
         .collect()
     }
 
-    /// Returns a snapshot that leaves out the attributes of the first `rostered` accounts.
-    pub fn snapshot_after(&mut self, rostered: u32) -> Vec<u8> {
-        let (scan, mut bytes) = (self.ledger.begin_scan(rostered), Vec::new());
+    /// Returns a snapshot that leaves out the attributes of the first `tabled_accounts` accounts.
+    pub fn snapshot_after(&mut self, tabled_accounts: u32) -> Vec<u8> {
+        let scan = self.ledger.begin_scan(tabled_accounts);
+        let mut bytes = Vec::new();
         assert!(self.ledger.scan(scan, &mut bytes, usize::MAX));
         self.ledger.end_scan(scan);
         bytes
@@ -136,10 +138,10 @@ pub fn restore_after(
     chunk: usize,
     seed: u64,
 ) -> Result<Ledger, BadSnapshot> {
-    let mut restore = Restore::new(seed);
+    let mut restore = SnapshotLoader::new(seed);
     account_table
         .iter()
-        .try_for_each(|page| restore.enroll(page))?;
+        .try_for_each(|page| restore.load_account_page(page))?;
     bytes
         .chunks(chunk)
         .try_for_each(|chunk| restore.feed(chunk))?;
@@ -162,7 +164,9 @@ pub fn account(id: u64, overdraft_limit: u64) -> Account {
 
 /// An immediate transfer with a fresh ID.
 pub fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
-    let (debit, credit, kind) = (AccountId(debit), AccountId(credit), TransferKind::Immediate);
+    let debit = AccountId(debit);
+    let credit = AccountId(credit);
+    let kind = TransferKind::Immediate;
     Transfer {
         id: fresh_id(),
         kind,

@@ -196,7 +196,7 @@ fn give(store: &Store, ask: &RequestBlocks) -> Blocks {
             Err(_) if ask.damaged_copies && matches!(name.address, Address::Log(_)) => {
                 let most = MAX_DAMAGED_COPIES_PER_RESPONSE.div_ceil(ask.blocks.len() as u64);
                 let damaged_copies =
-                    store.damaged_copy_before(name.address.index(), ask.ancestors.into(), most);
+                    store.raw_blocks_through(name.address.index(), ask.ancestors.into(), most);
                 give.damaged_copies.push((
                     name,
                     damaged_copies

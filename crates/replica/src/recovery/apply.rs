@@ -176,7 +176,7 @@ impl Plan {
             copy(
                 block.index,
                 store
-                    .damaged_copies(Address::Log(block.index))
+                    .raw_block(Address::Log(block.index))
                     .ok_or_else(|| vanished(block.index))?,
             )?;
         }

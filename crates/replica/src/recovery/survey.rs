@@ -424,7 +424,7 @@ impl Evidence {
             Err(flaw) => {
                 let has_room = self.damaged.len() < MAX_DAMAGED_COPIES;
                 let bytes = has_room
-                    .then(|| store.damaged_copies(Address::Log(index)))
+                    .then(|| store.raw_block(Address::Log(index)))
                     .flatten()
                     .unwrap_or_default();
                 self.damaged.push(DamagedBlock {

@@ -134,7 +134,7 @@ impl Examined {
                 .checked_sub(1)
                 .map_or(Some(Position(1)), |index| Some(before(index)?.last() + 1));
             examined.damaged_copies = store
-                .damaged_copy_before(index, reach.max(1).into(), MAX_DAMAGED_COPIES_PER_RESPONSE)
+                .raw_blocks_through(index, reach.max(1).into(), MAX_DAMAGED_COPIES_PER_RESPONSE)
                 .collect();
         }
         examined

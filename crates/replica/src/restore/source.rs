@@ -284,7 +284,7 @@ impl Fetcher {
         };
         let mut splicer = ChainSplicer::of(self.disks.first()?.ledger(), name);
         for disk in &self.disks {
-            for (index, copy) in disk.damaged_copy_before(index, SPLICE_REACH, u64::MAX) {
+            for (index, copy) in disk.raw_blocks_through(index, SPLICE_REACH, u64::MAX) {
                 splicer.add(index, copy);
             }
         }

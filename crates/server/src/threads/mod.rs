@@ -48,7 +48,7 @@ pub fn spawn_prefaulters() -> io::Result<()> {
     for number in 0..2 {
         thread::Builder::new()
             .name(format!("prefault-{number}"))
-            .spawn(mendlog_base::memory::warm_forever)?;
+            .spawn(mendlog_base::memory::prefault_forever)?;
     }
     Ok(())
 }

@@ -75,7 +75,7 @@ enum Stage {
         sorted: Vec<Source>,
     },
     Merging(Box<Merge>),
-    Summing(Arc<Summary>),
+    WritingSummary(Arc<Summary>),
 }
 
 impl Build {
@@ -119,11 +119,12 @@ impl Work for Build {
             }
             Stage::Merging(merge) => {
                 if let Some(summary) = merge.advance(&self.store, &mut self.writer)? {
-                    self.stage = Stage::Summing(Arc::new(summary));
+                    self.stage = Stage::WritingSummary(Arc::new(summary));
                 }
             }
-            Stage::Summing(summary) => {
-                let (next, end) = (self.writer.leaves() as usize, summary.leaves().end);
+            Stage::WritingSummary(summary) => {
+                let next = self.writer.leaves() as usize;
+                let end = summary.leaves().end;
                 (next..end)
                     .take(STEP_LEAVES)
                     .for_each(|leaf| self.writer.push(&summary.encode(leaf)));
@@ -155,7 +156,8 @@ impl Merge {
             .iter()
             .map(|source| source.shape)
             .fold(Shape::default(), Shape::join);
-        let (fences, filter) = (Vec::new(), FilterBuilder::new(shape.keys, planes(name)));
+        let fences = Vec::new();
+        let filter = FilterBuilder::new(shape.keys, planes(name));
         shape.keys = 0;
         Self {
             sources,

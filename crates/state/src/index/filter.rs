@@ -55,7 +55,8 @@ impl Filter {
 
     /// Returns how many shards and tiles the complete filter has.
     pub(super) fn size(&self) -> (usize, usize) {
-        let (full, rest) = (self.keys / SHARD_KEYS, self.keys % SHARD_KEYS);
+        let full = self.keys / SHARD_KEYS;
+        let rest = self.keys % SHARD_KEYS;
         let last = if rest == 0 {
             0
         } else {
@@ -82,7 +83,7 @@ impl Filter {
     }
 
     /// Calls `perhaps` with the index of each key that may be in the run.
-    pub(super) fn sift(&self, keys: &[Key], mut perhaps: impl FnMut(usize)) {
+    pub(super) fn probe_all(&self, keys: &[Key], mut perhaps: impl FnMut(usize)) {
         if self.keys == 0 {
             return;
         }

@@ -64,10 +64,10 @@ impl Key {
     /// Scrambles the bits with three Feistel rounds, which are invertible whatever the round
     /// function is.
     fn scrambled(kind: u8, high: u64, low: u64) -> Self {
-        let high = high ^ stir(low);
-        let low = low ^ stir(high);
+        let high = high ^ mix(low);
+        let low = low ^ mix(high);
         Self {
-            high: high ^ stir(low),
+            high: high ^ mix(low),
             low,
             kind,
         }
@@ -124,7 +124,7 @@ const ROOT_FIVE: u64 = 0x3c6e_f372_fe94_f82b;
 
 /// Makes every bit of the result depend on every bit of the word.
 #[inline]
-pub(super) fn stir(word: u64) -> u64 {
+pub(super) fn mix(word: u64) -> u64 {
     fold(word ^ ROOT_FIVE, GOLDEN)
 }
 
@@ -188,10 +188,8 @@ pub(super) fn sort(pairs: &mut Vec<Pair>) {
     let (least, most) = pairs.iter().fold((u64::MAX, 0), |(a, b), pair| {
         (pair.high.min(a), pair.high.max(b))
     });
-    let (stretch, buckets) = (
-        (most.wrapping_sub(least) | 1).leading_zeros(),
-        3 * pairs.len(),
-    );
+    let stretch = (most.wrapping_sub(least) | 1).leading_zeros();
+    let buckets = 3 * pairs.len();
     let bucket = |pair: &Pair| scale((pair.high - least) << stretch, buckets as u64) as usize;
 
     let mut places = vec![0u32; buckets];

@@ -117,10 +117,8 @@ impl Shape {
     /// Returns the pairs in a leaf, after checking that it has the expected length.
     pub(super) fn pairs(self, leaf: &Block) -> Result<Pairs<'_>, Damage> {
         let before = leaf.address().index() as usize * self.leaf_pairs();
-        let (len, size) = (
-            self.keys.saturating_sub(before).min(self.leaf_pairs()),
-            self.pair_bytes(),
-        );
+        let len = self.keys.saturating_sub(before).min(self.leaf_pairs());
+        let size = self.pair_bytes();
         let pairs = Pairs {
             leaf,
             shape: self,
@@ -173,7 +171,7 @@ pub(super) struct Summary {
 }
 
 impl Summary {
-    /// Creates an empty summary, to be filled by [`Self::absorb`].
+    /// Creates an empty summary, to be filled by [`Self::load_leaf`].
     pub(super) fn new(shape: Shape, name: TableName) -> Self {
         Self {
             shape,
@@ -226,7 +224,7 @@ impl Summary {
     }
 
     /// Loads the summary's next leaf. On an error, nothing changes.
-    pub(super) fn absorb(&mut self, leaf: &Block) -> Result<(), Damage> {
+    pub(super) fn load_leaf(&mut self, leaf: &Block) -> Result<(), Damage> {
         let records = self.records_in(leaf.address().index() as usize);
         if Shape::read(leaf)? != self.shape
             || leaf.body().len() != SHAPE_BYTES + records.len() * RECORD_BYTES

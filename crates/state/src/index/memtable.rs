@@ -8,7 +8,7 @@
 use mendlog_base::Position;
 use mendlog_base::memory::Burst;
 
-use super::key::{AnyBankKey, Key, Pair, stir};
+use super::key::{AnyBankKey, Key, Pair, mix};
 
 const CHUNK_PAIRS: usize = 4096;
 const PAGE_BUCKETS: usize = 512;
@@ -35,7 +35,7 @@ impl Memtable {
     pub fn new(seed: u64) -> Self {
         let pages = vec![Page::new(2, 0, 0)];
         Self {
-            seed: stir(seed),
+            seed: mix(seed),
             chunks: Vec::new(),
             len: 0,
             directory: vec![0],
@@ -94,7 +94,7 @@ impl Memtable {
                 .push(Vec::with_capacity(self.len.min(CHUNK_PAIRS)));
         }
         self.chunks[self.len / CHUNK_PAIRS].push(Pair::new(key, position));
-        let nth = u32::try_from(self.len).expect("a chapter has far fewer than 2^32 keys");
+        let nth = u32::try_from(self.len).expect("a segment has far fewer than 2^32 keys");
         self.len += 1;
 
         let page = self.page_for(hash);
@@ -113,7 +113,7 @@ impl Memtable {
 
     #[inline]
     fn hash(&self, key: Key) -> u32 {
-        stir(key.hash(self.seed)) as u32
+        mix(key.hash(self.seed)) as u32
     }
 
     #[inline]
@@ -174,7 +174,8 @@ impl Memtable {
         }
 
         let depth = full.depth + 1;
-        let mut halves = [hash, hash.swap_bytes()].map(|rng| Page::new(PAGE_BUCKETS, depth, rng));
+        let mut halves =
+            [hash, hash.swap_bytes()].map(|jitter| Page::new(PAGE_BUCKETS, depth, jitter));
         slots.for_each(|(hash, nth)| halves[(hash >> (32 - depth)) as usize & 1].insert(hash, nth));
         if depth > self.depth {
             self.directory = self
@@ -223,11 +224,11 @@ struct Page {
 }
 
 impl Page {
-    /// Creates an empty page. `rng` varies its capacity: pages fill at the same rate, and with
+    /// Creates an empty page. `jitter` varies its capacity: pages fill at the same rate, and with
     /// equal capacities they would all split in the same batch.
-    fn new(buckets: usize, depth: u32, rng: u32) -> Self {
+    fn new(buckets: usize, depth: u32, jitter: u32) -> Self {
         let slots = (buckets * BUCKET_SLOTS) as u32;
-        let room = slots / 2 + 1 + rng % (slots * 3 / 10);
+        let room = slots / 2 + 1 + jitter % (slots * 3 / 10);
         Self {
             buckets: vec![Bucket::default(); buckets].into(),
             room,

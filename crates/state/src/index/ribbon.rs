@@ -9,7 +9,7 @@
 //! Columns are grouped in *planes* of four, and a plane is stored in *tiles* of 64 slots. Testing
 //! the first plane reads two adjacent tiles, and rejects 15 of every 16 absent keys.
 
-use super::key::{scale, stir};
+use super::key::{mix, scale};
 
 /// The most planes in a filter.
 pub(super) const MAX_PLANES: usize = 4;
@@ -42,7 +42,7 @@ impl Row {
     pub(super) fn new(hash: u64, tiles: usize) -> Self {
         Self {
             first: scale(hash, ((tiles - 1) * TILE_SLOTS) as u64) as usize,
-            picks: stir(hash) | 1,
+            picks: mix(hash) | 1,
         }
     }
 
@@ -56,7 +56,8 @@ impl Row {
     #[inline]
     pub(super) fn is_even(self, first: &Tile, second: &Tile) -> bool {
         let shift = self.first % TILE_SLOTS;
-        let (early, late) = (self.picks << shift, self.picks >> 1 >> (63 - shift));
+        let early = self.picks << shift;
+        let late = self.picks >> 1 >> (63 - shift);
         parities(std::array::from_fn(|column| {
             (first.0[column] & early) ^ (second.0[column] & late)
         })) == 0
@@ -70,10 +71,8 @@ fn parities([a, b, c, d]: [u64; COLUMNS]) -> u64 {
     let fold = |low: u64, high: u64, by: u32, mask: u64| {
         ((low ^ low >> by) & mask) | ((high ^ high << by) & !mask)
     };
-    let (ac, bd) = (
-        fold(a, c, 32, 0x0000_0000_ffff_ffff),
-        fold(b, d, 32, 0x0000_0000_ffff_ffff),
-    );
+    let ac = fold(a, c, 32, 0x0000_0000_ffff_ffff);
+    let bd = fold(b, d, 32, 0x0000_0000_ffff_ffff);
     let all = fold(ac, bd, 16, 0x0000_ffff_0000_ffff);
     [8, 4, 2, 1].iter().fold(all, |all, by| all ^ all >> by) & 0x0001_0001_0001_0001
 }
@@ -89,7 +88,7 @@ pub(super) fn solve(hashes: impl Iterator<Item = u64>, planes: usize, out: &mut 
     for (tile, pivots) in pivots.chunks(TILE_SLOTS).enumerate().rev() {
         for (slot, &picks) in pivots.iter().enumerate().rev() {
             let free = if picks == 0 {
-                stir(stir((tile * TILE_SLOTS + slot) as u64))
+                mix(mix((tile * TILE_SLOTS + slot) as u64))
             } else {
                 0
             };

@@ -57,7 +57,7 @@ impl fmt::Debug for Run {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(
             f,
-            "run of {} keys from chapters {:?}",
+            "run of {} keys from segments {:?}",
             self.keys(),
             self.segments()
         )
@@ -104,7 +104,7 @@ impl Work for Opening {
             .table
             .read_leaves(&self.store, next..next + STEP_LEAVES as u64)?
         {
-            summary.absorb(&leaf)?;
+            summary.load_leaf(&leaf)?;
             self.unread.start += 1;
         }
         let whole = self.summary.take_if(|_| self.unread.is_empty());

@@ -87,7 +87,9 @@ pub fn merges(segments: u32, geometry: Geometry) -> Vec<Merge> {
 /// Whether any checkpoint after this many segments or more lists the run. Once false, it stays
 /// false.
 pub fn is_needed(span: &Span, segments: u32, geometry: Geometry) -> bool {
-    let (first, size, sizes) = (u64::from(span.start), span.len() as u64, sizes(geometry));
+    let first = u64::from(span.start);
+    let size = span.len() as u64;
+    let sizes = sizes(geometry);
     if !sizes.contains(&size) || first % size != 0 {
         return false;
     }

@@ -18,7 +18,7 @@ pub fn look_up(store: &Store, runs: &[Run], keys: &[Key]) -> Result<Vec<Option<P
     for run in runs {
         run.summary
             .filter
-            .sift(keys, |nth| candidates.push((run, nth)));
+            .probe_all(keys, |nth| candidates.push((run, nth)));
     }
     // Probe all the filters before reading any leaf, so that the leaves can be read in parallel.
     for candidates in candidates.chunks(LEAVES_PER_STEP) {
@@ -51,7 +51,9 @@ pub fn look_up_cached(store: &Store, runs: &[Run], keys: &[Key]) -> Option<Vec<O
     let mut found = vec![None; keys.len()];
     let mut candidates = Vec::new();
     for run in runs {
-        run.summary.filter.sift(keys, |nth| candidates.push(nth));
+        run.summary
+            .filter
+            .probe_all(keys, |nth| candidates.push(nth));
         for nth in candidates.drain(..) {
             for leaf in run.leaves_for(keys[nth]) {
                 if found[nth].is_none() {
@@ -74,7 +76,9 @@ pub fn look_up_any_bank(
     let mut found = Vec::new();
     let mut candidates = Vec::new();
     for run in runs {
-        run.summary.filter.sift(&keys, |nth| candidates.push(nth));
+        run.summary
+            .filter
+            .probe_all(&keys, |nth| candidates.push(nth));
         for nth in candidates.drain(..) {
             run.find_any_bank(store, wanted[nth], &mut found)?;
         }

@@ -12,7 +12,7 @@ use mendlog_store::{
     Store, Table, TableWriter,
 };
 
-use super::key::stir;
+use super::key::mix;
 use super::{AnyBankKey, Key, Memtable, Run, look_up, look_up_any_bank};
 use crate::BoxedWork;
 
@@ -100,9 +100,11 @@ fn run(store: &Store, segment: u32, ids: Range<u64>) -> Run {
 
 /// Writes a run for each segment of keys, and checks each run, and the result of merging them,
 /// against a `BTreeMap`.
-fn assert_agrees_with_a_map(segments: &[Vec<Key>], strangers: &[Key]) {
-    let (store, mut map, mut runs, mut position) =
-        (store(), BTreeMap::new(), Vec::new(), Position(1 << 40));
+fn assert_agrees_with_a_map(segments: &[Vec<Key>], absent_keys: &[Key]) {
+    let store = store();
+    let mut map = BTreeMap::new();
+    let mut runs = Vec::new();
+    let mut position = Position(1 << 40);
     for (keys, segment) in segments.iter().zip(0..) {
         let mut memtable = Memtable::new(segment.into());
         for &key in keys {
@@ -123,7 +125,7 @@ fn assert_agrees_with_a_map(segments: &[Vec<Key>], strangers: &[Key]) {
         (map.len(), merged.memory())
     );
 
-    let asked = [&segments.concat(), strangers].concat();
+    let asked = [&segments.concat(), absent_keys].concat();
     let expected: Vec<_> = asked.iter().map(|key| map.get(key).copied()).collect();
     for runs in [runs, vec![merged], vec![reopened]] {
         assert!(
@@ -224,9 +226,10 @@ fn keys_of_different_kinds_or_callers_differ() {
 
 #[test]
 fn a_memtable_keeps_the_first_claim_through_every_split() {
-    let (mut memtable, mut map) = (Memtable::new(5), BTreeMap::new());
+    let mut memtable = Memtable::new(5);
+    let mut map = BTreeMap::new();
     for nth in 0..150_000 {
-        let key = key(stir(nth) % 100_000);
+        let key = key(mix(nth) % 100_000);
         assert_eq!(memtable.get(key), map.get(&key).copied());
         assert_eq!(memtable.claim(key, Position(nth)), !map.contains_key(&key));
         map.entry(key).or_insert(Position(nth));
@@ -402,10 +405,8 @@ fn work_that_keeps_failing_ends_with_the_same_bytes() {
 fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_mended() {
     let (store, disk) = store_on(TestDisk::default(), 0);
     let runs = vec![run(&store, 0, 0..300), run(&store, 1, 300..3000)];
-    let (victim, merged) = (
-        runs[1].table(),
-        Run::merge(&store, runs.clone()).finish().unwrap().table(),
-    );
+    let victim = runs[1].table();
+    let merged = Run::merge(&store, runs.clone()).finish().unwrap().table();
 
     for index in 0..victim.blocks() {
         let flip = || {
@@ -454,8 +455,9 @@ fn nonsense_with_good_hashes_is_damage_and_never_a_panic() {
     let mut refused = 0;
     for seed in 0..2000 {
         let mut bodies: Vec<Vec<u8>> = leaves.iter().map(|leaf| leaf.body().to_vec()).collect();
-        let rng = |salt: u64, sides: usize| stir(stir(seed) ^ salt) as usize % sides;
-        let (leaf, byte) = (rng(0, bodies.len()), rng(1, 256) as u8);
+        let rng = |salt: u64, sides: usize| mix(mix(seed) ^ salt) as usize % sides;
+        let leaf = rng(0, bodies.len());
+        let byte = rng(1, 256) as u8;
         let at = rng(
             2,
             if rng(3, 2) == 0 {

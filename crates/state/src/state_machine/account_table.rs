@@ -22,10 +22,8 @@ pub(crate) fn count(ledger: &Ledger, geometry: Geometry) -> u32 {
 
 /// Writes account table `number`, which the ledger's accounts must fill.
 pub(crate) fn write(state_machine: &Shared, number: u32) -> BoxedWork<Table> {
-    let (state, size) = (
-        state_machine.state.clone(),
-        state_machine.store.geometry().account_table_accounts,
-    );
+    let state = state_machine.state.clone();
+    let size = state_machine.store.geometry().account_table_accounts;
     let mut places = number * size..(number + 1) * size;
     work::write_table(
         &state_machine.store,

@@ -13,7 +13,7 @@ use mendlog_store::Damage;
 use parking_lot::RwLockWriteGuard;
 
 use super::resolve::{Decoded, Findings, Group};
-use super::snapshot::{Mark, Scan};
+use super::snapshot::{CheckpointMark, Scan};
 use super::{State, Stats};
 use super::{account_table, id_window};
 use crate::bank_index::Recipients;
@@ -58,7 +58,7 @@ pub enum RequestResult {
 
 /// The output of running a batch.
 struct Results {
-    verdicts: Vec<RequestResult>,
+    request_results: Vec<RequestResult>,
     records: Vec<OutcomeRecord>,
     recipients: Vec<Recipients>,
     /// Index keys other than transfer IDs: statements' skip keys, and the IDs of requests that
@@ -142,7 +142,7 @@ impl StateMachine {
         Self::note_requests(clients, decoded, &findings, &mut results.keys);
         open.claim(&results.keys, |_| {});
         open.append(&decoded.batch, &results.records, &results.recipients);
-        self.0.watches.tell(&decoded.operations);
+        self.0.change_trackers.note_changes(&decoded.operations);
         state.position = head.position;
         let horizon = state.ledger.window().horizon.epochs;
         if horizon != catalog.horizon {
@@ -167,7 +167,7 @@ impl StateMachine {
         if ends_segment {
             self.end_segment(open.number + 1, head, account_tables);
         }
-        results.verdicts
+        results.request_results
     }
 
     /// Whether the open segment is full once it reaches `head`.
@@ -227,7 +227,7 @@ impl StateMachine {
         if let [finished @ .., _open] = unsearched
             && !finished.is_empty()
         {
-            findings.strike_owned(decoded, |keys| look_up(finished, keys))?;
+            findings.drop_owned_claims(decoded, |keys| look_up(finished, keys))?;
         }
         Ok(findings)
     }
@@ -247,21 +247,21 @@ impl StateMachine {
         } = state;
         let gap = u64::from(self.0.store.geometry().skip_key_gap);
         let mut results = Results {
-            verdicts: Vec::with_capacity(decoded.groups.len()),
+            request_results: Vec::with_capacity(decoded.groups.len()),
             records: vec![OutcomeRecord::PLACEHOLDER; decoded.entries()],
             recipients: vec![Recipients::NONE; decoded.entries()],
             keys: Vec::new(),
         };
-        let (time, mut postings, mut prefetched) = (decoded.batch.stamp().time, Vec::new(), 0);
+        let time = decoded.batch.stamp().time;
+        let mut postings = Vec::new();
+        let mut prefetched = 0;
         for (group, &repeated) in decoded.groups.iter().zip(&findings.repeated) {
             if repeated {
-                results.verdicts.push(RequestResult::Repeated);
+                results.request_results.push(RequestResult::Repeated);
                 continue;
             }
-            let (operations, offset) = (
-                &decoded.operations[group.operations.clone()],
-                decoded.offset(group.first),
-            );
+            let operations = &decoded.operations[group.operations.clone()];
+            let offset = decoded.offset(group.first);
             if operations.len() < PREFETCH_WINDOW && group.operations.end > prefetched {
                 ledger.prefetch(
                     decoded.operations[group.operations.start..]
@@ -341,7 +341,7 @@ impl StateMachine {
     /// the end of an epoch.
     fn end_segment(&self, segments: u32, head: Head, account_tables: u32) {
         let mut state = self.0.state.write();
-        let now = Mark::new(head, &state.ledger, &self.0.clients.read());
+        let now = CheckpointMark::new(head, &state.ledger, &self.0.clients.read());
         self.0
             .store
             .keep_fresh_runs(state.ledger.account_count() * FRESH_RUN_BYTES);
@@ -379,15 +379,13 @@ impl Results {
             let Operation::Transfer(transfer) = operation else {
                 continue;
             };
-            for (account, trail) in [
+            for (account, link) in [
                 (transfer.debit, posting.debit),
                 (transfer.credit, posting.credit),
             ] {
-                if let Some(trail) =
-                    trail.filter(|trail| trail.ordinal.is_multiple_of(skip_key_gap))
-                {
+                if let Some(link) = link.filter(|link| link.ordinal.is_multiple_of(skip_key_gap)) {
                     self.keys.push((
-                        Key::skip_key(account, trail.ordinal),
+                        Key::skip_key(account, link.ordinal),
                         group.first + nth as u64,
                     ));
                 }
@@ -395,7 +393,7 @@ impl Results {
         }
         if group.request.is_some() {
             let outcomes = postings.iter().map(|posting| posting.outcome).collect();
-            self.verdicts.push(RequestResult::Ran(Receipt {
+            self.request_results.push(RequestResult::Ran(Receipt {
                 first: group.first,
                 outcomes,
             }));

@@ -26,17 +26,18 @@ pub(crate) struct ChangeTrackers(Mutex<Vec<Weak<ChangedAccounts>>>);
 
 impl ChangeTrackers {
     fn add(&self) -> Arc<ChangedAccounts> {
-        let (watch, mut watches) = (Arc::default(), self.0.lock());
-        watches.retain(|watch| watch.strong_count() > 0);
-        watches.push(Arc::downgrade(&watch));
-        watch
+        let tracker = Arc::default();
+        let mut change_trackers = self.0.lock();
+        change_trackers.retain(|tracker| tracker.strong_count() > 0);
+        change_trackers.push(Arc::downgrade(&tracker));
+        tracker
     }
 
     /// Adds the accounts that `operations` name to every tracker. It must be called before the
     /// ledger's write lock is released.
-    pub fn tell(&self, operations: &[Operation]) {
-        for watch in self.0.lock().iter().filter_map(Weak::upgrade) {
-            let mut named = watch.lock();
+    pub fn note_changes(&self, operations: &[Operation]) {
+        for tracker in self.0.lock().iter().filter_map(Weak::upgrade) {
+            let mut named = tracker.lock();
             for operation in operations.iter().take(TOO_MANY.saturating_sub(named.len())) {
                 match operation {
                     Operation::Account(account) => named.push(account.id),
@@ -62,12 +63,13 @@ impl StateMachine {
         let mut ids = asked.to_vec();
         ids.sort_unstable();
         ids.dedup();
-        let (watch, mut states) = (self.0.watches.add(), Vec::with_capacity(ids.len()));
+        let tracker = self.0.change_trackers.add();
+        let mut states = Vec::with_capacity(ids.len());
         for ids in ids.chunks(ITEMS_PER_TURN) {
             self.with_ledger(|ledger| states.extend(ids.iter().map(|&id| state(ledger, id))));
         }
         let (position, ()) = self.with_ledger(|ledger| {
-            let named = watch.lock();
+            let named = tracker.lock();
             for id in if named.len() < TOO_MANY { &named } else { &ids } {
                 if let Ok(place) = ids.binary_search(id) {
                     states[place] = state(ledger, *id);

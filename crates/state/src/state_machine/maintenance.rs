@@ -70,9 +70,9 @@ pub(crate) struct Maintenance {
     retired: Vec<Table>,
     /// How many flush tasks have been handed out. Each segment has two: one for its run and one for
     /// its table.
-    halves_begun: u32,
+    flush_tasks_begun: u32,
     /// The finished flush results of segments that are not in the catalog yet.
-    halves: BTreeMap<u32, Halves>,
+    flushed: BTreeMap<u32, FlushResults>,
     /// The outputs of the merges that are under way.
     merging: Vec<Span>,
     /// The highest segment count for which every scheduled merge has been done.
@@ -81,7 +81,7 @@ pub(crate) struct Maintenance {
     /// whether the next one is being written.
     account_tables: Vec<Table>,
     pub account_tables_full: u32,
-    enrolling: bool,
+    writing_account_table: bool,
     /// The segment count of the newest complete checkpoint.
     checkpointed: u32,
     /// That checkpoint's horizon in epochs, and its client tables.
@@ -90,19 +90,19 @@ pub(crate) struct Maintenance {
     /// Whether the next client table is being written.
     is_writing_clients: bool,
     /// The checkpoints in progress, oldest first. All but the first are base checkpoints.
-    checkpoints: VecDeque<Making>,
+    checkpoints: VecDeque<PendingCheckpoint>,
     /// The next checkpoint is skipped if it falls due before this position.
     hurry_to: Position,
 }
 
 #[derive(Default)]
-struct Halves {
+struct FlushResults {
     segment: Option<SegmentIndex>,
     run: Option<Run>,
 }
 
 /// A checkpoint in progress.
-struct Making {
+struct PendingCheckpoint {
     segments: u32,
     account_tables: u32,
     archive: ArchiveMarks,
@@ -152,22 +152,22 @@ impl StateMachine {
             || maintenance
                 .checkpoints
                 .front()
-                .is_some_and(|making| making.late);
+                .is_some_and(|pending| pending.late);
         let open_snapshots = maintenance
             .checkpoints
             .iter()
-            .filter(|making| making.snapshot.is_none())
+            .filter(|pending| pending.snapshot.is_none())
             .count();
         let flushes = maintenance.catalog.clients.pending.len();
         let late = late || flushes > 1;
         let must_wait = open_snapshots >= MAX_OPEN_SNAPSHOTS || flushes >= MAX_PENDING_FLUSHES;
         let waiting = maintenance.catalog.finished().len().saturating_sub(1);
-        let is_crowded = waiting > 0
+        let has_large_merge = waiting > 0
             && maintenance
                 .merging
                 .iter()
                 .any(|output| output.len() >= LARGE_MERGE);
-        (waiting + usize::from(is_crowded)).max(usize::from(late) + usize::from(must_wait))
+        (waiting + usize::from(has_large_merge)).max(usize::from(late) + usize::from(must_wait))
     }
 
     /// Returns the segments, and the runs and account tables, that are complete on disk and in use.
@@ -223,15 +223,13 @@ impl StateMachine {
     /// not keep up with full batches. A segment's table and run are therefore written in parallel,
     /// and the next segment does not wait for them.
     fn segment_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
-        let (number, is_run) = (
-            maintenance.halves_begun / 2,
-            maintenance.halves_begun.is_multiple_of(2),
-        );
+        let number = maintenance.flush_tasks_begun / 2;
+        let is_run = maintenance.flush_tasks_begun.is_multiple_of(2);
         let mut open_segments = maintenance.catalog.finished().iter().take(SEGMENTS_AT_ONCE);
         let open_segment = open_segments
             .find(|open_segment| open_segment.number == number)?
             .clone();
-        maintenance.halves_begun += 1;
+        maintenance.flush_tasks_begun += 1;
         Some(if is_run {
             let writing =
                 self.lazily(move |state_machine| open_segment.write_run(&state_machine.0.store));
@@ -239,7 +237,7 @@ impl StateMachine {
                 MaintenanceKind::SegmentIndex,
                 writing,
                 move |state_machine, run| {
-                    state_machine.enter_half(number, |halves| halves.run = Some(run))
+                    state_machine.record_flush(number, |flushed| flushed.run = Some(run))
                 },
             )
         } else {
@@ -249,7 +247,7 @@ impl StateMachine {
                 MaintenanceKind::SegmentIndex,
                 writing,
                 move |state_machine, segment| {
-                    state_machine.enter_half(number, |halves| halves.segment = Some(segment))
+                    state_machine.record_flush(number, |flushed| flushed.segment = Some(segment))
                 },
             )
         })
@@ -257,8 +255,8 @@ impl StateMachine {
 
     /// Records one finished half of a segment's flush. Segments enter the catalog complete and in
     /// order, whatever order the halves finish in.
-    fn enter_half(&self, number: u32, put: impl FnOnce(&mut Halves)) -> Option<Manifest> {
-        put(self.0.maintenance.lock().halves.entry(number).or_default());
+    fn record_flush(&self, number: u32, put: impl FnOnce(&mut FlushResults)) -> Option<Manifest> {
+        put(self.0.maintenance.lock().flushed.entry(number).or_default());
         loop {
             let (segment, run) = self.0.maintenance.lock().take_next_segment()?;
             let catalog = self.catalog();
@@ -281,8 +279,8 @@ impl StateMachine {
         let merging = self.lazily(|state_machine| Run::merge(&state_machine.0.store, inputs));
         Some(
             self.task(MaintenanceKind::Merge, merging, |state_machine, merged| {
-                let (mut maintenance, span) =
-                    (state_machine.0.maintenance.lock(), merged.segments());
+                let mut maintenance = state_machine.0.maintenance.lock();
+                let span = merged.segments();
                 maintenance.merging.retain(|other| *other != span);
                 let place = |segment| {
                     maintenance
@@ -307,7 +305,7 @@ impl StateMachine {
     fn account_table_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let number = maintenance.account_tables.len() as u32;
         if number >= maintenance.account_tables_full
-            || std::mem::replace(&mut maintenance.enrolling, true)
+            || std::mem::replace(&mut maintenance.writing_account_table, true)
         {
             return None;
         }
@@ -317,7 +315,7 @@ impl StateMachine {
             |state_machine, account_table| {
                 let mut maintenance = state_machine.0.maintenance.lock();
                 maintenance.account_tables.push(account_table);
-                maintenance.enrolling = false;
+                maintenance.writing_account_table = false;
                 None
             },
         ))
@@ -350,25 +348,26 @@ impl StateMachine {
         {
             return Some(self.snapshot_task(segments, scan));
         }
-        let making = maintenance
+        let pending = maintenance
             .checkpoints
             .front()
-            .filter(|making| !making.is_listing)?;
-        let (segments, snapshot) = (making.segments, making.snapshot?);
+            .filter(|pending| !pending.is_listing)?;
+        let segments = pending.segments;
+        let snapshot = pending.snapshot?;
         // The manifest names the runs behind its horizon too, in their epochs, so it waits for all.
         let geometry = maintenance.geometry;
         let mut runs = schedule::runs_after(maintenance.checkpointed_horizon, segments, geometry)
             .iter()
             .map(|span| maintenance.run(span))
             .collect::<Option<Vec<_>>>()?;
-        runs.retain(|run| run.name.first / geometry.epoch_segments() >= making.horizon);
-        let client_tables = making.client_tables.clone()?;
+        runs.retain(|run| run.name.first / geometry.epoch_segments() >= pending.horizon);
+        let client_tables = pending.client_tables.clone()?;
         let account_tables = maintenance
             .account_tables
-            .get(..making.account_tables as usize)?
+            .get(..pending.account_tables as usize)?
             .to_vec();
-        let making = maintenance.checkpoints.front_mut()?;
-        making.is_listing = true;
+        let pending = maintenance.checkpoints.front_mut()?;
+        pending.is_listing = true;
         let listing = Listing {
             epochs: Vec::new(),
             segments: Vec::new(),
@@ -376,7 +375,7 @@ impl StateMachine {
             account_tables,
             client_tables,
             snapshot,
-            archive: making.archive,
+            archive: pending.archive,
         };
         Some(self.manifest_task(segments, listing))
     }
@@ -438,7 +437,8 @@ impl StateMachine {
     /// Adds the history to a listing and writes it. For a base checkpoint, the epoch's table is
     /// written first.
     fn write_manifest(&self, count: u32, mut listing: Listing) -> BoxedWork<Manifest> {
-        let (store, catalog) = (self.0.store.clone(), self.catalog());
+        let store = self.0.store.clone();
+        let catalog = self.catalog();
         let geometry = store.geometry();
         // Replicas finish a merge at different times, so only the schedule may decide whether its
         // run is listed.
@@ -488,7 +488,9 @@ impl StateMachine {
         &self,
         set_up: impl FnOnce(&Self) -> BoxedWork<T> + Send + 'static,
     ) -> BoxedWork<T> {
-        let (state_machine, mut set_up, mut work) = (self.clone(), Some(set_up), None);
+        let state_machine = self.clone();
+        let mut set_up = Some(set_up);
+        let mut work = None;
         work::steps(move || {
             work.get_or_insert_with(|| set_up.take().expect("it is set up once")(&state_machine))
                 .step()
@@ -506,15 +508,15 @@ impl Maintenance {
             checkpointed_clients: catalog.clients.tables.clone(),
             is_writing_clients: false,
             merged_through: catalog.written(),
-            halves_begun: 2 * catalog.written(),
+            flush_tasks_begun: 2 * catalog.written(),
             catalog: Arc::new(catalog),
             geometry,
             retired: Vec::new(),
-            halves: BTreeMap::new(),
+            flushed: BTreeMap::new(),
             merging: Vec::new(),
             account_tables_full: account_tables.len() as u32,
             account_tables,
-            enrolling: false,
+            writing_account_table: false,
             checkpoints: VecDeque::new(),
             hurry_to: Position(0),
         }
@@ -523,17 +525,17 @@ impl Maintenance {
     /// Decides whether to begin a checkpoint that has fallen due. It is skipped if the previous one
     /// is unfinished, unless it is the base checkpoint of an epoch.
     pub fn admit_checkpoint(&mut self, position: Position, is_base: bool) -> bool {
-        let in_a_hurry = position < std::mem::take(&mut self.hurry_to);
+        let is_replaying = position < std::mem::take(&mut self.hurry_to);
         self.checkpoints
             .iter_mut()
-            .for_each(|making| making.late = true);
-        is_base || self.checkpoints.is_empty() && !in_a_hurry
+            .for_each(|pending| pending.late = true);
+        is_base || self.checkpoints.is_empty() && !is_replaying
     }
 
     /// Finishes the open segment, and opens `next`. `scan` is given if a checkpoint begins here.
     pub fn begin_segment(&mut self, next: OpenSegment, scan: Option<Scan>, archive: ArchiveMarks) {
         if scan.is_some() {
-            self.checkpoints.push_back(Making {
+            self.checkpoints.push_back(PendingCheckpoint {
                 segments: next.number,
                 account_tables: self.account_tables_full,
                 archive,
@@ -565,9 +567,9 @@ impl Maintenance {
     fn note_client_tables(&mut self) {
         let clients = &self.catalog.clients;
         let next_flush = clients.pending.front().map(|flush| flush.segments);
-        for making in &mut self.checkpoints {
-            if next_flush.is_none_or(|segments| segments > making.segments) {
-                making
+        for pending in &mut self.checkpoints {
+            if next_flush.is_none_or(|segments| segments > pending.segments) {
+                pending
                     .client_tables
                     .get_or_insert_with(|| clients.tables.clone());
             }
@@ -578,9 +580,9 @@ impl Maintenance {
     /// taken until this one is in the catalog.
     fn take_next_segment(&mut self) -> Option<(SegmentIndex, Run)> {
         let number = self.catalog.written();
-        let halves = self.halves.get(&number)?;
-        let whole = halves.segment.zip(halves.run.clone())?;
-        self.halves.remove(&number);
+        let flushed = self.flushed.get(&number)?;
+        let whole = flushed.segment.zip(flushed.run.clone())?;
+        self.flushed.remove(&number);
         Some(whole)
     }
 

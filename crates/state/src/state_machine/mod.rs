@@ -37,7 +37,7 @@ use self::maintenance::Maintenance;
 pub use self::maintenance::{MaintenanceKind, MaintenanceTask};
 pub use self::resolve::Resolved;
 pub use self::retry_lookup::RetryLookup;
-use self::snapshot::{Mark, Scan};
+use self::snapshot::{CheckpointMark, Scan};
 use crate::catalog::Catalog;
 use crate::client_table::ClientTables;
 use crate::index::Run;
@@ -61,7 +61,7 @@ pub(crate) struct Shared {
     /// Shared with the scans that are under way.
     pub state: Arc<RwLock<State>>,
     pub clients: RwLock<Clients>,
-    pub watches: ChangeTrackers,
+    pub change_trackers: ChangeTrackers,
     pub maintenance: Mutex<Maintenance>,
     pub stats: Mutex<Stats>,
     pub published: Mutex<Published>,
@@ -96,7 +96,8 @@ pub struct Stats {
 impl Stats {
     /// Reads the figures from the ledger.
     pub(crate) fn at(ledger: &Ledger, archive: ArchiveMarks) -> Self {
-        let (accounts, open_holds) = (ledger.account_count() as u64, ledger.hold_count() as u64);
+        let accounts = ledger.account_count() as u64;
+        let open_holds = ledger.hold_count() as u64;
         Self {
             accounts,
             open_holds,
@@ -117,7 +118,7 @@ pub(crate) struct State {
     pub ledger: Ledger,
     pub position: Position,
     /// Where a checkpoint last fell due, whether or not this replica made it.
-    pub last_due: Mark,
+    pub last_due: CheckpointMark,
     pub archive: ArchiveMarks,
 }
 
@@ -180,7 +181,7 @@ impl StateMachine {
                 )
             })
             .unwrap_or_default();
-        let last_due = Mark::new(head, &ledger, &clients);
+        let last_due = CheckpointMark::new(head, &ledger, &clients);
         let open_segments = vec![Arc::new(OpenSegment::new(written, head, seed))];
         let shared = Shared {
             maintenance: Mutex::new(Maintenance::new(
@@ -211,7 +212,7 @@ impl StateMachine {
                 archive,
             })),
             clients: RwLock::new(clients),
-            watches: ChangeTrackers::default(),
+            change_trackers: ChangeTrackers::default(),
             store,
             seed,
         };

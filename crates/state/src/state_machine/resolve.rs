@@ -132,7 +132,8 @@ impl StateMachine {
         look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
         history: impl Fn(RequestId) -> Result<ClientHistory, E>,
     ) -> Result<Findings, E> {
-        let (groups, mut repeated) = (&decoded.groups, vec![false; decoded.groups.len()]);
+        let groups = &decoded.groups;
+        let mut repeated = vec![false; decoded.groups.len()];
         // `apply` checks for repeats again. Checking here does the disk reads early, and lets the
         // code below skip repeated requests.
         let mut highest_flushed = BTreeMap::new();
@@ -167,7 +168,8 @@ impl StateMachine {
             );
         }
         let taken = vec![false; decoded.entries()];
-        let (state_machine, segments) = (Arc::downgrade(&self.0), catalog.open().number);
+        let state_machine = Arc::downgrade(&self.0);
+        let segments = catalog.open().number;
         let mut findings = Findings {
             state_machine,
             segments,
@@ -178,7 +180,7 @@ impl StateMachine {
             claims,
             taken,
         };
-        findings.strike_owned(decoded, look_up)?;
+        findings.drop_owned_claims(decoded, look_up)?;
         Ok(findings)
     }
 
@@ -229,7 +231,7 @@ impl StateMachine {
 
 impl Findings {
     /// Removes the claims to IDs that `look_up` finds, and marks their entries as `taken`.
-    pub fn strike_owned<E>(
+    pub fn drop_owned_claims<E>(
         &mut self,
         decoded: &Decoded,
         look_up: impl FnOnce(&[Key]) -> Result<Vec<Option<Position>>, E>,
@@ -258,15 +260,18 @@ pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
 impl Decoded {
     fn new(batch: Batch) -> Self {
         let entries = (batch.head().position - batch.stamp().first + 1) as usize;
-        let (mut groups, mut operations) = (Vec::<Group>::new(), Vec::with_capacity(entries));
+        let mut groups = Vec::<Group>::new();
+        let mut operations = Vec::with_capacity(entries);
         // `group` is the request being decoded, if all its entries so far are valid. `expected` is
         // the label that the next entry must have.
-        let (mut group, mut expected) = (None::<Group>, None::<Label>);
+        let mut group = None::<Group>;
+        let mut expected = None::<Label>;
         let mut unknown_entry = None;
         for payload in batch.blocks().iter().flat_map(payloads) {
             let label = payload.label;
             if label.is_none_or(|label| label.index == 0) {
-                let (request, start) = (label.map(|label| label.request), operations.len());
+                let request = label.map(|label| label.request);
+                let start = operations.len();
                 group = Some(Group {
                     request,
                     first: payload.position,

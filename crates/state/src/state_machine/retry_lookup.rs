@@ -102,7 +102,9 @@ fn compare(
         index: 0,
         count: request.count() as u16,
     });
-    let (mut items, mut named, mut same) = (request.items(), false, true);
+    let mut items = request.items();
+    let mut named = false;
+    let mut same = true;
     reader.visit_stretch(stretch.clone(), |payload| {
         named |=
             payload.position == first && payload.label.is_some_and(|it| it.request == request.id());
@@ -188,7 +190,7 @@ mod tests {
         // the clients.
         let clients = state_machine.0.clients.write();
         state_machine.0.state.write().position = Position(0);
-        let look_up_retry = std::thread::scope(|scope| {
+        let found = std::thread::scope(|scope| {
             let look_up = scope.spawn(|| state_machine.look_up_retry(&request));
             std::thread::sleep(Duration::from_millis(200));
             state_machine.0.state.write().position = applied;
@@ -196,9 +198,6 @@ mod tests {
             look_up.join().unwrap()
         });
 
-        assert!(
-            matches!(look_up_retry, Ok(RetryLookup::Same(_))),
-            "{look_up_retry:?}"
-        );
+        assert!(matches!(found, Ok(RetryLookup::Same(_))), "{found:?}");
     }
 }

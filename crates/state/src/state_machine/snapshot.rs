@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_ledger::{
-    BadSnapshot, ClientLimits, Clients, ClientsRestore, ClientsScan, Ledger, Restore, ScanId,
+    BadSnapshot, ClientLimits, Clients, ClientsLoader, ClientsScan, Ledger, ScanId, SnapshotLoader,
 };
 use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Store, Table, TableKind, TableName};
 use parking_lot::{RwLock, RwLockWriteGuard};
@@ -21,7 +21,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use super::account_table;
 use super::{Shared, State};
 use crate::Manifest;
-use crate::work::{self, BoxedWork, STEP_BLOCKS, nonsense};
+use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
 
 /// The first byte of each leaf, which says whether it continues the ledger's stream or the client
 /// table's.
@@ -43,12 +43,12 @@ const LONG_REPLAY: u64 = 10_000_000;
 /// starts from a checkpoint can recompute its mark, so all replicas agree on when the next
 /// checkpoint is due.
 #[derive(Clone, Copy)]
-pub(crate) struct Mark {
+pub(crate) struct CheckpointMark {
     head: Head,
     size: u64,
 }
 
-impl Mark {
+impl CheckpointMark {
     /// Returns the mark for the current state, whose log ends at `head`.
     pub fn new(head: Head, ledger: &Ledger, clients: &Clients) -> Self {
         Self {
@@ -78,10 +78,8 @@ impl Mark {
 
 /// Returns the client table's limits for this cluster's geometry.
 pub(crate) fn client_limits(store: &Store) -> ClientLimits {
-    let (clients, ranges) = (
-        store.geometry().clients as usize,
-        store.geometry().client_ranges,
-    );
+    let clients = store.geometry().clients as usize;
+    let ranges = store.geometry().client_ranges;
     ClientLimits {
         clients,
         ranges_per_client: ranges.into(),
@@ -104,12 +102,11 @@ impl Scan {
     /// Begins a snapshot at the applied position. It leaves out the attributes that are in the
     /// first `account_tables` account tables.
     pub fn begin(state_machine: &Shared, account_tables: u32) -> Self {
-        let rostered = account_tables * state_machine.store.geometry().account_table_accounts;
+        let tabled_accounts =
+            account_tables * state_machine.store.geometry().account_table_accounts;
         let mut state = state_machine.state.write();
-        let (ledger, clients) = (
-            Some(state.ledger.begin_scan(rostered)),
-            state_machine.clients.read().begin_scan(),
-        );
+        let ledger = Some(state.ledger.begin_scan(tabled_accounts));
+        let clients = state_machine.clients.read().begin_scan();
         Self {
             state: state_machine.state.clone(),
             position: state.position,
@@ -189,29 +186,33 @@ impl Drop for Scan {
 /// Reads a checkpoint's account tables, and then its snapshot.
 pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(Ledger, Clients)> {
     let horizon = manifest.horizon(store.geometry());
-    let (account_tables, snapshot) = (manifest.account_tables.clone(), manifest.snapshot);
-    let (position, geometry) = (manifest.checkpoint.head.position, store.geometry());
+    let account_tables = manifest.account_tables.clone();
+    let snapshot = manifest.snapshot;
+    let position = manifest.checkpoint.head.position;
+    let geometry = store.geometry();
     // The loader is dropped for good if the bytes are malformed, since reading them again would not
     // help.
     let mut loader = Some((
-        Restore::new(seed),
-        ClientsRestore::new(seed, client_limits(store)),
+        SnapshotLoader::new(seed),
+        ClientsLoader::new(seed, client_limits(store)),
     ));
-    let (store, mut done, mut next) = (store.clone(), 0, 0);
+    let store = store.clone();
+    let mut done = 0;
+    let mut next = 0;
     work::steps(move || {
         let account_table = account_tables.get(done).copied();
         let table = account_table.unwrap_or(snapshot);
         let leaves = table.read_leaves(&store, next..next + STEP_BLOCKS as u64)?;
         next += leaves.len() as u64;
-        let mut streams = loader.take().ok_or(nonsense(table))?;
+        let mut streams = loader.take().ok_or(malformed(table))?;
         let read = |leaf: &Block| match account_table {
-            Some(_) => streams.0.enroll(leaf.body()),
+            Some(_) => streams.0.load_account_page(leaf.body()),
             None => feed(&mut streams, leaf),
         };
         leaves
             .iter()
             .try_for_each(read)
-            .map_err(|_| nonsense(table))?;
+            .map_err(|_| malformed(table))?;
         if next >= u64::from(table.leaves) {
             (done, next) = (done + 1, 0);
         }
@@ -226,13 +227,15 @@ pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(
         };
         let ledger = streams.0.finish().ok().filter(fits);
         Ok(Some(
-            ledger.zip(streams.1.finish().ok()).ok_or(nonsense(table))?,
+            ledger
+                .zip(streams.1.finish().ok())
+                .ok_or(malformed(table))?,
         ))
     })
 }
 
 fn feed(
-    (ledger, clients): &mut (Restore, ClientsRestore),
+    (ledger, clients): &mut (SnapshotLoader, ClientsLoader),
     leaf: &Block,
 ) -> Result<(), BadSnapshot> {
     match leaf.body() {
@@ -250,7 +253,7 @@ mod tests {
     fn snapshots_are_a_small_part_of_what_is_written_unless_a_replay_would_be_long() {
         // In steps of 100,000 entries, which fill 1,200 blocks.
         let first_due = |accounts: u64| {
-            let mark = |steps: u64| Mark {
+            let mark = |steps: u64| CheckpointMark {
                 head: Head {
                     blocks: steps * 1200,
                     position: Position(steps * 100_000),

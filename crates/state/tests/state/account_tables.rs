@@ -101,7 +101,8 @@ fn large_account_tables_and_a_small_snapshot_load_as_the_same_state_machine() {
             break;
         }
     }
-    let (manifest, hash) = (newest_manifest(&rig), rig.state_hash());
+    let manifest = newest_manifest(&rig);
+    let hash = rig.state_hash();
     assert!(
         manifest.account_tables.len() == 2
             && manifest.account_tables[0].leaves > 256
@@ -112,7 +113,7 @@ fn large_account_tables_and_a_small_snapshot_load_as_the_same_state_machine() {
 }
 
 #[test]
-fn the_state_hash_and_the_checkpoint_cover_terms_that_are_in_an_account_table() {
+fn the_state_hash_and_the_checkpoint_cover_attributes_that_are_in_an_account_table() {
     let [(a, ours), (b, theirs)] = [7, 8].map(|overdraft_limit| {
         let (mut rig, Operation::Account(first)) = (
             Rig::new(Geometry {

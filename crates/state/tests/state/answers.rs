@@ -20,8 +20,10 @@ fn answers_match_the_model_however_far_resolving_runs_ahead_and_maintenance_task
     let mut seen = BTreeSet::new();
     for seed in 0..24 {
         let traffic = &mut Traffic::new(seed);
-        let (segment_blocks, merge_width) = (traffic.rng.u32(1..6), traffic.rng.u8(2..5));
-        let (skip_key_gap, clients) = (traffic.rng.u8(1..6), traffic.rng.u32(..16));
+        let segment_blocks = traffic.rng.u32(1..6);
+        let merge_width = traffic.rng.u8(2..5);
+        let skip_key_gap = traffic.rng.u8(1..6);
+        let clients = traffic.rng.u32(..16);
         let mut rig = Rig::new(Geometry {
             segment_blocks,
             merge_width,
@@ -55,7 +57,8 @@ fn answers_match_the_model_however_far_resolving_runs_ahead_and_maintenance_task
                 .map(|it| (it.request.is_some(), it.result.map(|(_, outcome)| outcome))),
         );
     }
-    let (expiry, placeholder) = ((false, Some(Outcome::Accepted)), (true, None));
+    let expiry = (false, Some(Outcome::Accepted));
+    let placeholder = (true, None);
     assert!(
         [expiry, placeholder, (true, Some(Outcome::DuplicateId))]
             .iter()
@@ -243,7 +246,8 @@ fn a_hold_is_expired_once_and_not_before_its_time() {
 #[test]
 fn the_heaviest_batches_fit() {
     let reference = Reference::new(&"x".repeat(Reference::MAX_LENGTH)).unwrap();
-    let (hold, plain) = (TransferId(1), transfer(2, 1, 2));
+    let hold = TransferId(1);
+    let plain = transfer(2, 1, 2);
     let longest = Transfer {
         kind: TransferKind::Post { hold },
         amount: MAX_AMOUNT,
@@ -287,10 +291,8 @@ fn the_heaviest_batches_fit() {
 fn a_query_beside_apply_sees_exactly_the_position_that_it_names() {
     let traffic = &mut Traffic::new(5);
     let mut rig = Rig::after(traffic, 400);
-    let (batches, log) = (
-        rig.reopen(None, 2).unwrap(),
-        std::mem::take(&mut rig.model.log),
-    );
+    let batches = rig.reopen(None, 2).unwrap();
+    let log = std::mem::take(&mut rig.model.log);
     let state_machine = rig.state_machine.clone();
     let owners = log.iter().filter(|it| {
         it.sender() == Some(Caller::Operator)
@@ -335,7 +337,8 @@ fn thousands_of_accounts_are_read_at_one_position_while_batches_are_applied() {
             (0..count).map(|nth| payment(u128::from(number) << 16 | nth, 1, ACCOUNTS - number));
         rig.seal(&[request(2, number, payments)])
     });
-    let (batches, state_machine) = (sealed.collect::<Vec<_>>(), rig.state_machine.clone());
+    let batches = sealed.collect::<Vec<_>>();
+    let state_machine = rig.state_machine.clone();
     let query = Query::Accounts((1..=ACCOUNTS).map(AccountId).collect());
     std::thread::scope(|scope| {
         let applier = scope.spawn(|| {

@@ -12,7 +12,8 @@ use crate::traffic::{Traffic, account, payment, request};
 fn starting_from_any_checkpoint_leads_to_the_same_later_ones() {
     let traffic = &mut Traffic::new(2);
     let mut rig = Rig::after(traffic, 70);
-    let (hash, checkpoints) = (rig.state_hash(), rig.checkpoints.clone());
+    let hash = rig.state_hash();
+    let checkpoints = rig.checkpoints.clone();
     assert!(checkpoints.len() > 30);
     for (seed, checkpoint) in (2..).zip(checkpoints.values()) {
         rig.checkpoints
@@ -80,10 +81,8 @@ fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_
         )]);
         rig.finish_maintenance();
     }
-    let (rng, start) = (
-        &mut Rng::with_seed(1),
-        rig.checkpoints.values().last().copied(),
-    );
+    let rng = &mut Rng::with_seed(1);
+    let start = rig.checkpoints.values().last().copied();
     for number in 1..=60 {
         let payments =
             (0..2000).map(|_| payment(rng.u128(1..), rng.u64(1..30_000), rng.u64(30_000..=60_000)));
@@ -96,7 +95,7 @@ fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_
         .values()
         .filter(|it| it.head.blocks > start.unwrap().head.blocks)
         .count();
-    assert!((2..=5).contains(&made), "{made} checkpoints in 60 chapters");
+    assert!((2..=5).contains(&made), "{made} checkpoints in 60 segments");
 
     // Now each snapshot is written long after it fell due, and some are skipped. That must not
     // change where the others are taken.
@@ -210,7 +209,8 @@ fn the_state_hash_is_of_where_the_state_machine_stood_at_its_first_step() {
             (first + 1..=first + 10_000).map(account),
         )]);
     }
-    let (before, mut hashing) = (rig.state_hash(), rig.state_machine.state_hash());
+    let before = rig.state_hash();
+    let mut hashing = rig.state_machine.state_hash();
     assert!(hashing.step().unwrap().is_none());
     rig.commit(&[request(2, 1, [payment(1, 1, 100_000)])]);
     assert_eq!(hashing.finish().unwrap(), before);

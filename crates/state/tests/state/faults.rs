@@ -51,7 +51,8 @@ fn mending<T>(
 fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answer() {
     let traffic = &mut Traffic::new(6);
     let mut rig = Rig::after(traffic, 60);
-    let (checkpoint, mut mended) = (rig.checkpoints.values().last().copied(), BTreeSet::new());
+    let checkpoint = rig.checkpoints.values().last().copied();
+    let mut mended = BTreeSet::new();
     let mut batches = Vec::new();
     let mut in_ruins = |rig: &mut Rig, call: &mut dyn FnMut(&mut Rig) -> Result<(), Fault>| {
         let all = every_block(rig);
@@ -91,10 +92,8 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
             });
         }
         rig.remove_unneeded_files();
-        let (query, retry) = (
-            traffic.query(rig.model.log.len()),
-            traffic.rng.choice(&traffic.sent).unwrap(),
-        );
+        let query = traffic.query(rig.model.log.len());
+        let retry = traffic.rng.choice(&traffic.sent).unwrap();
         in_ruins(&mut rig, &mut |rig| {
             Ok(rig
                 .check_query(Caller::Operator, &query)
@@ -144,7 +143,8 @@ fn a_lost_table_is_recomputed_by_replaying_the_log() {
 fn maintenance_tasks_whose_writes_fail_go_on_later_and_write_the_same() {
     let traffic = &mut Traffic::new(8);
     let mut rig = Rig::after(traffic, 60);
-    let (expected, mut failures) = (std::mem::take(&mut rig.checkpoints), 0);
+    let expected = std::mem::take(&mut rig.checkpoints);
+    let mut failures = 0;
     for batch in rig.reopen(None, 2).unwrap() {
         rig.replay(&batch).unwrap();
         loop {
@@ -163,7 +163,8 @@ fn maintenance_tasks_whose_writes_fail_go_on_later_and_write_the_same() {
 #[test]
 fn a_committed_entry_that_makes_no_sense_only_holds_its_place() {
     let traffic = &mut Traffic::new(9);
-    let (source, mut rig) = (Rig::after(traffic, 300), Rig::new(TINY));
+    let source = Rig::after(traffic, 300);
+    let mut rig = Rig::new(TINY);
     for (batch, _) in &source.log {
         let payloads: Vec<_> = batch
             .blocks()
@@ -173,7 +174,8 @@ fn a_committed_entry_that_makes_no_sense_only_holds_its_place() {
             .collect();
         let mut garbled = Vec::new();
         for payload in &payloads {
-            let (rng, mut payload) = (&mut traffic.rng, payload.to_vec());
+            let rng = &mut traffic.rng;
+            let mut payload = payload.to_vec();
             let place = rng.usize(..payload.len());
             match rng.u8(..24) {
                 0 => payload.truncate(place),
@@ -203,8 +205,8 @@ fn a_committed_entry_that_makes_no_sense_only_holds_its_place() {
             };
             garbled[(position - batch.stamp().first) as usize].clear();
         };
-        let verdicts = rig.state_machine.apply(&resolved).unwrap();
-        rig.append(resolved.batch().clone(), verdicts);
+        let request_results = rig.state_machine.apply(&resolved).unwrap();
+        rig.append(resolved.batch().clone(), request_results);
         rig.finish_maintenance();
     }
 

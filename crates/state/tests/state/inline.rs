@@ -9,9 +9,9 @@ use crate::traffic::Traffic;
 
 /// Says whether the batch was applied inline.
 fn apply_either_way(rig: &Rig, resolved: &Resolved) -> bool {
-    let mut verdicts = None;
+    let mut request_results = None;
     assert_eq!(
-        rig.reads_during(|| verdicts = rig.state_machine.try_apply(resolved)),
+        rig.reads_during(|| request_results = rig.state_machine.try_apply(resolved)),
         0
     );
     let (_, expected) = rig
@@ -19,11 +19,11 @@ fn apply_either_way(rig: &Rig, resolved: &Resolved) -> bool {
         .iter()
         .rfind(|(batch, _)| batch.head() == resolved.batch().head())
         .unwrap();
-    match &verdicts {
-        Some(verdicts) => assert_eq!(verdicts, expected),
+    match &request_results {
+        Some(request_results) => assert_eq!(request_results, expected),
         None => rig.apply(resolved).unwrap(),
     }
-    verdicts.is_some()
+    request_results.is_some()
 }
 
 #[test]
@@ -33,7 +33,8 @@ fn attempts_never_read_the_disk_and_either_agree_with_the_model_or_change_nothin
         segment_blocks: 8,
         ..TINY
     });
-    let (mut resolved_inline, mut applied_inline) = (0, 0);
+    let mut resolved_inline = 0;
+    let mut applied_inline = 0;
     const BATCHES: usize = 600;
     for _ in 0..BATCHES {
         let batch = rig.seal(&traffic.requests());

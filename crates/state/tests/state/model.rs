@@ -36,14 +36,14 @@ impl Model {
         requests: &[Request],
         expiries: &[Transfer],
     ) -> Vec<RequestResult> {
-        let verdicts = requests
+        let request_results = requests
             .iter()
             .map(|request| self.submit(time, request))
             .collect();
         for &expiry in expiries {
             self.run(time, None, &[Operation::Transfer(expiry)]);
         }
-        verdicts
+        request_results
     }
 
     /// Applies a control that the cluster wrote itself.

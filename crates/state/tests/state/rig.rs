@@ -86,12 +86,12 @@ impl Rig {
             requests,
             &expiries,
         );
-        let verdicts = self.model.apply(now, requests, &expiries);
-        self.append(batch.clone(), verdicts);
+        let request_results = self.model.apply(now, requests, &expiries);
+        self.append(batch.clone(), request_results);
         batch
     }
 
-    pub fn append(&mut self, batch: Batch, verdicts: Vec<RequestResult>) {
+    pub fn append(&mut self, batch: Batch, request_results: Vec<RequestResult>) {
         self.store
             .write(
                 &batch
@@ -101,7 +101,7 @@ impl Rig {
                     .collect::<Vec<_>>(),
             )
             .unwrap();
-        self.log.push((batch, verdicts));
+        self.log.push((batch, request_results));
     }
 
     pub fn apply(&self, resolved: &Resolved) -> Result<(), Damage> {

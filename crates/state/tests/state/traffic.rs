@@ -26,7 +26,8 @@ pub fn request(
 }
 
 pub fn account(id: u64) -> Operation {
-    let (bank, currency) = (BankId(id as u32 % BANKS + 1), Currency(*b"GBP"));
+    let bank = BankId(id as u32 % BANKS + 1);
+    let currency = Currency(*b"GBP");
     Operation::Account(Account {
         id: AccountId(id),
         bank,
@@ -85,7 +86,8 @@ impl Traffic {
     /// Returns a new request, whose ID may have been used before.
     pub fn request(&mut self) -> Request {
         let numbers = self.sent.len() as u64 / 3 + 2;
-        let (client, number) = (ClientId(self.rng.u128(1..4)), self.rng.u64(1..=numbers));
+        let client = ClientId(self.rng.u128(1..4));
+        let number = self.rng.u64(1..=numbers);
         let id = RequestId {
             caller: self.caller(),
             client,
@@ -163,7 +165,8 @@ impl Traffic {
     pub fn query(&mut self, entries: usize) -> Query {
         let sender = self.caller();
         let rng = &mut self.rng;
-        let (position, limit) = (Position(rng.u64(..entries as u64 + 3)), rng.usize(1..40));
+        let position = Position(rng.u64(..entries as u64 + 3));
+        let limit = rng.usize(1..40);
         match rng.u8(..4) {
             0 => Query::Accounts(
                 (0..5)
@@ -181,10 +184,8 @@ impl Traffic {
                 }
             }
             2 => {
-                let (account, before) = (
-                    AccountId(rng.u64(1..ACCOUNTS + 2)),
-                    rng.choice([None, Some(position), Some(position)]),
-                );
+                let account = AccountId(rng.u64(1..ACCOUNTS + 2));
+                let before = rng.choice([None, Some(position), Some(position)]);
                 Query::Statement {
                     account,
                     before: before.flatten(),

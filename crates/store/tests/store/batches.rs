@@ -78,11 +78,13 @@ fn nothing_is_taken_from_beyond_a_gap_or_a_block_of_an_abandoned_view() {
     gapped.remove(4);
     assert_eq!(heads(gapped), ends[..2]);
 
-    let (mut mixed, abandoned) = (blocks.clone(), blocks_of(&batch(ends[1], 1, 100)));
+    let mut mixed = blocks.clone();
+    let abandoned = blocks_of(&batch(ends[1], 1, 100));
     mixed[4] = abandoned[1].clone();
     assert_eq!(heads(mixed), ends[..2]);
 
-    let (mut forked, rival) = (blocks, batch(ends[0], 0, 40));
+    let mut forked = blocks;
+    let rival = batch(ends[0], 0, 40);
     forked[2] = blocks_of(&rival).remove(0);
     assert_eq!(heads(forked), [ends[0], rival.head()]);
 }

@@ -6,9 +6,9 @@ use mendlog_store::{
     TableName,
 };
 
-use crate::{Bench, LEDGER, SNAPSHOT, batch, blocks_of, flip};
+use crate::{LEDGER, SNAPSHOT, TestStore, batch, blocks_of, flip};
 
-impl Bench {
+impl TestStore {
     /// Returns the flaw, if any, of each of `blocks` on this disk.
     fn flaws(&self, blocks: &[Block]) -> Vec<Option<Flaw>> {
         let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
@@ -38,31 +38,31 @@ impl Bench {
 
 #[test]
 fn any_flipped_bit_of_a_log_block_is_noticed_even_in_its_padding() {
-    let bench = Bench::new();
-    let name = bench.log(&batch(Head::GENESIS, 1, 20))[0].name();
-    bench.assert_notices_every_bit(name, || bench.store.read(name));
+    let test_store = TestStore::new();
+    let name = test_store.log(&batch(Head::GENESIS, 1, 20))[0].name();
+    test_store.assert_notices_every_bit(name, || test_store.store.read(name));
 }
 
 #[test]
 fn any_flipped_bit_of_a_leaf_or_of_the_tree_above_it_is_blamed_on_that_block() {
-    let bench = Bench::new();
-    let table = bench.table(SNAPSHOT, 253);
-    let names = table.names(&bench.store, 0..u64::MAX).unwrap();
+    let test_store = TestStore::new();
+    let table = test_store.table(SNAPSHOT, 253);
+    let names = table.names(&test_store.store, 0..u64::MAX).unwrap();
     for index in [7, 253, 255] {
-        bench.assert_notices_every_bit(names[index], || table.block(&bench.store, 7));
+        test_store.assert_notices_every_bit(names[index], || table.block(&test_store.store, 7));
     }
 }
 
 #[test]
 fn a_write_that_landed_in_the_wrong_place_is_misplaced() {
-    let bench = Bench::new();
-    let log = bench.log(&batch(Head::GENESIS, 1, 100));
-    let table = bench.table(SNAPSHOT, 2);
-    let leaf = table.block(&bench.store, 1).unwrap();
+    let test_store = TestStore::new();
+    let log = test_store.log(&batch(Head::GENESIS, 1, 100));
+    let table = test_store.table(SNAPSHOT, 2);
+    let leaf = table.block(&test_store.store, 1).unwrap();
 
     for stray in [&log[2], &leaf] {
-        bench.plant(Address::Log(1), stray);
-        assert_eq!(bench.flaws(&log), [None, Some(Flaw::Misplaced), None]);
+        test_store.plant(Address::Log(1), stray);
+        assert_eq!(test_store.flaws(&log), [None, Some(Flaw::Misplaced), None]);
     }
     for name in [
         TableName { end: 4, ..SNAPSHOT },
@@ -71,12 +71,15 @@ fn a_write_that_landed_in_the_wrong_place_is_misplaced() {
             ..SNAPSHOT
         },
     ] {
-        bench.plant(
+        test_store.plant(
             leaf.address(),
-            &bench.table(name, 2).block(&bench.store, 1).unwrap(),
+            &test_store
+                .table(name, 2)
+                .block(&test_store.store, 1)
+                .unwrap(),
         );
         assert_eq!(
-            table.block(&bench.store, 1).unwrap_err().flaw,
+            table.block(&test_store.store, 1).unwrap_err().flaw,
             Flaw::Misplaced
         );
     }
@@ -84,9 +87,9 @@ fn a_write_that_landed_in_the_wrong_place_is_misplaced() {
 
 #[test]
 fn another_clusters_block_is_refused_even_when_nothing_vouches_for_ours() {
-    let bench = Bench::new();
-    let ours = bench.log(&batch(Head::GENESIS, 1, 5));
-    bench.plant(
+    let test_store = TestStore::new();
+    let ours = test_store.log(&batch(Head::GENESIS, 1, 5));
+    test_store.plant(
         Address::Log(0),
         &Block::seal(
             LedgerId(LEDGER.0 + 1),
@@ -96,9 +99,9 @@ fn another_clusters_block_is_refused_even_when_nothing_vouches_for_ours() {
         ),
     );
 
-    assert_eq!(bench.flaws(&ours), [Some(Flaw::Foreign)]);
+    assert_eq!(test_store.flaws(&ours), [Some(Flaw::Foreign)]);
     assert_eq!(
-        bench
+        test_store
             .store
             .survey(Address::Log(0), 1)
             .remove(0)
@@ -109,67 +112,70 @@ fn another_clusters_block_is_refused_even_when_nothing_vouches_for_ours() {
 
 #[test]
 fn a_lost_write_leaves_a_sound_block_that_is_stale() {
-    let bench = Bench::with_cache(1024);
-    let abandoned = bench.log(&batch(Head::GENESIS, 1, 5));
-    bench.store.read(abandoned[0].name()).unwrap();
+    let test_store = TestStore::with_cache(1024);
+    let abandoned = test_store.log(&batch(Head::GENESIS, 1, 5));
+    test_store.store.read(abandoned[0].name()).unwrap();
     let wanted = blocks_of(&batch(Head::GENESIS, 2, 5));
 
-    assert!(bench.store.survey(Address::Log(0), 1)[0].is_ok());
+    assert!(test_store.store.survey(Address::Log(0), 1)[0].is_ok());
     assert_eq!(
-        bench.store.read(wanted[0].name()).unwrap_err().flaw,
+        test_store.store.read(wanted[0].name()).unwrap_err().flaw,
         Flaw::Stale
     );
 }
 
 #[test]
 fn blocks_that_were_zeroed_cut_off_or_removed_are_absent() {
-    let bench = Bench::new();
-    let log = bench.log(&batch(Head::GENESIS, 1, 400));
-    assert_eq!(bench.disk.list().unwrap(), [0, 1, 2].map(FileName::LogFile));
-    assert_eq!(bench.disk.faults.lock().unflushed, []);
+    let test_store = TestStore::new();
+    let log = test_store.log(&batch(Head::GENESIS, 1, 400));
+    assert_eq!(
+        test_store.disk.list().unwrap(),
+        [0, 1, 2].map(FileName::LogFile)
+    );
+    assert_eq!(test_store.disk.faults.lock().unflushed, []);
 
-    bench.tamper(Address::Log(1), |bytes| bytes.fill(0));
-    bench.disk.memory.edit(FileName::LogFile(1), |bytes| {
+    test_store.tamper(Address::Log(1), |bytes| bytes.fill(0));
+    test_store.disk.memory.edit(FileName::LogFile(1), |bytes| {
         bytes.truncate(3 * BLOCK_SIZE - 1)
     });
-    bench.disk.remove(FileName::LogFile(2)).unwrap();
+    test_store.disk.remove(FileName::LogFile(2)).unwrap();
     let absent = (0..10).map(|index| (index == 1 || index >= 6).then_some(Flaw::Absent));
-    assert_eq!(bench.flaws(&log), absent.collect::<Vec<_>>());
+    assert_eq!(test_store.flaws(&log), absent.collect::<Vec<_>>());
 }
 
 #[test]
 fn a_read_that_finds_nothing_once_is_not_believed() {
-    let bench = Bench::new();
-    let log = bench.log(&batch(Head::GENESIS, 1, 100));
-    bench.disk.faults.lock().stray_reads = 1;
-    assert_eq!(bench.flaws(&log), [None; 3]);
+    let test_store = TestStore::new();
+    let log = test_store.log(&batch(Head::GENESIS, 1, 100));
+    test_store.disk.faults.lock().stray_reads = 1;
+    assert_eq!(test_store.flaws(&log), [None; 3]);
 
-    bench.tamper(Address::Log(1), |bytes| bytes[100] ^= 1);
-    bench.disk.faults.lock().stray_reads = 1;
-    assert_eq!(bench.flaws(&log), [None, Some(Flaw::Garbled), None]);
+    test_store.tamper(Address::Log(1), |bytes| bytes[100] ^= 1);
+    test_store.disk.faults.lock().stray_reads = 1;
+    assert_eq!(test_store.flaws(&log), [None, Some(Flaw::Garbled), None]);
 }
 
 #[test]
 fn a_read_that_fails_once_is_no_damage_and_a_bad_sector_spares_its_neighbours() {
-    let bench = Bench::new();
-    let log = bench.log(&batch(Head::GENESIS, 1, 100));
-    bench.disk.faults.lock().reads = 1;
-    assert_eq!(bench.flaws(&log), [None; 3]);
+    let test_store = TestStore::new();
+    let log = test_store.log(&batch(Head::GENESIS, 1, 100));
+    test_store.disk.faults.lock().reads = 1;
+    assert_eq!(test_store.flaws(&log), [None; 3]);
 
-    bench.disk.faults.lock().bad_block = Some((FileName::LogFile(0), 1));
-    assert_eq!(bench.flaws(&log), [None, Some(Flaw::Unreadable), None]);
+    test_store.disk.faults.lock().bad_block = Some((FileName::LogFile(0), 1));
+    assert_eq!(test_store.flaws(&log), [None, Some(Flaw::Unreadable), None]);
 }
 
 #[test]
 fn the_cache_serves_readers_but_hides_nothing_from_a_check() {
-    let bench = Bench::with_cache(1024);
-    let log = bench.log(&batch(Head::GENESIS, 1, 100));
+    let test_store = TestStore::with_cache(1024);
+    let log = test_store.log(&batch(Head::GENESIS, 1, 100));
     let names: Vec<BlockRef> = log.iter().map(Block::name).collect();
-    bench.store.read(names[1]).unwrap();
-    bench.tamper(Address::Log(1), |bytes| flip(bytes, 999));
+    test_store.store.read(names[1]).unwrap();
+    test_store.tamper(Address::Log(1), |bytes| flip(bytes, 999));
 
     assert!(
-        bench
+        test_store
             .store
             .read_all(&names)
             .unwrap()
@@ -177,21 +183,21 @@ fn the_cache_serves_readers_but_hides_nothing_from_a_check() {
             .map(Block::name)
             .eq(names)
     );
-    assert_eq!(bench.flaws(&log), [None, Some(Flaw::Garbled), None]);
+    assert_eq!(test_store.flaws(&log), [None, Some(Flaw::Garbled), None]);
 }
 
 #[test]
 fn a_pinned_block_can_be_read_before_it_is_written() {
-    let bench = Bench::new();
+    let test_store = TestStore::new();
     let block = blocks_of(&batch(Head::GENESIS, 1, 1)).remove(0);
-    bench.store.pin(&block);
+    test_store.store.pin(&block);
     assert_eq!(
-        bench.store.read(block.name()).unwrap().bytes(),
+        test_store.store.read(block.name()).unwrap().bytes(),
         block.bytes()
     );
-    bench.store.unpin(&block);
+    test_store.store.unpin(&block);
     assert_eq!(
-        bench.store.read(block.name()).unwrap_err().flaw,
+        test_store.store.read(block.name()).unwrap_err().flaw,
         Flaw::Absent
     );
 }

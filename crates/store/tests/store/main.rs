@@ -27,24 +27,22 @@ const SNAPSHOT: TableName = TableName {
 };
 
 /// One replica's store, with no cache to hide what is on its disk.
-struct Bench {
+struct TestStore {
     store: Store,
     disk: Arc<FallibleDisk>,
 }
 
-impl Bench {
+impl TestStore {
     fn new() -> Self {
         Self::with_cache(0)
     }
 
     fn with_cache(blocks: usize) -> Self {
-        let (disk, geometry) = (
-            Arc::<FallibleDisk>::default(),
-            Geometry {
-                log_file_blocks: 4,
-                ..Geometry::default()
-            },
-        );
+        let disk = Arc::<FallibleDisk>::default();
+        let geometry = Geometry {
+            log_file_blocks: 4,
+            ..Geometry::default()
+        };
         Self {
             store: Store::new(disk.clone(), LEDGER, geometry, blocks),
             disk,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, BLOCK_SIZE, Block, ChainSplicer, LogBlock, find_entry, splice};
 
-use crate::{Bench, LEDGER, batch, flip};
+use crate::{LEDGER, TestStore, batch, flip};
 
 const HEADER: Range<usize> = 0..64;
 
@@ -83,7 +83,8 @@ fn with_every_header_lost_it_needs_only_the_hash_of_the_block_before() {
 
 #[test]
 fn an_abandoned_views_block_among_the_copies_neither_hinders_nor_helps() {
-    let (block, stale) = (block_of_view(2), block_of_view(1).block().bytes().clone());
+    let block = block_of_view(2);
+    let stale = block_of_view(1).block().bytes().clone();
     let [first, second] = [0, 9].map(|nth| without(&block, [entry(&block, nth)]));
     assert!(mends(
         &block,
@@ -112,15 +113,15 @@ fn copies_that_are_empty_or_cut_short_do_no_harm() {
 
 /// Returns whether block `index`, whose header is lost, can be spliced from a twelve-block log
 /// after `damage`.
-fn presumes_rightly(index: u64, damage: impl Fn(&Bench)) -> bool {
-    let bench = Bench::new();
-    let wanted = bench.log(&batch(Head::GENESIS, 1, 480))[index as usize].name();
-    ruin(&bench, index..index + 1, HEADER);
-    damage(&bench);
+fn presumes_rightly(index: u64, damage: impl Fn(&TestStore)) -> bool {
+    let test_store = TestStore::new();
+    let wanted = test_store.log(&batch(Head::GENESIS, 1, 480))[index as usize].name();
+    ruin(&test_store, index..index + 1, HEADER);
+    damage(&test_store);
     let mut chain_splicer = ChainSplicer::of(LEDGER, wanted);
-    bench
+    test_store
         .store
-        .damaged_copy_before(index, index, index + 1)
+        .raw_blocks_through(index, index, index + 1)
         .for_each(|(index, copy)| chain_splicer.add(index, copy));
     chain_splicer
         .splice()
@@ -128,19 +129,31 @@ fn presumes_rightly(index: u64, damage: impl Fn(&Bench)) -> bool {
         .is_some_and(|block| block.name() == wanted)
 }
 
-fn ruin(bench: &Bench, blocks: Range<u64>, span: Range<usize>) {
+fn ruin(test_store: &TestStore, blocks: Range<u64>, span: Range<usize>) {
     blocks.for_each(|index| {
-        bench.tamper(Address::Log(index), |bytes| bytes[span.clone()].fill(0xa5))
+        test_store.tamper(Address::Log(index), |bytes| bytes[span.clone()].fill(0xa5))
     });
 }
 
 #[test]
 fn a_parent_is_worked_out_across_a_row_of_lost_headers() {
-    assert!(presumes_rightly(0, |bench| ruin(bench, 0..1, HEADER)));
-    assert!(presumes_rightly(5, |bench| ruin(bench, 0..6, HEADER)));
-    assert!(presumes_rightly(11, |bench| ruin(bench, 1..12, HEADER)));
-    assert!(!presumes_rightly(11, |bench| ruin(
-        bench,
+    assert!(presumes_rightly(0, |test_store| ruin(
+        test_store,
+        0..1,
+        HEADER
+    )));
+    assert!(presumes_rightly(5, |test_store| ruin(
+        test_store,
+        0..6,
+        HEADER
+    )));
+    assert!(presumes_rightly(11, |test_store| ruin(
+        test_store,
+        1..12,
+        HEADER
+    )));
+    assert!(!presumes_rightly(11, |test_store| ruin(
+        test_store,
         10..11,
         0..BLOCK_SIZE
     )));
@@ -148,14 +161,18 @@ fn a_parent_is_worked_out_across_a_row_of_lost_headers() {
 
 #[test]
 fn a_parent_that_lost_an_entry_is_still_known_by_its_header() {
-    assert!(presumes_rightly(11, |bench| ruin(bench, 10..11, 500..501)));
+    assert!(presumes_rightly(11, |test_store| ruin(
+        test_store,
+        10..11,
+        500..501
+    )));
 }
 
 #[test]
 fn a_parent_that_lost_only_its_own_hash_needs_nothing_from_before_it() {
-    assert!(presumes_rightly(11, |bench| {
-        ruin(bench, 9..10, 0..BLOCK_SIZE);
-        ruin(bench, 10..11, 0..Hash::SIZE);
+    assert!(presumes_rightly(11, |test_store| {
+        ruin(test_store, 9..10, 0..BLOCK_SIZE);
+        ruin(test_store, 10..11, 0..Hash::SIZE);
     }));
 }
 
@@ -219,7 +236,8 @@ fn an_abandoned_views_blocks_beside_a_long_row_do_not_crowd_the_right_guess_out(
             .map(|batch| batch.blocks()[0].clone())
             .collect::<Vec<_>>()
     };
-    let (abandoned, kept) = (row(2), row(3));
+    let abandoned = row(2);
+    let kept = row(3);
     let mut chain_splicer = ChainSplicer::of(LEDGER, kept[39].block().name());
     chain_splicer.add(0, root.blocks()[0].block().bytes().clone());
     abandoned
@@ -264,12 +282,12 @@ fn only_so_many_different_copies_of_a_block_are_kept() {
 }
 
 #[test]
-fn remains_may_be_asked_for_at_the_last_index_that_a_senseless_superblock_could_name() {
-    let bench = Bench::with_cache(0);
+fn raw_blocks_may_be_asked_for_at_the_last_index_that_a_senseless_superblock_could_name() {
+    let test_store = TestStore::with_cache(0);
     assert!(
-        bench
+        test_store
             .store
-            .damaged_copy_before(u64::MAX, 2, 64)
+            .raw_blocks_through(u64::MAX, 2, 64)
             .all(|(_, copy)| copy.iter().all(|&byte| byte == 0))
     );
 }

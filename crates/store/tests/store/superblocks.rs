@@ -78,7 +78,7 @@ fn one_sector_of_the_sixteen_is_enough() {
 }
 
 #[test]
-fn the_doubt_depends_on_which_twins_are_both_gone() {
+fn the_doubt_depends_on_which_pairs_are_gone() {
     // Version 3 is the last critical change. The log then grew three times, so the main pairs hold
     // 6 and 5.
     for (gone, newest, doubt) in [
@@ -134,11 +134,13 @@ fn whatever_blocks_are_destroyed_the_doubt_covers_all_that_is_forgotten() {
 
 #[test]
 fn a_write_torn_at_any_sectors_leaves_the_new_superblock_or_the_last_without_doubt() {
-    let (before, after) = (disk_after(&[]), disk_after(&[Change::Growth]));
+    let before = disk_after(&[]);
+    let after = disk_after(&[Change::Growth]);
     let torn = disk_after(&[]);
     for (first, second) in (0..=255u8).flat_map(|kept| [(kept, 0), (0, kept), (kept, !kept)]) {
         for (place, kept) in EVEN.into_iter().zip([first, second]) {
-            let (old, new) = (before.copy_of(place), after.copy_of(place));
+            let old = before.copy_of(place);
+            let new = after.copy_of(place);
             let byte = |at: usize| {
                 if kept >> (at / SECTOR) & 1 == 1 {
                     new[at]
@@ -162,7 +164,8 @@ fn a_write_torn_at_any_sectors_leaves_the_new_superblock_or_the_last_without_dou
 
 #[test]
 fn a_write_torn_within_every_sector_costs_only_the_superblock_being_written() {
-    let (torn, after) = (disk_after(&[]), disk_after(&[Change::Other]));
+    let torn = disk_after(&[]);
+    let after = disk_after(&[Change::Other]);
     for place in EVEN {
         let new = after.copy_of(place);
         torn.tamper(place, |bytes| {
@@ -204,7 +207,7 @@ fn a_read_that_fails_once_is_no_damage() {
 
 /// A failed flush of this disk destroys what it covered, as a power cut may.
 #[test]
-fn no_series_of_destroyed_writes_costs_more_than_one_pair_of_twins() {
+fn no_series_of_destroyed_writes_costs_more_than_one_pair() {
     const CUTS: u32 = 4;
     for history in 0..3usize.pow(CUTS) {
         let disk = disk_after(&[]);

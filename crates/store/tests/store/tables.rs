@@ -5,7 +5,7 @@ use mendlog_store::{
     Address, BLOCK_SIZE, Block, Damage, FileName, Flaw, Table, TableKind, TableName, TableWriter,
 };
 
-use crate::{Bench, LEDGER, SNAPSHOT};
+use crate::{LEDGER, SNAPSHOT, TestStore};
 
 #[test]
 fn every_block_can_be_named_and_read_on_each_side_of_a_new_level() {
@@ -16,13 +16,14 @@ fn every_block_can_be_named_and_read_on_each_side_of_a_new_level() {
         (253, 2 + 1),
         (252 * 252 + 1, 253 + 2 + 1),
     ] {
-        let bench = Bench::with_cache(1024);
-        let (store, table) = (&bench.store, bench.table(SNAPSHOT, leaves));
+        let test_store = TestStore::with_cache(1024);
+        let store = &test_store.store;
+        let table = test_store.table(SNAPSHOT, leaves);
         assert_eq!(
             (u64::from(table.leaves), table.blocks()),
             (leaves, leaves + tree)
         );
-        let length = bench
+        let length = test_store
             .disk
             .memory
             .edit(FileName::Table(SNAPSHOT), |bytes| bytes.len());
@@ -62,15 +63,16 @@ fn every_block_can_be_named_and_read_on_each_side_of_a_new_level() {
 
 #[test]
 fn a_table_of_nothing_has_one_empty_leaf() {
-    let bench = Bench::new();
-    let table = bench.table(SNAPSHOT, 0);
+    let test_store = TestStore::new();
+    let table = test_store.table(SNAPSHOT, 0);
     assert_eq!((table.leaves, table.blocks()), (1, 1));
-    assert_eq!(table.block(&bench.store, 0).unwrap().body(), b"");
+    assert_eq!(table.block(&test_store.store, 0).unwrap().body(), b"");
 }
 
 #[test]
 fn a_sound_leaf_of_another_table_with_the_same_name_is_stale() {
-    let (ours, theirs) = (Bench::new(), Bench::new());
+    let ours = TestStore::new();
+    let theirs = TestStore::new();
     let table = ours.table(SNAPSHOT, 3);
     let mut writer = TableWriter::new(&theirs.store, SNAPSHOT);
     writer.push(b"something else");
@@ -83,29 +85,32 @@ fn a_sound_leaf_of_another_table_with_the_same_name_is_stale() {
 
 #[test]
 fn what_a_failed_flush_lost_is_written_again() {
-    let bench = Bench::new();
-    let mut writer = TableWriter::new(&bench.store, SNAPSHOT);
+    let test_store = TestStore::new();
+    let mut writer = TableWriter::new(&test_store.store, SNAPSHOT);
     (0..100u64).for_each(|leaf| writer.push(&leaf.to_le_bytes()));
-    bench.disk.faults.lock().flushes = 2;
+    test_store.disk.faults.lock().flushes = 2;
     writer.drain().unwrap_err();
     (100..300u64).for_each(|leaf| writer.push(&leaf.to_le_bytes()));
     writer.finish().unwrap_err();
 
     let table = writer.finish().unwrap();
-    assert_eq!(table, Bench::new().table(SNAPSHOT, 300));
-    assert_eq!(table.read_leaves(&bench.store, 0..300).unwrap().len(), 300);
+    assert_eq!(table, TestStore::new().table(SNAPSHOT, 300));
+    assert_eq!(
+        table.read_leaves(&test_store.store, 0..300).unwrap().len(),
+        300
+    );
 }
 
 #[test]
 fn a_tree_with_too_few_hashes_is_damage() {
-    let bench = Bench::new();
+    let test_store = TestStore::new();
     let root = Block::seal(
         LEDGER,
         Address::Table(SNAPSHOT, 5),
         Hash::ZERO,
         &[1; 4 * Hash::SIZE],
     );
-    bench.store.write(std::slice::from_ref(&root)).unwrap();
+    test_store.store.write(std::slice::from_ref(&root)).unwrap();
 
     let table = Table {
         name: SNAPSHOT,
@@ -113,40 +118,49 @@ fn a_tree_with_too_few_hashes_is_damage() {
         root: root.hash(),
     };
     assert_eq!(
-        table.names(&bench.store, 0..5),
+        table.names(&test_store.store, 0..5),
         Err(Damage {
             block: root.name(),
             flaw: Flaw::Garbled
         })
     );
     for leaves in [0, u32::MAX] {
-        assert!(Table { leaves, ..table }.block(&bench.store, 0).is_err());
+        assert!(
+            Table { leaves, ..table }
+                .block(&test_store.store, 0)
+                .is_err()
+        );
     }
 }
 
 #[test]
 fn the_newest_short_runs_are_read_from_memory_but_checked_on_the_disk() {
-    let bench = Bench::with_cache(0);
-    bench.store.keep_fresh_runs(640 * BLOCK_SIZE);
+    let test_store = TestStore::with_cache(0);
+    test_store.store.keep_fresh_runs(640 * BLOCK_SIZE);
     let run = |first, end| TableName {
         kind: TableKind::Run,
         first,
         end,
     };
-    let [old, _, new] =
-        [(0, 10), (1, 2000), (2, 10)].map(|(nth, leaves)| bench.table(run(nth, nth + 1), leaves));
-    let [long, other] = [run(0, 64), SNAPSHOT].map(|name| bench.table(name, 10));
+    let [old, _, new] = [(0, 10), (1, 2000), (2, 10)]
+        .map(|(nth, leaves)| test_store.table(run(nth, nth + 1), leaves));
+    let [long, other] = [run(0, 64), SNAPSHOT].map(|name| test_store.table(name, 10));
     for table in [old, new, long, other] {
-        bench
+        test_store
             .disk
             .memory
             .edit(FileName::Table(table.name), |bytes| bytes.fill(0));
     }
 
-    let is_kept = |table: Table| table.block(&bench.store, 3).is_ok();
+    let is_kept = |table: Table| table.block(&test_store.store, 3).is_ok();
     assert_eq!(
         [old, new, long, other].map(is_kept),
         [false, true, false, false]
     );
-    assert!(bench.store.check(&new.names(&bench.store, 3..4).unwrap())[0].is_err());
+    assert!(
+        test_store
+            .store
+            .check(&new.names(&test_store.store, 3..4).unwrap())[0]
+            .is_err()
+    );
 }

@@ -20,12 +20,12 @@ const WINDOW: usize = 64;
 
 /// Loads a ledger. Give it the pages from [`Ledger::account_table_page`] first, and then the bytes
 /// from [`Ledger::scan`], in chunks of any size.
-pub struct Restore {
+pub struct SnapshotLoader {
     feed: ChunkBuffer,
     reader: Reader,
 }
 
-impl Restore {
+impl SnapshotLoader {
     /// Starts loading. `seed` is as for [`Ledger::new`].
     pub fn new(seed: u64) -> Self {
         let reader = Reader {
@@ -48,10 +48,10 @@ impl Restore {
     }
 
     /// Adds the accounts from the next page of an account table.
-    pub fn enroll(&mut self, mut page: &[u8]) -> Result<(), BadSnapshot> {
+    pub fn load_account_page(&mut self, mut page: &[u8]) -> Result<(), BadSnapshot> {
         assert!(
             self.reader.left.is_none(),
-            "rosters come before the snapshot"
+            "account tables come before the snapshot"
         );
         while !page.is_empty() {
             let account = take_attributes(&mut page)?;
@@ -105,18 +105,18 @@ impl Reader {
             None => {
                 let counts = Counts::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
                 self.left = Some(counts);
-                let fits = counts.rostered == self.ledger.accounts.records.len()
-                    && counts.rostered <= counts.accounts;
-                require(fits, "it does not begin where the rosters end")
+                let fits = counts.tabled_accounts == self.ledger.accounts.records.len()
+                    && counts.tabled_accounts <= counts.accounts;
+                require(fits, "it does not begin where the account tables end")
             }
             Some(Counts {
-                rostered: left @ 1..,
+                tabled_accounts: left @ 1..,
                 accounts,
                 ..
             }) => {
                 (*left, *accounts) = (*left - 1, *accounts - 1);
                 let last = *left == 0;
-                self.read_rostered(bytes)?;
+                self.read_tabled_account(bytes)?;
                 if last {
                     Digest::skip(bytes).ok_or(BadSnapshot::UNREADABLE)
                 } else {
@@ -128,7 +128,8 @@ impl Reader {
                 ..
             }) => {
                 *left -= 1;
-                let (last, account) = (*left == 0, take_attributes(bytes)?);
+                let last = *left == 0;
+                let account = take_attributes(bytes)?;
                 let balances = self.read_balances(bytes, account)?;
                 self.add(Record { account, balances }, last)
             }
@@ -189,7 +190,7 @@ impl Reader {
     }
 
     #[inline]
-    fn read_rostered(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+    fn read_tabled_account(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let slot = self.next_account;
         let balances = self.read_balances(bytes, self.ledger.accounts.records[slot].account)?;
         self.ledger.accounts.records[slot].balances = balances;
@@ -262,12 +263,15 @@ impl Reader {
         let between_accounts = hold.debit != hold.credit
             && currency(hold.debit).is_some_and(|it| Some(it) == currency(hold.credit));
         let well_formed = hold.id != TransferId::NIL && (1..=MAX_AMOUNT).contains(&hold.amount);
-        let logged = (1..=applied.0).contains(&hold.turn.position.0);
+        let logged = (1..=applied.0).contains(&hold.expiry_key.position.0);
         require(
             between_accounts && well_formed && logged,
             "a hold could never have been opened",
         )?;
-        require(hold.turn > self.last_hold, "the holds are out of order")?;
+        require(
+            hold.expiry_key > self.last_hold,
+            "the holds are out of order",
+        )?;
         let bank = Caller::Bank(accounts.records[hold.debit].account.bank);
         require(
             [bank, Caller::Operator].contains(&hold.sender),
@@ -285,7 +289,7 @@ impl Reader {
         let held = &mut self.ledger.accounts.records[hold.debit].balances.held;
         *held = held.saturating_add(hold.amount);
         self.held_in_all += u128::from(hold.amount);
-        self.last_hold = hold.turn;
+        self.last_hold = hold.expiry_key;
         self.ledger.holds.open(hold);
         Ok(())
     }

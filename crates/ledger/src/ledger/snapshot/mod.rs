@@ -12,6 +12,6 @@ mod loader;
 mod records;
 mod scan;
 
-pub use loader::Restore;
+pub use loader::SnapshotLoader;
 pub use scan::ScanId;
 pub(crate) use scan::Scans;

@@ -32,14 +32,14 @@ pub(super) struct Counts {
     pub accounts: u32,
     /// How many accounts, starting from the first, have their attributes in account tables instead
     /// of in the snapshot.
-    pub rostered: u32,
+    pub tabled_accounts: u32,
     pub holds: u32,
 }
 
 impl Counts {
     /// Appends the counts to `out`.
     pub fn put(self, out: &mut Vec<u8>) {
-        [self.accounts, self.rostered, self.holds]
+        [self.accounts, self.tabled_accounts, self.holds]
             .into_iter()
             .for_each(|count| varint::put(out, count.into()));
     }
@@ -48,7 +48,7 @@ impl Counts {
     pub fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
             accounts: take_u32(bytes)?,
-            rostered: take_u32(bytes)?,
+            tabled_accounts: take_u32(bytes)?,
             holds: take_u32(bytes)?,
         })
     }
@@ -146,9 +146,9 @@ pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: ExpiryKey) {
     varint::put(out, hold.sender.number());
     varint::put(
         out,
-        hold.turn.deadline.0 - deadline_before(hold.turn.queue, previous).0,
+        hold.expiry_key.deadline.0 - deadline_before(hold.expiry_key.queue, previous).0,
     );
-    varint::put(out, hold.turn.position.0);
+    varint::put(out, hold.expiry_key.position.0);
 }
 
 /// Decodes what [`put_hold`] wrote. `bank_of` returns the owner of the account in a slot.
@@ -175,7 +175,7 @@ pub(super) fn take_hold(
         debit,
         credit,
         amount,
-        turn: ExpiryKey {
+        expiry_key: ExpiryKey {
             queue,
             deadline,
             position,
@@ -220,7 +220,7 @@ mod tests {
     use crate::{Account, AccountId, BankId, Caller, Currency, Ledger, Operation};
 
     #[test]
-    fn a_snapshot_differs_if_terms_that_it_leaves_out_go_wrong_in_memory() {
+    fn a_snapshot_differs_if_attributes_that_it_leaves_out_go_wrong_in_memory() {
         let snapshot = |spoil: fn(&mut Account)| {
             let account = |id| Account {
                 id: AccountId(id),
@@ -228,7 +228,8 @@ mod tests {
                 currency: Currency(*b"GBP"),
                 overdraft_limit: 0,
             };
-            let (mut ledger, mut bytes) = (Ledger::new(1), Vec::new());
+            let mut ledger = Ledger::new(1);
+            let mut bytes = Vec::new();
             let opening = [1, 2].map(account).map(Operation::Account);
             ledger.apply(
                 Caller::Operator,

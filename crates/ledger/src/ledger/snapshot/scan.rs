@@ -23,7 +23,7 @@ use crate::ledger::rules::Change;
 use crate::{Ledger, Limits, PackedLink, Restores, WindowState};
 
 /// Saved balances are kept unsorted, in one list for each range of this many accounts.
-const PILE: Slot = 2048;
+const SAVED_RANGE: Slot = 2048;
 
 /// Identifies an open scan. See [`Ledger::begin_scan`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,15 +50,15 @@ impl Ledger {
     /// Takes a consistent view of the ledger as it is now. Any number of scans may be open; end
     /// each with [`Self::end_scan`].
     ///
-    /// The snapshot leaves out the attributes of the first `rostered` accounts, which are in
+    /// The snapshot leaves out the attributes of the first `tabled_accounts` accounts, which are in
     /// account tables.
-    pub fn begin_scan(&mut self, rostered: u32) -> ScanId {
-        assert!(rostered <= self.accounts.records.len());
+    pub fn begin_scan(&mut self, tabled_accounts: u32) -> ScanId {
+        assert!(tabled_accounts <= self.accounts.records.len());
         self.scans.begun += 1;
         let id = ScanId(self.scans.begun);
         let counts = Counts {
             accounts: self.accounts.records.len(),
-            rostered,
+            tabled_accounts,
             holds: self.holds.len() as u32,
         };
         self.scans.open.push(Scan {
@@ -68,7 +68,7 @@ impl Ledger {
             counts,
             started: false,
             next_account: 0,
-            old_balances: vec![Vec::new(); counts.accounts.div_ceil(PILE) as usize],
+            old_balances: vec![Vec::new(); counts.accounts.div_ceil(SAVED_RANGE) as usize],
             last_newest: PackedLink::default(),
             digest: Digest::default(),
             last_hold: ExpiryKey::default(),
@@ -97,10 +97,8 @@ impl Ledger {
         if !std::mem::replace(&mut scan.started, true) {
             scan.counts.put(out);
         }
-        let (budget, left) = (
-            budget.max(1) as u64,
-            scan.counts.accounts - scan.next_account,
-        );
+        let budget = budget.max(1) as u64;
+        let left = scan.counts.accounts - scan.next_account;
         let walk = budget.div_ceil(ACCOUNT_WEIGHT).min(left.into());
         let until = scan.next_account + walk as Slot;
         while scan.next_account < until {
@@ -170,27 +168,27 @@ impl Scan {
         for (slot, before) in [change.debit, change.credit] {
             let first_change = before.newest.position() <= self.frozen;
             if first_change && (self.next_account..self.counts.accounts).contains(&slot) {
-                self.old_balances[(slot / PILE) as usize].push((slot, before));
+                self.old_balances[(slot / SAVED_RANGE) as usize].push((slot, before));
             }
         }
         if let Some(hold) = change.closed
-            && hold.turn.position <= self.frozen
-            && hold.turn > self.last_hold
+            && hold.expiry_key.position <= self.frozen
+            && hold.expiry_key > self.last_hold
         {
-            self.closed_holds.insert(hold.turn, hold);
+            self.closed_holds.insert(hold.expiry_key, hold);
         }
     }
 
-    /// Writes accounts up to slot `until`, or to the end of the current [`PILE`] range if that
-    /// comes first.
+    /// Writes accounts up to slot `until`, or to the end of the current [`SAVED_RANGE`] range if
+    /// that comes first.
     fn write_accounts(&mut self, accounts: &Accounts, out: &mut Vec<u8>, until: Slot) {
-        let run = self.next_account / PILE;
-        let run_end = until.min((run + 1) * PILE);
-        let pile = &mut self.old_balances[run as usize];
-        pile.sort_unstable_by_key(|&(slot, _)| Reverse(slot));
+        let run = self.next_account / SAVED_RANGE;
+        let run_end = until.min((run + 1) * SAVED_RANGE);
+        let saved = &mut self.old_balances[run as usize];
+        saved.sort_unstable_by_key(|&(slot, _)| Reverse(slot));
         while self.next_account < run_end {
             let record = &accounts.records[self.next_account];
-            let old = pile.pop_if(|(slot, _)| *slot == self.next_account);
+            let old = saved.pop_if(|(slot, _)| *slot == self.next_account);
             let balances = old
                 .as_ref()
                 .map_or(&record.balances, |(_, balances)| balances);
@@ -198,19 +196,19 @@ impl Scan {
                 balances.newest.position() <= self.frozen,
                 "an account changed and was not put aside"
             );
-            if self.next_account < self.counts.rostered {
+            if self.next_account < self.counts.tabled_accounts {
                 self.digest.add(&record.account);
             } else {
                 record.account.encode(out);
             }
             put_balances(out, balances, &mut self.last_newest);
             self.next_account += 1;
-            if self.next_account == self.counts.rostered {
+            if self.next_account == self.counts.tabled_accounts {
                 self.digest.put(out);
             }
         }
-        if pile.is_empty() {
-            *pile = Vec::new();
+        if saved.is_empty() {
+            *saved = Vec::new();
         }
     }
 
@@ -219,25 +217,29 @@ impl Scan {
     fn write_holds(&mut self, holds: &Holds, out: &mut Vec<u8>, end: usize, mut skips: u64) {
         let mut open = holds.after(self.last_hold).peekable();
         while self.holds_left > 0 && out.len() < end && skips > 0 {
-            let next_closed = self.closed_holds.first_key_value().map(|(&turn, _)| turn);
-            let hold =
-                match open.next_if(|hold| next_closed.is_none_or(|closed| hold.turn < closed)) {
-                    Some(&hold) => hold,
-                    None => {
-                        self.closed_holds
-                            .pop_first()
-                            .expect("a hold closed and was not put aside")
-                            .1
-                    }
-                };
-            if hold.turn.position <= self.frozen {
+            let next_closed = self
+                .closed_holds
+                .first_key_value()
+                .map(|(&expiry_key, _)| expiry_key);
+            let hold = match open
+                .next_if(|hold| next_closed.is_none_or(|closed| hold.expiry_key < closed))
+            {
+                Some(&hold) => hold,
+                None => {
+                    self.closed_holds
+                        .pop_first()
+                        .expect("a hold closed and was not put aside")
+                        .1
+                }
+            };
+            if hold.expiry_key.position <= self.frozen {
                 put_hold(out, &hold, self.last_written);
-                self.last_written = hold.turn;
+                self.last_written = hold.expiry_key;
                 self.holds_left -= 1;
             } else {
                 skips -= 1;
             }
-            self.last_hold = hold.turn;
+            self.last_hold = hold.expiry_key;
         }
     }
 }
