@@ -28,6 +28,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 |---|---|
 | [accounts-in-memory.md](accounts-in-memory.md) | Finding, growing and saving 40 million accounts without stopping payments |
 | [id-index.md](id-index.md) | Recognizing any transfer ID at any age, in under 2 bytes of memory each |
+| [id-window.md](id-window.md) | Forgetting old transfer IDs and idle clients, without paying twice |
 | [transfer-id-ownership.md](transfer-id-ownership.md) | Giving each bank its own IDs, and a payment sent again its first outcome |
 | [retries.md](retries.md) | Giving a late retry its first answer, with no sessions |
 | [statements.md](statements.md) | A page of an account's history, for the cost of that page |

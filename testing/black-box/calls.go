@@ -39,7 +39,9 @@ func checkOrder(h *History, v *Verdict) {
 	}
 	for name, write := range h.writes {
 		if len(write.answers) == 0 {
-			v.Break(Answered, "%v was never answered; its first attempt was %v", name, write.first)
+			if !write.first.Skipped {
+				v.Break(Answered, "%v was never answered; its first attempt was %v", name, write.first)
+			}
 			continue
 		}
 		position := decode[api.WriteResponse](write.answers[0].Reply).FirstPosition
@@ -64,7 +66,7 @@ func checkErrors(h *History, v *Verdict) {
 		switch call.Code {
 		case codes.Unavailable, codes.ResourceExhausted, codes.DataLoss:
 		case codes.OK, codes.AlreadyExists:
-			if call.Conflict == call.ok() {
+			if call.Conflict == call.ok() && !call.Skipped {
 				v.Break(Once, "%v, of %v, ended with %v; had its contents changed? %v", call, call.Name, call.Code, call.Conflict)
 			}
 		default:

@@ -38,6 +38,11 @@ primary() {
     "$MENDLOG" status --addresses "$addresses" --json | awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1 }' || true
 }
 
+if [ -n "${ARCHIVE:-}" ]; then
+    mkdir "$home/archive"
+    export MENDLOG_ARCHIVE=file://$home/archive MENDLOG_KEEP=0s MENDLOG_GEOMETRY=tiny MENDLOG_ID_WINDOW=10s,1000
+fi
+
 as_banks=()
 if [ -n "${TLS:-}" ]; then
     "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts 127.0.0.1 --banks 1-3 >/dev/null

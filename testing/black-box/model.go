@@ -38,7 +38,7 @@ func digest(e *api.Entry) uint64 {
 	t, a, bytes := e.GetTransfer(), e.GetAccount(), make([]byte, 0, 256)
 	for _, number := range [...]uint64{
 		e.Position, e.Time, uint64(e.SenderBank), e.RequestNumber, uint64(e.Outcome), a.GetId(), uint64(a.GetBank()), a.GetOverdraftLimit(),
-		uint64(t.GetKind()), t.GetDebitAccount(), t.GetCreditAccount(), t.GetAmount(), uint64(t.GetTimeoutSeconds()),
+		uint64(t.GetKind()), t.GetDebitAccount(), t.GetCreditAccount(), t.GetAmount(), uint64(t.GetTimeoutSeconds()), t.GetCreatedAt(),
 	} {
 		bytes = binary.AppendUvarint(bytes, number)
 	}
@@ -74,11 +74,13 @@ func holdName(t *api.Transfer) HoldName {
 // A Model is the ledger's expected state after some prefix of the log.
 type Model struct {
 	accounts map[uint64]*api.AccountState
-	owners   map[SentID]uint64       // the position of the first entry with each ID
+	owners   map[SentID]uint64       // the position of the last entry to own each ID
+	former   map[SentID][]uint64     // its earlier owners, which had left the window
 	banks    map[ID][]uint32         // the banks that have used each ID
 	holds    map[HoldName]*api.Entry // the open holds
 	ownHolds map[SentID]bool         // the open holds, by sender and ID
 	limits   Limits
+	window   *Window
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 }
@@ -87,12 +89,19 @@ func NewModel(entries uint64) *Model {
 	return &Model{
 		accounts: map[uint64]*api.AccountState{}, owners: make(map[SentID]uint64, entries), banks: map[ID][]uint32{},
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]bool{}, limits: NewLimits(),
+		former: map[SentID][]uint64{}, window: NewWindow(),
 	}
 }
 
 // Run applies one request's entries, or an expiry, and returns the outcomes that they should have.
 func (m *Model) Run(entries []*api.Entry) []api.Outcome {
 	outcomes := make([]api.Outcome, len(entries))
+	// A hold owns its ID throughout a request that begins while it is open.
+	for i, entry := range entries {
+		if t := entry.GetTransfer(); t != nil && m.ownHolds[SentID{entry.SenderBank, idOf(t.Id)}] {
+			outcomes[i] = duplicate
+		}
+	}
 	chain, refused := 0, -1
 	for i, entry := range entries {
 		if account := entry.GetAccount(); account != nil {
@@ -100,8 +109,10 @@ func (m *Model) Run(entries []*api.Entry) []api.Outcome {
 		} else if change := entry.GetControl().GetSetLimit(); change != nil {
 			m.limits.set(change)
 			outcomes[i] = accepted
-		} else if !m.claim(entry) {
+		} else if outcomes[i] == duplicate || !m.claim(entry) {
 			outcomes[i] = duplicate
+		} else if m.window.IsTooOld(entry) {
+			outcomes[i] = tooOld
 		} else if refused < 0 {
 			outcomes[i] = m.transfer(entry)
 		}
@@ -124,7 +135,7 @@ func (m *Model) failChain(outcomes []api.Outcome, refused int) {
 		m.undo[i]()
 	}
 	for i := range outcomes {
-		if i != refused && outcomes[i] != duplicate {
+		if i != refused && outcomes[i] != duplicate && outcomes[i] != tooOld {
 			outcomes[i] = api.Outcome_OUTCOME_CHAIN_FAILED
 		}
 	}
@@ -143,11 +154,14 @@ func (m *Model) claim(entry *api.Entry) bool {
 		return true
 	}
 	id := SentID{entry.SenderBank, idOf(entry.GetTransfer().Id)}
-	if m.owners[id] != 0 {
+	old := m.owners[id]
+	if old > m.window.horizon.Position {
 		return false
 	}
 	m.owners[id] = entry.Position
-	if id.sender != operator {
+	if old != 0 {
+		m.former[id] = append(m.former[id], old)
+	} else if id.sender != operator {
 		m.banks[id.id] = append(m.banks[id.id], id.sender)
 	}
 	return true
@@ -237,15 +251,15 @@ func (m *Model) release(hold *api.Entry) {
 	m.limits.count(hold.SenderBank, -1)
 }
 
-// Owners gives the positions of the entries that own an ID, whoever sent them, oldest first.
-func (m *Model) Owners(id ID) (positions []uint64) {
-	for _, sender := range append([]uint32{operator}, m.banks[id]...) {
-		if position := m.owners[SentID{sender, id}]; position != 0 {
-			positions = append(positions, position)
-		}
+// Senders returns the operator, and the banks that have ever used an ID.
+func (m *Model) Senders(id ID) []uint32 { return append([]uint32{operator}, m.banks[id]...) }
+
+// Owners returns the positions of all the entries that have owned one sender's ID, oldest first.
+func (m *Model) Owners(id SentID) []uint64 {
+	if m.owners[id] == 0 {
+		return nil
 	}
-	slices.Sort(positions)
-	return positions
+	return append(slices.Clone(m.former[id]), m.owners[id])
 }
 
 // Parties gives the banks that own a transfer's accounts, as far as those exist.

@@ -8,13 +8,16 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"blackbox/api"
 )
 
 const (
 	readGap       = 10 * time.Millisecond
 	probeGap      = 100 * time.Millisecond
-	maxLargeReads = 8 // large reads at once, at most
+	longestSearch = 30 * time.Second // the range of time of a look-up that has one
+	maxLargeReads = 8                // large reads at once, at most
 
 	// Reads are drawn from three size classes, because a replica queues them by size. These are the largest of each.
 	smallRead, pageRead, largestRead = 64, 256, 10_000
@@ -72,6 +75,12 @@ func (l *Load) readOnce(replica int) {
 		}
 		call.Method = GetStatement
 		l.Ask(call, callLimit, request, new(api.GetStatementResponse))
+	case draw < 110:
+		request := l.search(3)
+		since := began.UnixNano() + rand.Int64N(now()-began.UnixNano())
+		request.Since, request.Until = proto.Uint64(uint64(since)), proto.Uint64(uint64(since+rand.Int64N(int64(longestSearch))))
+		call.Method = GetTransfers
+		l.Ask(call, callLimit, request, new(api.GetTransfersResponse))
 	case draw < 300:
 		request := &api.GetTransfersRequest{Ids: []string{newID()}}
 		for i, first := 0, rand.IntN(len(l.recent)); i < 8; i++ {

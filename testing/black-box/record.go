@@ -60,6 +60,7 @@ type Call struct {
 
 	Name     Name    // set only for a write
 	Conflict bool    // deliberately reuses an answered name with different contents
+	Skipped  bool    // the only attempt under a number that was skipped long before, and may have lapsed
 	Pair     int     // the account pair that it uses, from 1, or 0 for none
 	Closing  bool    // one of the final calls, made after all faults have ended
 	Excerpt  Excerpt // in place of ReadLog's reply

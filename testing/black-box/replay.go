@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
 	"blackbox/api"
@@ -96,6 +97,13 @@ func (r *Replay) run(entries []*api.Entry) {
 	switch {
 	case first.Operation == nil:
 		r.Count("log: placeholders", 1)
+	case isClusterControl(first):
+		if first.GetControl().GetMoveHorizon() != nil {
+			r.Count("log: moves of the horizon, "+first.Outcome.String(), 1)
+		}
+		if !r.model.window.Follow(first) {
+			r.Break(Once, "the ID window is not kept by %v", first)
+		}
 	case isExpiry(first) != (first.ClientId == ""):
 		r.Break(Durable, "nobody may have sent %v", first)
 	case isExpiry(first):
@@ -103,6 +111,7 @@ func (r *Replay) run(entries []*api.Entry) {
 		r.apply(entries)
 	default:
 		r.checkRequest(entries)
+		r.model.window.Note(entries)
 		r.apply(entries)
 	}
 	for ; len(r.unread) > 0 && r.unread[0].position <= last.Position; r.unread = r.unread[1:] {
@@ -135,6 +144,13 @@ func (r *Replay) apply(entries []*api.Entry) {
 		if entry.Outcome != outcome {
 			r.Break(Rules, "the outcome should be %v: %v", outcome, entry)
 		}
+		if outcome == tooOld {
+			r.Count("log: transfers refused for their dates", 1)
+		}
+		if t := entry.GetTransfer(); len(r.model.former) > 0 && t != nil && outcome == accepted &&
+			len(r.model.former[SentID{entry.SenderBank, idOf(t.Id)}]) > 0 {
+			r.Count("log: transfers accepted under a forgotten ID", 1)
+		}
 		if outcome == api.Outcome_OUTCOME_TOO_MANY_HOLDS {
 			r.Count("log: holds refused at a limit", 1)
 		}
@@ -162,7 +178,7 @@ func (r *Replay) noteForMembers(entry *api.Entry) {
 	if entry.SenderBank != operator {
 		r.Count("log: banks' transfers, "+entry.Outcome.String(), 1)
 	}
-	if entry.Outcome == accepted && len(r.model.Owners(idOf(t.Id))) > 1 {
+	if entry.Outcome == accepted && len(r.everyOwner(idOf(t.Id))) > 1 {
 		r.Count("log: transfers accepted under another sender's ID", 1)
 	}
 }
@@ -174,6 +190,9 @@ func (r *Replay) checkRequest(entries []*api.Entry) {
 		r.Break(Once, "%v runs again at %d", name, position)
 	}
 	r.ran[key] |= bit
+	if r.model.window.HasLapsed(entries[0].SenderBank, name) {
+		r.Break(Once, "%v runs at %d, after its number had lapsed", name, position)
+	}
 	if !r.clients[name.Client] {
 		return
 	}
@@ -220,6 +239,14 @@ func (r *Replay) checkNothingIsMissing() {
 	if r.position < r.End() {
 		r.Break(Durable, "the log ends at %d, but clients were shown %d", r.position, r.End())
 	}
+	for _, call := range r.calls {
+		if call.Skipped && !call.Abandoned && call.Code == codes.AlreadyExists {
+			r.Count("skipped numbers that had lapsed", 1)
+			if r.writes[call.Name].logged || !r.model.window.HasLapsed(call.Caller, call.Name) {
+				r.Break(Once, "%v was told that %v had lapsed", call, call.Name)
+			}
+		}
+	}
 	for name, write := range r.writes {
 		if len(write.answers) > 0 && !write.logged {
 			r.Break(Durable, "%v is not in the log, though %v put it at %d", name, write.answers[0], shown(write.answers[0]))
@@ -238,8 +265,15 @@ func (r *Replay) isTrue(read Read) bool {
 		}
 		return proto.Equal(want, decode[api.GetAccountsResponse](read.Reply))
 	case GetTransfers:
-		want := r.lookUp(read.Caller, decode[api.GetTransfersRequest](read.Request))
-		entries := decode[api.GetTransfersResponse](read.Reply).Entries
+		want, notInWindow := r.lookUp(read.Caller, decode[api.GetTransfersRequest](read.Request))
+		reply := decode[api.GetTransfersResponse](read.Reply)
+		if reply.WindowStart != r.model.window.horizon.Time || !slices.Equal(reply.NotInWindow, notInWindow) {
+			return false
+		}
+		entries := reply.Entries
+		if len(entries) > 0 && entries[0].Position <= r.model.window.horizon.Position {
+			r.Count("look-ups that found entries before the window", 1)
+		}
 		if read.Caller == operator {
 			return r.areAt(entries, want)
 		}
@@ -258,28 +292,49 @@ func (r *Replay) isTrue(read Read) bool {
 	return proto.Equal(reply.Account, r.model.accounts[request.Account]) && r.areAt(reply.Entries, want)
 }
 
-// lookUp returns the positions of the entries that GetTransfers must answer with.
-func (r *Replay) lookUp(caller uint32, request *api.GetTransfersRequest) (want []uint64) {
+// lookUp returns the positions of the entries that GetTransfers must answer with, and the IDs that it must list as
+// not in the window.
+func (r *Replay) lookUp(caller uint32, request *api.GetTransfersRequest) (want []uint64, notInWindow []string) {
+	window, hasTimes := r.model.window, request.Since != nil || request.Until != nil
+	isOutside := func(position uint64) bool {
+		if !hasTimes {
+			return position <= window.horizon.Position
+		}
+		time := window.TimeOf(position)
+		return time < request.GetSince() || request.Until != nil && time > *request.Until
+	}
 	answered := map[ID]bool{}
 	for _, text := range request.Ids {
-		id := idOf(strings.ToLower(text))
-		var found []uint64
-		if own := r.model.owners[SentID{caller, id}]; request.SenderBank != nil {
-			found = []uint64{r.model.owners[SentID{*request.SenderBank, id}]}
-		} else if request.OwnOnly || own != 0 {
-			found = []uint64{own}
-		} else {
-			found = r.model.Owners(id)
+		id, isNamed := SentID{caller, idOf(strings.ToLower(text))}, request.SenderBank != nil || request.OwnOnly
+		if request.SenderBank != nil {
+			id.sender = *request.SenderBank
 		}
-		found = slices.DeleteFunc(found, func(position uint64) bool {
-			return position == 0 || !r.maySee(caller, position, request.SenderBank != nil)
-		})
-		if len(found) == 1 || !answered[id] {
+		found := slices.DeleteFunc(r.model.Owners(id), isOutside)
+		if !hasTimes && r.model.ownHolds[id] {
+			found = []uint64{r.model.owners[id]}
+		}
+		if !isNamed && (hasTimes || len(found) == 0) {
+			found = slices.DeleteFunc(r.everyOwner(id.id), isOutside)
+		}
+		found = slices.DeleteFunc(found, func(position uint64) bool { return !r.maySee(caller, position, request.SenderBank != nil) })
+		if len(found) == 1 || !answered[id.id] {
 			want = append(want, found...)
 		}
-		answered[id] = true
+		if len(found) == 0 && !hasTimes && window.horizon.Position > 0 {
+			notInWindow = append(notInWindow, strings.ToLower(text))
+		}
+		answered[id.id] = true
 	}
-	return want
+	return want, notInWindow
+}
+
+// everyOwner returns the positions of all the entries that have owned an ID, whoever sent them, oldest first.
+func (r *Replay) everyOwner(id ID) (positions []uint64) {
+	for _, sender := range r.model.Senders(id) {
+		positions = append(positions, r.model.Owners(SentID{sender, id})...)
+	}
+	slices.Sort(positions)
+	return positions
 }
 
 // maySee reports whether a caller may be shown an entry. A bank sees another sender's refused transfer only if it

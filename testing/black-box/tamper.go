@@ -121,6 +121,33 @@ var bankMutations = []mutation{
 	}},
 }
 
+func movesHorizon(entry *api.Entry) bool {
+	return entry.GetControl().GetMoveHorizon() != nil && entry.Outcome == accepted
+}
+
+// These mutations need a log in which history has left the ID window.
+var windowMutations = []mutation{
+	{"the window is shorter than was promised", Once, func(e *Evidence) {
+		entry := e.entry(movesHorizon)
+		entry.GetControl().GetMoveHorizon().Time = entry.Time
+	}},
+	{"the horizon's time leaves a dated payment uncovered", Once, func(e *Evidence) {
+		e.entry(movesHorizon).GetControl().GetMoveHorizon().Time -= uint64(time.Second)
+	}},
+	{"history is forgotten before it is archived", Once, func(e *Evidence) {
+		e.entry(movesHorizon).GetControl().GetMoveHorizon().Epochs += 1_000_000
+	}},
+	{"a dated payment is paid again after the window", Rules, func(e *Evidence) {
+		e.entry(func(entry *api.Entry) bool {
+			return entry.Outcome == tooOld && entry.GetTransfer().CreatedAt < entry.Time
+		}).Outcome = accepted
+	}},
+	{"a forgotten ID is called unused", Ordered, func(e *Evidence) {
+		lists := func(c *Call) bool { return len(decode[api.GetTransfersResponse](c.Reply).NotInWindow) > 0 }
+		rewrite(e.call(GetTransfers, lists), func(r *api.GetTransfersResponse) { r.NotInWindow = nil })
+	}},
+}
+
 var mutations = []mutation{
 	{"the log loses its end", Durable, func(e *Evidence) { e.log = e.log[:len(e.log)-1] }},
 	{"the log has a gap", Durable, func(e *Evidence) { e.log = slices.Delete(e.log, 9, 10) }},
@@ -143,6 +170,9 @@ var mutations = []mutation{
 	{"a used number takes other contents", Once, func(e *Evidence) {
 		e.call(CreateTransfers, func(c *Call) bool { return c.Conflict }).Code = codes.OK
 	}},
+	{"a skipped number is refused, though it ran", Once, func(e *Evidence) {
+		e.call(CreateTransfers, func(c *Call) bool { return c.Skipped && c.ok() }).Code = codes.AlreadyExists
+	}},
 	{"a read is stale", Ordered, func(e *Evidence) {
 		call := e.call(GetAccounts, inPair)
 		call.Sent, call.Done = call.Sent+int64(time.Hour), call.Done+int64(time.Hour)
@@ -157,7 +187,8 @@ var mutations = []mutation{
 		rewrite(e.call(GetAccounts, (*Call).ok), func(r *api.GetAccountsResponse) { r.Accounts[0].Balance++ })
 	}},
 	{"a look-up misses a transfer", Ordered, func(e *Evidence) {
-		rewrite(e.call(GetTransfers, (*Call).ok), func(r *api.GetTransfersResponse) { r.Entries = r.Entries[1:] })
+		findsAny := func(c *Call) bool { return len(decode[api.GetTransfersResponse](c.Reply).Entries) > 0 }
+		rewrite(e.call(GetTransfers, findsAny), func(r *api.GetTransfersResponse) { r.Entries = r.Entries[1:] })
 	}},
 	{"a large look-up swaps two transfers", Ordered, func(e *Evidence) {
 		call := e.call(GetTransfers, func(c *Call) bool { return c.ok() && itemsOf(c) > pageRead })
@@ -253,6 +284,9 @@ func (e *Evidence) checkMutations() error {
 	mutations := mutations
 	if slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Caller != operator }) {
 		mutations = slices.Concat(mutations, bankMutations)
+	}
+	if slices.ContainsFunc(e.log, movesHorizon) {
+		mutations = slices.Concat(mutations, windowMutations)
 	}
 	missed, turns := make([]error, len(mutations)), make(chan struct{}, runtime.NumCPU())
 	for i, mutation := range mutations {

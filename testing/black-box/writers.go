@@ -26,6 +26,7 @@ type Writer struct {
 	home     int
 	holds    []*api.Transfer // accepted holds, which may have expired since
 	answered []*api.CreateTransfersRequest
+	skipped  []Name
 }
 
 func (l *Load) newWriter() *Writer {
@@ -117,6 +118,12 @@ func (b *Writer) writeUntilDone() {
 		if oneIn(30) {
 			b.repeat()
 		}
+		if oneIn(60) {
+			b.resend()
+		}
+		if oneIn(30) {
+			b.skipOrCatchUp()
+		}
 		// Sometimes move to a random replica. Clients leave a faulty one, so otherwise a deposed primary would get no
 		// writes.
 		if oneIn(20) {
@@ -126,6 +133,29 @@ func (b *Writer) writeUntilDone() {
 	for range 5 {
 		b.repeat()
 	}
+	b.resend()
+	b.skipOrCatchUp()
+}
+
+// resend sends an old request's transfers in a new request, as a sender does that has lost its client ID.
+func (b *Writer) resend() {
+	if len(b.answered) > 0 {
+		b.send(b.request(b.answered[rand.IntN(len(b.answered))].Transfers...))
+	}
+}
+
+// skipOrCatchUp leaves a request number unused, or uses the oldest that was left.
+func (b *Writer) skipOrCatchUp() {
+	if len(b.skipped) == 0 || b.running() && oneIn(2) {
+		b.skipped = append(b.skipped, b.nextName())
+		return
+	}
+	name := b.skipped[0]
+	b.skipped = b.skipped[1:]
+	request := &api.CreateTransfersRequest{ClientId: name.Client, RequestNumber: name.Number, Transfers: []*api.Transfer{b.payment()}}
+	call := callOf(request)
+	call.Skipped, call.Replica = true, b.anyReplica()
+	b.pending.Go(func() { b.Ask(call, callLimit, request, new(api.WriteResponse)) })
 }
 
 func (b *Writer) remember(request *api.CreateTransfersRequest, answer *api.WriteResponse) {
@@ -201,6 +231,14 @@ func (b *Writer) payment() *api.Transfer {
 	t := &api.Transfer{Id: newID(), DebitAccount: b.anyAccount(), CreditAccount: b.anyAccount(), Amount: 1 + rand.Uint64N(1_000)}
 	if t.DebitAccount == t.CreditAccount {
 		t.CreditAccount = b.firstAccount - 1 // an account that does not exist
+	}
+	switch draw := rand.IntN(1000); {
+	case draw == 0:
+		t.CreatedAt = uint64(now()) + 48*furthestAhead
+	case draw < 300:
+		t.CreatedAt = uint64(now())
+	case draw < 600:
+		t.CreatedAt = uint64(time.Now().Truncate(time.Second).UnixNano())
 	}
 	switch draw := rand.IntN(100); {
 	case draw < 15:

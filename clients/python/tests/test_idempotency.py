@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import unittest
+from datetime import datetime, timedelta, timezone
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from typing import Any
 from unittest import mock
@@ -127,3 +128,21 @@ class IdempotencyTest(unittest.TestCase):
             self.assertEqual(senders(operator.transfers([payment.id], sender=1)), [1])
             self.assertEqual(senders(operator.transfers([payment.id], sender="own")), [])
             self.assertEqual(senders(one.transfers([payment.id], sender="operator")), [])
+
+
+class DatesTest(unittest.TestCase):
+    def test_only_a_new_id_gets_todays_date_and_a_search_can_name_a_time(self) -> None:
+        today = datetime.now(timezone.utc)
+        self.assertAlmostEqual(mendlog.transfer(1, 2, 5).created_at / 1e9, today.timestamp(), delta=600)
+        self.assertEqual(mendlog.transfer(1, 2, 5, id=stored_id(1)).created_at, 0)
+
+        with Cluster() as cluster, Client(cluster.addresses, deadline=60) as client:
+            client.create_accounts(ACCOUNTS)
+            position = client.pay(mendlog.transfer(1, 2, 5, id=stored_id(1), created_at=today))
+            self.assertEqual(client.pay(mendlog.transfer(1, 2, 5, id=stored_id(1))), position)
+            with self.assertRaises(mendlog.TooOld):
+                client.pay(mendlog.transfer(1, 2, 5, created_at=today + timedelta(days=1)))
+
+            [entry] = client.search_transfers([stored_id(1)], since=today - timedelta(hours=1)).entries
+            self.assertEqual(entry.transfer.created_at // 1000 % 10**6, today.microsecond)
+            self.assertFalse(client.search_transfers([stored_id(1)], until=entry.time - 1).entries)

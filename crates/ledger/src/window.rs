@@ -10,6 +10,7 @@
 //! That time is no earlier than the date of any transfer behind the horizon, and a transfer dated
 //! at or before it is refused.
 
+use std::fmt;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,6 +44,12 @@ impl IdWindow {
     }
 }
 
+impl fmt::Display for IdWindow {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{} s and {} entries", self.seconds, self.entries)
+    }
+}
+
 impl Default for IdWindow {
     fn default() -> Self {
         Self::DEFAULT
@@ -50,7 +57,7 @@ impl Default for IdWindow {
 }
 
 /// Where the window begins. The default is the start of the log, behind which there is nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Horizon {
     /// How many epochs are behind it.
     pub epochs: u32,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Outage;
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
-use mendlog_ledger::{Caller, Request};
+use mendlog_ledger::{Caller, IdWindow, Request};
 use mendlog_state::feed::TailChunk;
 use mendlog_state::{Answer, Query, Receipt};
 use mendlog_store::{Address, Damage, FileName};
@@ -312,6 +312,19 @@ pub enum Event {
     /// A checkpoint was completed at this position.
     #[error("made a checkpoint at position {0}")]
     Checkpointed(Position),
+    /// The entries through this position no longer own their transfer IDs.
+    #[error("the entries through position {0} have left the ID window")]
+    HorizonMoved(Position),
+    /// The log has set another ID window than the one that `format` was given.
+    #[error(
+        "this disk was formatted with an ID window of {formatted}, but the ledger's is {logged}, and that applies"
+    )]
+    IdWindowDiffers {
+        /// What `format` was given.
+        formatted: IdWindow,
+        /// What applies.
+        logged: IdWindow,
+    },
     /// This replica has given up its local copy of archived history.
     #[error("history through position {through} is now only in the archive, as {reason}")]
     Pruned {
@@ -532,6 +545,7 @@ impl Event {
                 | Following { .. }
                 | Confirmed(_)
                 | Checkpointed(_)
+                | HorizonMoved(_)
                 | Pruned { .. }
                 | CaughtUp(_)
                 | Steady

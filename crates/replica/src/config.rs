@@ -653,6 +653,9 @@ pub(crate) const MIN_STARTUP_CHECK_BLOCKS: u64 = 256;
 /// During the replay after a start, checkpoints are skipped until at most this many entries are
 /// left. So few are replayed quickly even while a snapshot is being written.
 pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
+/// How many parts of a checkpoint are loaded at once. The filters of a full ID window then take no
+/// longer than the accounts do, and some background threads are left for repairs.
+pub(crate) const MAX_LOADING_JOBS: usize = 8;
 /// The most blocks in one write to the log, unless a single batch has more.
 pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
 /// A batch of this many blocks does not join a smaller write, so that single payments do not wait

@@ -37,6 +37,8 @@ replica_events! {
     Unreadable => "Unreadable", "The disk cannot be read at the start; the replica retries and changes nothing";
     Empty => "Empty", "The disk is empty or lost its superblock; it counts in no quorum until it has caught up";
     Checkpointed => "Checkpointed", "A checkpoint was written (at the debug level)";
+    HorizonMoved => "HorizonMoved", "Archived history has left the ID window";
+    IdWindowDiffers => "IdWindowDiffers", "The ledger's ID window is not the one that this replica was formatted with";
     Pruned => "Pruned", "Old history was deleted from this disk, and is now only in the archive";
     Adopting => "StateTransferStarted", "This replica is fetching a checkpoint from its peers";
     Recomputing => "Replaying", "The state is being rebuilt by replaying the log";

@@ -57,23 +57,6 @@ pub(crate) fn map<A: 'static, B>(
     })
 }
 
-/// Runs `first` and then `second`, and returns both results.
-pub(crate) fn both<A: Send + 'static, B: 'static>(
-    mut first: BoxedWork<A>,
-    mut second: BoxedWork<B>,
-) -> BoxedWork<(A, B)> {
-    let mut output = None;
-    steps(move || {
-        if output.is_none() {
-            output = first.step()?;
-            return Ok(None);
-        }
-        Ok(second
-            .step()?
-            .and_then(|second| Some((output.take()?, second))))
-    })
-}
-
 /// Runs `first`, and then the work that `next` creates from its result.
 pub(crate) fn then<A: 'static, B: 'static>(
     mut first: BoxedWork<A>,

@@ -148,7 +148,8 @@ func (Limit) EnumDescriptor() ([]byte, []int) {
 	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{1}
 }
 
-// Where several refusals apply, the lowest number is given.
+// Where several refusals apply, the lowest number is given, but OUTCOME_TOO_OLD comes before all except
+// OUTCOME_DUPLICATE_ID.
 type Outcome int32
 
 const (
@@ -173,11 +174,15 @@ const (
 	// transfer or a hold would take `balance - held` below -2^56.
 	Outcome_OUTCOME_OVERFLOW Outcome = 9
 	// A chain runs in order until one transfer is refused, and is then undone. That transfer keeps
-	// its own outcome, and so does any duplicate ID; the chain's other transfers get this one.
+	// its own outcome, and so does any that is a duplicate or too old; the others get this one.
 	Outcome_OUTCOME_CHAIN_FAILED Outcome = 10
 	// A hold would take the bank past its limit of open holds. Or it has used its reserve, and all banks
 	// together have reached their limit.
 	Outcome_OUTCOME_TOO_MANY_HOLDS Outcome = 11
+	// `created_at` is before the ID window, or over an hour ahead of the cluster's clock, so the ledger
+	// cannot tell whether this transfer was sent before. It moved nothing now, but may have then: ask
+	// GetTransfers with `since`, from a little before its date.
+	Outcome_OUTCOME_TOO_OLD Outcome = 12
 	// A hold has the ID and both accounts of an open hold that another sender placed. Only the operator
 	// and the debit account's bank can meet in this way.
 	Outcome_OUTCOME_HOLD_ID_IN_USE Outcome = 15
@@ -198,6 +203,7 @@ var (
 		9:  "OUTCOME_OVERFLOW",
 		10: "OUTCOME_CHAIN_FAILED",
 		11: "OUTCOME_TOO_MANY_HOLDS",
+		12: "OUTCOME_TOO_OLD",
 		15: "OUTCOME_HOLD_ID_IN_USE",
 	}
 	Outcome_value = map[string]int32{
@@ -213,6 +219,7 @@ var (
 		"OUTCOME_OVERFLOW":           9,
 		"OUTCOME_CHAIN_FAILED":       10,
 		"OUTCOME_TOO_MANY_HOLDS":     11,
+		"OUTCOME_TOO_OLD":            12,
 		"OUTCOME_HOLD_ID_IN_USE":     15,
 	}
 )
@@ -437,8 +444,9 @@ func (x *AccountState) GetHeld() uint64 {
 type Transfer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A UUID other than nil, such as the payment's UETR. Each bank has its own IDs, and so has the
-	// operator. The sender's first entry to use one owns it, whether accepted or refused. UUIDs are
-	// accepted in either case and returned in lower case.
+	// operator. The sender's first entry to use one owns it, whether accepted or refused, until that
+	// entry leaves the ID window (see MoveHorizon). A hold also owns its ID in every request that begins
+	// while it is open. UUIDs are accepted in either case and returned in lower case.
 	Id   string       `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Kind TransferKind `protobuf:"varint,2,opt,name=kind,proto3,enum=mendlog.v1.TransferKind" json:"kind,omitempty"`
 	// Two different accounts, neither 0. An entry that closes a hold repeats the hold's accounts.
@@ -455,7 +463,11 @@ type Transfer struct {
 	// The last transfer of a request cannot be linked.
 	Linked bool `protobuf:"varint,8,opt,name=linked,proto3" json:"linked,omitempty"`
 	// The sender's own text, at most 35 bytes.
-	Reference     string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
+	Reference string `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
+	// When the sender first made this transfer, in nanoseconds since 1970, or 0 for no date. Store it with
+	// the ID, and send the same date every time: a dated transfer is never paid twice, however late it is
+	// sent again. See OUTCOME_TOO_OLD. A whole number of seconds takes less room in the log.
+	CreatedAt     uint64 `protobuf:"varint,10,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,12 +565,25 @@ func (x *Transfer) GetReference() string {
 	return ""
 }
 
+func (x *Transfer) GetCreatedAt() uint64 {
+	if x != nil {
+		return x.CreatedAt
+	}
+	return 0
+}
+
 // An instruction from the operator. It is an entry in the log, and takes effect at its position.
 type Control struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Control_SetLimit
+	//	*Control_SetIdWindow
+	//	*Control_MoveHorizon
+	//	*Control_Archived
+	//	*Control_AcceptArchiveLoss
+	//	*Control_Restored
+	//	*Control_Open
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -610,6 +635,60 @@ func (x *Control) GetSetLimit() *SetLimit {
 	return nil
 }
 
+func (x *Control) GetSetIdWindow() *SetIdWindow {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_SetIdWindow); ok {
+			return x.SetIdWindow
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetMoveHorizon() *MoveHorizon {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_MoveHorizon); ok {
+			return x.MoveHorizon
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetArchived() *Archived {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Archived); ok {
+			return x.Archived
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetAcceptArchiveLoss() *AcceptArchiveLoss {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_AcceptArchiveLoss); ok {
+			return x.AcceptArchiveLoss
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetRestored() *Restored {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Restored); ok {
+			return x.Restored
+		}
+	}
+	return nil
+}
+
+func (x *Control) GetOpen() *Open {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_Open); ok {
+			return x.Open
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -618,7 +697,367 @@ type Control_SetLimit struct {
 	SetLimit *SetLimit `protobuf:"bytes,1,opt,name=set_limit,json=setLimit,proto3,oneof"`
 }
 
+type Control_SetIdWindow struct {
+	// Only the cluster logs these two, and a client cannot send them.
+	SetIdWindow *SetIdWindow `protobuf:"bytes,4,opt,name=set_id_window,json=setIdWindow,proto3,oneof"`
+}
+
+type Control_MoveHorizon struct {
+	MoveHorizon *MoveHorizon `protobuf:"bytes,5,opt,name=move_horizon,json=moveHorizon,proto3,oneof"`
+}
+
+type Control_Archived struct {
+	// Only the cluster logs this, and a client cannot send it.
+	Archived *Archived `protobuf:"bytes,6,opt,name=archived,proto3,oneof"`
+}
+
+type Control_AcceptArchiveLoss struct {
+	AcceptArchiveLoss *AcceptArchiveLoss `protobuf:"bytes,7,opt,name=accept_archive_loss,json=acceptArchiveLoss,proto3,oneof"`
+}
+
+type Control_Restored struct {
+	// Only `mendlog restore` logs this, and a client cannot send it.
+	Restored *Restored `protobuf:"bytes,8,opt,name=restored,proto3,oneof"`
+}
+
+type Control_Open struct {
+	Open *Open `protobuf:"bytes,9,opt,name=open,proto3,oneof"`
+}
+
 func (*Control_SetLimit) isControl_Kind() {}
+
+func (*Control_SetIdWindow) isControl_Kind() {}
+
+func (*Control_MoveHorizon) isControl_Kind() {}
+
+func (*Control_Archived) isControl_Kind() {}
+
+func (*Control_AcceptArchiveLoss) isControl_Kind() {}
+
+func (*Control_Restored) isControl_Kind() {}
+
+func (*Control_Open) isControl_Kind() {}
+
+// The first so many epochs of the log are in every store of the archive, and have been read back. Replicas
+// may delete them from their own disks. No balance or outcome depends on this.
+type Archived struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epochs        uint32                 `protobuf:"varint,1,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archived) Reset() {
+	*x = Archived{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archived) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archived) ProtoMessage() {}
+
+func (x *Archived) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archived.ProtoReflect.Descriptor instead.
+func (*Archived) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Archived) GetEpochs() uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return 0
+}
+
+// Lets writes go on although some entries of the first so many epochs have no intact copy on any replica or
+// in any store. Reads of those entries still end with DATA_LOSS. It covers only epochs that are archived.
+type AcceptArchiveLoss struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epochs        uint32                 `protobuf:"varint,1,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptArchiveLoss) Reset() {
+	*x = AcceptArchiveLoss{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptArchiveLoss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptArchiveLoss) ProtoMessage() {}
+
+func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptArchiveLoss.ProtoReflect.Descriptor instead.
+func (*AcceptArchiveLoss) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AcceptArchiveLoss) GetEpochs() uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return 0
+}
+
+// The first entry after those that a restore kept. Later positions may have been used before, for other
+// entries. Until an `Open`, writes other than controls end with UNAVAILABLE, and no hold expires.
+type Restored struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names the log from here on. A log that has never been restored has incarnation 0.
+	Incarnation       uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	ParentIncarnation uint64 `protobuf:"varint,2,opt,name=parent_incarnation,json=parentIncarnation,proto3" json:"parent_incarnation,omitempty"`
+	// Hex. The hash of the block in the parent's log that holds the last entry that was kept.
+	ParentHash    string `protobuf:"bytes,3,opt,name=parent_hash,json=parentHash,proto3" json:"parent_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restored) Reset() {
+	*x = Restored{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restored) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restored) ProtoMessage() {}
+
+func (x *Restored) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restored.ProtoReflect.Descriptor instead.
+func (*Restored) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Restored) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Restored) GetParentIncarnation() uint64 {
+	if x != nil {
+		return x.ParentIncarnation
+	}
+	return 0
+}
+
+func (x *Restored) GetParentHash() string {
+	if x != nil {
+		return x.ParentHash
+	}
+	return ""
+}
+
+// Opens a restored ledger to writes and expiries.
+type Open struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in GetStatusResponse. With any other, the outcome is OUTCOME_NOT_PERMITTED.
+	Incarnation   uint64 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Open) Reset() {
+	*x = Open{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Open) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Open) ProtoMessage() {}
+
+func (x *Open) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Open.ProtoReflect.Descriptor instead.
+func (*Open) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Open) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// The least that the ID window holds: so many seconds of the log and also so many entries. Without this
+// entry, that is 24 hours and 4,000,000,000 entries. Except at position 1, it can only widen the window.
+type SetIdWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seconds       uint32                 `protobuf:"varint,1,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	Entries       uint64                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetIdWindow) Reset() {
+	*x = SetIdWindow{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetIdWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetIdWindow) ProtoMessage() {}
+
+func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetIdWindow.ProtoReflect.Descriptor instead.
+func (*SetIdWindow) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SetIdWindow) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
+func (x *SetIdWindow) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+// If it is accepted, history leaves the ID window. A cluster with no archive never logs it.
+type MoveHorizon struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entries up to here no longer own their transfer IDs. A client's unused request numbers lapse if
+	// they are below one that it used in those entries.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// From now on, a transfer that is dated at or before this gets OUTCOME_TOO_OLD.
+	Time uint64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// How many of the archive's epochs end at or before `position`.
+	Epochs        uint32 `protobuf:"varint,3,opt,name=epochs,proto3" json:"epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MoveHorizon) Reset() {
+	*x = MoveHorizon{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MoveHorizon) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MoveHorizon) ProtoMessage() {}
+
+func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MoveHorizon.ProtoReflect.Descriptor instead.
+func (*MoveHorizon) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MoveHorizon) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *MoveHorizon) GetTime() uint64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *MoveHorizon) GetEpochs() uint32 {
+	if x != nil {
+		return x.Epochs
+	}
+	return 0
+}
 
 type SetLimit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -633,7 +1072,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[4]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +1084,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[4]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +1097,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -685,7 +1124,8 @@ func (x *SetLimit) GetValue() uint64 {
 // A write is named by its client ID, a UUID other than nil, and its request number. It runs at most
 // once, and every retry gets the original answer, however late it comes. A client may have many
 // requests in flight; they have no order among themselves. Number them upward from 1, with one count
-// for all kinds of write. Gaps are allowed; 0 is not. The case of a UUID is not part of the contents.
+// for all kinds of write. Gaps are allowed; 0 is not. A skipped number lapses once a higher one has left
+// the ID window. The case of a UUID is not part of the contents.
 type CreateAccountsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClientId      string                 `protobuf:"bytes,1,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
@@ -698,7 +1138,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[5]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +1150,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[5]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +1163,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -759,7 +1199,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +1211,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[6]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +1224,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -820,7 +1260,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1272,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[7]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1285,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -883,7 +1323,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1335,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[8]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1348,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -966,7 +1406,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1418,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[9]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1431,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -1103,7 +1543,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1555,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1568,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -1150,7 +1590,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1602,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1615,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -1199,14 +1639,19 @@ type GetTransfersRequest struct {
 	// Only the caller's own IDs. Use this to find out what became of a transfer that you sent.
 	OwnOnly bool `protobuf:"varint,2,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
 	// Only the IDs of this bank, or of the operator if 0. Not with `own_only`.
-	SenderBank    *uint32 `protobuf:"varint,3,opt,name=sender_bank,json=senderBank,proto3,oneof" json:"sender_bank,omitempty"`
+	SenderBank *uint32 `protobuf:"varint,3,opt,name=sender_bank,json=senderBank,proto3,oneof" json:"sender_bank,omitempty"`
+	// If either is set, the search is of the entries logged in this range of time, both ends included,
+	// instead of the ID window. Nanoseconds since 1970. Older history is read from the archive, an epoch at
+	// a time, so keep the range short. An ID may have had several owners in turn, and all are given.
+	Since         *uint64 `protobuf:"varint,4,opt,name=since,proto3,oneof" json:"since,omitempty"`
+	Until         *uint64 `protobuf:"varint,5,opt,name=until,proto3,oneof" json:"until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1663,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1676,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -1255,6 +1700,20 @@ func (x *GetTransfersRequest) GetSenderBank() uint32 {
 	return 0
 }
 
+func (x *GetTransfersRequest) GetSince() uint64 {
+	if x != nil && x.Since != nil {
+		return *x.Since
+	}
+	return 0
+}
+
+func (x *GetTransfersRequest) GetUntil() uint64 {
+	if x != nil && x.Until != nil {
+		return *x.Until
+	}
+	return 0
+}
+
 type GetTransfersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in GetAccountsResponse.
@@ -1264,15 +1723,21 @@ type GetTransfersResponse struct {
 	//
 	// If the request names no sender, an ID gives the caller's own entry if it has one. Otherwise it gives
 	// every other sender's, oldest first, and to a bank only the accepted ones: check `sender_bank`. An ID
-	// with several entries is answered once, however often it is asked.
-	Entries       []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// with several entries is answered once, however often it is asked. An open hold that has left the
+	// ID window is given only if it is the caller's own or the request names its sender.
+	Entries []*Entry `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Without `since` and `until`, once any history has left the ID window: the IDs that gave no entry, in
+	// the order asked. They are not known to be unused.
+	NotInWindow []string `protobuf:"bytes,3,rep,name=not_in_window,json=notInWindow,proto3" json:"not_in_window,omitempty"`
+	// Everything that was logged after this time is in the ID window. 0 while the whole log is.
+	WindowStart   uint64 `protobuf:"varint,4,opt,name=window_start,json=windowStart,proto3" json:"window_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1749,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1762,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -1314,6 +1779,20 @@ func (x *GetTransfersResponse) GetEntries() []*Entry {
 	return nil
 }
 
+func (x *GetTransfersResponse) GetNotInWindow() []string {
+	if x != nil {
+		return x.NotInWindow
+	}
+	return nil
+}
+
+func (x *GetTransfersResponse) GetWindowStart() uint64 {
+	if x != nil {
+		return x.WindowStart
+	}
+	return 0
+}
+
 type GetStatementRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// NOT_FOUND if there is no such account.
@@ -1328,7 +1807,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1819,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1832,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -1391,7 +1870,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1882,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1895,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -1451,7 +1930,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1942,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1955,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -1497,7 +1976,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1988,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +2001,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -1553,7 +2032,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +2044,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +2057,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -1615,7 +2094,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +2106,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +2119,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -1666,19 +2145,27 @@ func (x *LimitValue) GetIsSet() bool {
 
 type ReadLogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The stream starts after this position, so a consumer resumes from the last one it handled.
+	// The stream starts after this position, so a consumer resumes from the last `through_position`
+	// that it handled, or from the last entry.
 	AfterPosition uint64 `protobuf:"varint,1,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
 	// The most entries to send; 0 for no limit.
 	Limit uint64 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Whether to wait for new entries at the end of the log.
-	Follow        bool `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
+	Follow bool `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
+	// Lets the operator read one bank's feed, exactly as that bank sees it. 0 for the caller's own feed,
+	// which for the operator is the whole log. A bank that names another gets PERMISSION_DENIED.
+	Bank uint32 `protobuf:"varint,4,opt,name=bank,proto3" json:"bank,omitempty"`
+	// The `incarnation` of the response that `after_position` came from. If a restore has given up any of
+	// the entries up to that position, the call ends with FAILED_PRECONDITION, whose message says how far
+	// to go back. 0 is the log before any restore.
+	Incarnation   uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +2177,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +2190,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -1727,17 +2214,37 @@ func (x *ReadLogRequest) GetFollow() bool {
 	return false
 }
 
+func (x *ReadLogRequest) GetBank() uint32 {
+	if x != nil {
+		return x.Bank
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type ReadLogResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Committed entries in order. A message stays under gRPC's default limit of 4 MiB.
-	Entries       []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// A bank's feed has the entries that name an account which it owned at their position. Its messages
+	// may have no entries: with `follow`, a healthy replica sends one about every 0.4 s if nothing else.
+	Entries []*Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The feed has no other entries up to this position. Resume after it once `entries` are handled.
+	ThroughPosition uint64 `protobuf:"varint,2,opt,name=through_position,json=throughPosition,proto3" json:"through_position,omitempty"`
+	// Changes only when the ledger is restored. Store it with the position, and send both to resume.
+	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +2256,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +2269,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -1770,6 +2277,20 @@ func (x *ReadLogResponse) GetEntries() []*Entry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *ReadLogResponse) GetThroughPosition() uint64 {
+	if x != nil {
+		return x.ThroughPosition
+	}
+	return 0
+}
+
+func (x *ReadLogResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -1780,7 +2301,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2313,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2326,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 type GetStatusResponse struct {
@@ -1847,13 +2368,26 @@ type GetStatusResponse struct {
 	Founding string `protobuf:"bytes,22,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The replicas that it ignores, because they were last heard with a disk of another founding.
 	ForeignReplicas []uint32 `protobuf:"varint,23,rep,packed,name=foreign_replicas,json=foreignReplicas,proto3" json:"foreign_replicas,omitempty"`
+	// The replicas that it ignores, because they are of its founding but have committed other entries.
+	DivergedReplicas []uint32 `protobuf:"varint,24,rep,packed,name=diverged_replicas,json=divergedReplicas,proto3" json:"diverged_replicas,omitempty"`
+	// The incarnation that the last restore began, and the position of its `Restored` entry. Both are 0 if
+	// there has been none, or while this replica is loading its state.
+	Incarnation      uint64 `protobuf:"varint,30,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	RestoredPosition uint64 `protobuf:"varint,31,opt,name=restored_position,json=restoredPosition,proto3" json:"restored_position,omitempty"`
+	// Whether the operator has yet to open the ledger after a restore.
+	Closed bool `protobuf:"varint,32,opt,name=closed,proto3" json:"closed,omitempty"`
+	// Unset if this replica has no archive.
+	Archive *ArchiveStatus `protobuf:"bytes,33,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Until its disk is full, at about the last hour's growth. Unset if what it stores is not growing.
+	// While the archive is failing, this assumes that no more history can be deleted.
+	DiskSecondsLeft *uint64 `protobuf:"varint,34,opt,name=disk_seconds_left,json=diskSecondsLeft,proto3,oneof" json:"disk_seconds_left,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1865,7 +2399,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1878,7 +2412,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -2042,6 +2576,200 @@ func (x *GetStatusResponse) GetForeignReplicas() []uint32 {
 	return nil
 }
 
+func (x *GetStatusResponse) GetDivergedReplicas() []uint32 {
+	if x != nil {
+		return x.DivergedReplicas
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetRestoredPosition() uint64 {
+	if x != nil {
+		return x.RestoredPosition
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *GetStatusResponse) GetArchive() *ArchiveStatus {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetDiskSecondsLeft() uint64 {
+	if x != nil && x.DiskSecondsLeft != nil {
+		return *x.DiskSecondsLeft
+	}
+	return 0
+}
+
+type ArchiveStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long the oldest committed entry that some store lacks has been waiting. 0 if none is.
+	LagMilliseconds uint64 `protobuf:"varint,1,opt,name=lag_milliseconds,json=lagMilliseconds,proto3" json:"lag_milliseconds,omitempty"`
+	// Every store has the log up to here.
+	UploadedPosition uint64 `protobuf:"varint,2,opt,name=uploaded_position,json=uploadedPosition,proto3" json:"uploaded_position,omitempty"`
+	// The epochs that have been read back from every store. Only these may be deleted from the disks.
+	ArchivedEpochs uint32         `protobuf:"varint,3,opt,name=archived_epochs,json=archivedEpochs,proto3" json:"archived_epochs,omitempty"`
+	Stores         []*StoreStatus `protobuf:"bytes,4,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ArchiveStatus) Reset() {
+	*x = ArchiveStatus{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveStatus) ProtoMessage() {}
+
+func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
+func (*ArchiveStatus) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
+	if x != nil {
+		return x.LagMilliseconds
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetUploadedPosition() uint64 {
+	if x != nil {
+		return x.UploadedPosition
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetArchivedEpochs() uint32 {
+	if x != nil {
+		return x.ArchivedEpochs
+	}
+	return 0
+}
+
+func (x *ArchiveStatus) GetStores() []*StoreStatus {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+// One store of the archive, as one replica sees it.
+type StoreStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its URL, without anything about keys.
+	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	// "healthy", "unknown" until it has answered, or why calls fail: "unreachable", "refused", "full",
+	// "unreliable" or "foreign".
+	Health string `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
+	// What the store or the network said, if calls fail.
+	Detail           string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	LagMilliseconds  uint64 `protobuf:"varint,4,opt,name=lag_milliseconds,json=lagMilliseconds,proto3" json:"lag_milliseconds,omitempty"`
+	UploadedPosition uint64 `protobuf:"varint,5,opt,name=uploaded_position,json=uploadedPosition,proto3" json:"uploaded_position,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *StoreStatus) Reset() {
+	*x = StoreStatus{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreStatus) ProtoMessage() {}
+
+func (x *StoreStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
+func (*StoreStatus) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *StoreStatus) GetUrl() string {
+	if x != nil {
+		return x.Url
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetHealth() string {
+	if x != nil {
+		return x.Health
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetLagMilliseconds() uint64 {
+	if x != nil {
+		return x.LagMilliseconds
+	}
+	return 0
+}
+
+func (x *StoreStatus) GetUploadedPosition() uint64 {
+	if x != nil {
+		return x.UploadedPosition
+	}
+	return 0
+}
+
 type CatchUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 0 to 1.
@@ -2054,7 +2782,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2794,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2807,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -2113,7 +2841,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2125,7 +2853,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2138,7 +2866,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -2205,7 +2933,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2945,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2958,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 type GetStateHashResponse struct {
@@ -2246,7 +2974,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2986,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2999,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -2296,7 +3024,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +3036,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +3049,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 type ScrubResponse struct {
@@ -2336,7 +3064,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +3076,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +3089,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -2399,7 +3127,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\fAccountState\x12-\n" +
 	"\aaccount\x18\x01 \x01(\v2\x13.mendlog.v1.AccountR\aaccount\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x03R\abalance\x12\x12\n" +
-	"\x04held\x18\x03 \x01(\x04R\x04held\"\xa4\x02\n" +
+	"\x04held\x18\x03 \x01(\x04R\x04held\"\xc3\x02\n" +
 	"\bTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.mendlog.v1.TransferKindR\x04kind\x12#\n" +
@@ -2409,10 +3137,37 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\ahold_id\x18\x06 \x01(\tR\x06holdId\x12'\n" +
 	"\x0ftimeout_seconds\x18\a \x01(\rR\x0etimeoutSeconds\x12\x16\n" +
 	"\x06linked\x18\b \x01(\bR\x06linked\x12\x1c\n" +
-	"\treference\x18\t \x01(\tR\treference\"F\n" +
+	"\treference\x18\t \x01(\tR\treference\x12\x1d\n" +
+	"\n" +
+	"created_at\x18\n" +
+	" \x01(\x04R\tcreatedAt\"\xa4\x03\n" +
 	"\aControl\x123\n" +
-	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimitB\x06\n" +
-	"\x04kind\"z\n" +
+	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
+	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
+	"\fmove_horizon\x18\x05 \x01(\v2\x17.mendlog.v1.MoveHorizonH\x00R\vmoveHorizon\x122\n" +
+	"\barchived\x18\x06 \x01(\v2\x14.mendlog.v1.ArchivedH\x00R\barchived\x12O\n" +
+	"\x13accept_archive_loss\x18\a \x01(\v2\x1d.mendlog.v1.AcceptArchiveLossH\x00R\x11acceptArchiveLoss\x122\n" +
+	"\brestored\x18\b \x01(\v2\x14.mendlog.v1.RestoredH\x00R\brestored\x12&\n" +
+	"\x04open\x18\t \x01(\v2\x10.mendlog.v1.OpenH\x00R\x04openB\x06\n" +
+	"\x04kind\"\"\n" +
+	"\bArchived\x12\x16\n" +
+	"\x06epochs\x18\x01 \x01(\rR\x06epochs\"+\n" +
+	"\x11AcceptArchiveLoss\x12\x16\n" +
+	"\x06epochs\x18\x01 \x01(\rR\x06epochs\"|\n" +
+	"\bRestored\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12-\n" +
+	"\x12parent_incarnation\x18\x02 \x01(\x04R\x11parentIncarnation\x12\x1f\n" +
+	"\vparent_hash\x18\x03 \x01(\tR\n" +
+	"parentHash\"(\n" +
+	"\x04Open\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"A\n" +
+	"\vSetIdWindow\x12\x18\n" +
+	"\aseconds\x18\x01 \x01(\rR\aseconds\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\"U\n" +
+	"\vMoveHorizon\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x04R\x04time\x12\x16\n" +
+	"\x06epochs\x18\x03 \x01(\rR\x06epochs\"z\n" +
 	"\bSetLimit\x12\x17\n" +
 	"\x04bank\x18\x01 \x01(\rH\x00R\x04bank\x88\x01\x01\x12'\n" +
 	"\x05limit\x18\x02 \x01(\x0e2\x11.mendlog.v1.LimitR\x05limit\x12\x19\n" +
@@ -2452,16 +3207,22 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\"g\n" +
 	"\x13GetAccountsResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x124\n" +
-	"\baccounts\x18\x02 \x03(\v2\x18.mendlog.v1.AccountStateR\baccounts\"x\n" +
+	"\baccounts\x18\x02 \x03(\v2\x18.mendlog.v1.AccountStateR\baccounts\"\xc2\x01\n" +
 	"\x13GetTransfersRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x19\n" +
 	"\bown_only\x18\x02 \x01(\bR\aownOnly\x12$\n" +
 	"\vsender_bank\x18\x03 \x01(\rH\x00R\n" +
-	"senderBank\x88\x01\x01B\x0e\n" +
-	"\f_sender_bank\"_\n" +
+	"senderBank\x88\x01\x01\x12\x19\n" +
+	"\x05since\x18\x04 \x01(\x04H\x01R\x05since\x88\x01\x01\x12\x19\n" +
+	"\x05until\x18\x05 \x01(\x04H\x02R\x05until\x88\x01\x01B\x0e\n" +
+	"\f_sender_bankB\b\n" +
+	"\x06_sinceB\b\n" +
+	"\x06_until\"\xa6\x01\n" +
 	"\x14GetTransfersResponse\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12+\n" +
-	"\aentries\x18\x02 \x03(\v2\x11.mendlog.v1.EntryR\aentries\"n\n" +
+	"\aentries\x18\x02 \x03(\v2\x11.mendlog.v1.EntryR\aentries\x12\"\n" +
+	"\rnot_in_window\x18\x03 \x03(\tR\vnotInWindow\x12!\n" +
+	"\fwindow_start\x18\x04 \x01(\x04R\vwindowStart\"n\n" +
 	"\x13GetStatementRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12'\n" +
 	"\x0fbefore_position\x18\x02 \x01(\x04R\x0ebeforePosition\x12\x14\n" +
@@ -2487,14 +3248,18 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"LimitValue\x12'\n" +
 	"\x05limit\x18\x01 \x01(\x0e2\x11.mendlog.v1.LimitR\x05limit\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\x12\x15\n" +
-	"\x06is_set\x18\x03 \x01(\bR\x05isSet\"e\n" +
+	"\x06is_set\x18\x03 \x01(\bR\x05isSet\"\x9b\x01\n" +
 	"\x0eReadLogRequest\x12%\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x04R\x05limit\x12\x16\n" +
-	"\x06follow\x18\x03 \x01(\bR\x06follow\">\n" +
+	"\x06follow\x18\x03 \x01(\bR\x06follow\x12\x12\n" +
+	"\x04bank\x18\x04 \x01(\rR\x04bank\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x8b\x01\n" +
 	"\x0fReadLogResponse\x12+\n" +
-	"\aentries\x18\x01 \x03(\v2\x11.mendlog.v1.EntryR\aentries\"\x12\n" +
-	"\x10GetStatusRequest\"\xe7\x06\n" +
+	"\aentries\x18\x01 \x03(\v2\x11.mendlog.v1.EntryR\aentries\x12)\n" +
+	"\x10through_position\x18\x02 \x01(\x04R\x0fthroughPosition\x12 \n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"\x12\n" +
+	"\x10GetStatusRequest\"\xf7\b\n" +
 	"\x11GetStatusResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\rR\areplica\x12\x12\n" +
@@ -2520,7 +3285,25 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"free_bytes\x18\x14 \x01(\x04R\tfreeBytes\x12,\n" +
 	"\x05peers\x18\x15 \x03(\v2\x16.mendlog.v1.PeerStatusR\x05peers\x12\x1a\n" +
 	"\bfounding\x18\x16 \x01(\tR\bfounding\x12)\n" +
-	"\x10foreign_replicas\x18\x17 \x03(\rR\x0fforeignReplicas\"^\n" +
+	"\x10foreign_replicas\x18\x17 \x03(\rR\x0fforeignReplicas\x12+\n" +
+	"\x11diverged_replicas\x18\x18 \x03(\rR\x10divergedReplicas\x12 \n" +
+	"\vincarnation\x18\x1e \x01(\x04R\vincarnation\x12+\n" +
+	"\x11restored_position\x18\x1f \x01(\x04R\x10restoredPosition\x12\x16\n" +
+	"\x06closed\x18  \x01(\bR\x06closed\x123\n" +
+	"\aarchive\x18! \x01(\v2\x19.mendlog.v1.ArchiveStatusR\aarchive\x12/\n" +
+	"\x11disk_seconds_left\x18\" \x01(\x04H\x00R\x0fdiskSecondsLeft\x88\x01\x01B\x14\n" +
+	"\x12_disk_seconds_left\"\xc1\x01\n" +
+	"\rArchiveStatus\x12)\n" +
+	"\x10lag_milliseconds\x18\x01 \x01(\x04R\x0flagMilliseconds\x12+\n" +
+	"\x11uploaded_position\x18\x02 \x01(\x04R\x10uploadedPosition\x12'\n" +
+	"\x0farchived_epochs\x18\x03 \x01(\rR\x0earchivedEpochs\x12/\n" +
+	"\x06stores\x18\x04 \x03(\v2\x17.mendlog.v1.StoreStatusR\x06stores\"\xa7\x01\n" +
+	"\vStoreStatus\x12\x10\n" +
+	"\x03url\x18\x01 \x01(\tR\x03url\x12\x16\n" +
+	"\x06health\x18\x02 \x01(\tR\x06health\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12)\n" +
+	"\x10lag_milliseconds\x18\x04 \x01(\x04R\x0flagMilliseconds\x12+\n" +
+	"\x11uploaded_position\x18\x05 \x01(\x04R\x10uploadedPosition\"^\n" +
 	"\aCatchUp\x12\x1a\n" +
 	"\bprogress\x18\x01 \x01(\x01R\bprogress\x12&\n" +
 	"\fseconds_left\x18\x02 \x01(\x04H\x00R\vsecondsLeft\x88\x01\x01B\x0f\n" +
@@ -2556,7 +3339,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x14LIMIT_RESERVED_HOLDS\x10\x02\x12\x1a\n" +
 	"\x16LIMIT_TOTAL_OPEN_HOLDS\x10\x03\x12\x1e\n" +
 	"\x1aLIMIT_TRANSFERS_PER_SECOND\x10\x04\x12\x1e\n" +
-	"\x1aLIMIT_NEW_CLIENTS_PER_HOUR\x10\x05*\xe9\x02\n" +
+	"\x1aLIMIT_NEW_CLIENTS_PER_HOUR\x10\x05*\xfe\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10OUTCOME_ACCEPTED\x10\x01\x12\x18\n" +
@@ -2570,7 +3353,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x10OUTCOME_OVERFLOW\x10\t\x12\x18\n" +
 	"\x14OUTCOME_CHAIN_FAILED\x10\n" +
 	"\x12\x1a\n" +
-	"\x16OUTCOME_TOO_MANY_HOLDS\x10\v\x12\x1a\n" +
+	"\x16OUTCOME_TOO_MANY_HOLDS\x10\v\x12\x13\n" +
+	"\x0fOUTCOME_TOO_OLD\x10\f\x12\x1a\n" +
 	"\x16OUTCOME_HOLD_ID_IN_USE\x10\x0f*l\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -2606,7 +3390,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(Limit)(0),                     // 1: mendlog.v1.Limit
@@ -2616,87 +3400,103 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*AccountState)(nil),           // 5: mendlog.v1.AccountState
 	(*Transfer)(nil),               // 6: mendlog.v1.Transfer
 	(*Control)(nil),                // 7: mendlog.v1.Control
-	(*SetLimit)(nil),               // 8: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 9: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 10: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 11: mendlog.v1.ApplyControlsRequest
-	(*WriteResponse)(nil),          // 12: mendlog.v1.WriteResponse
-	(*Entry)(nil),                  // 13: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 14: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 15: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 16: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 17: mendlog.v1.GetTransfersResponse
-	(*GetStatementRequest)(nil),    // 18: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 19: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 20: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 21: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 22: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 23: mendlog.v1.LimitValue
-	(*ReadLogRequest)(nil),         // 24: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 25: mendlog.v1.ReadLogResponse
-	(*GetStatusRequest)(nil),       // 26: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 27: mendlog.v1.GetStatusResponse
-	(*CatchUp)(nil),                // 28: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 29: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 30: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 31: mendlog.v1.GetStateHashResponse
-	(*ScrubRequest)(nil),           // 32: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 33: mendlog.v1.ScrubResponse
+	(*Archived)(nil),               // 8: mendlog.v1.Archived
+	(*AcceptArchiveLoss)(nil),      // 9: mendlog.v1.AcceptArchiveLoss
+	(*Restored)(nil),               // 10: mendlog.v1.Restored
+	(*Open)(nil),                   // 11: mendlog.v1.Open
+	(*SetIdWindow)(nil),            // 12: mendlog.v1.SetIdWindow
+	(*MoveHorizon)(nil),            // 13: mendlog.v1.MoveHorizon
+	(*SetLimit)(nil),               // 14: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 15: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 16: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 17: mendlog.v1.ApplyControlsRequest
+	(*WriteResponse)(nil),          // 18: mendlog.v1.WriteResponse
+	(*Entry)(nil),                  // 19: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 20: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 21: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 22: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 23: mendlog.v1.GetTransfersResponse
+	(*GetStatementRequest)(nil),    // 24: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 25: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 26: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 27: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 28: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 29: mendlog.v1.LimitValue
+	(*ReadLogRequest)(nil),         // 30: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 31: mendlog.v1.ReadLogResponse
+	(*GetStatusRequest)(nil),       // 32: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 33: mendlog.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),          // 34: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 35: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 36: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 37: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 38: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 39: mendlog.v1.GetStateHashResponse
+	(*ScrubRequest)(nil),           // 40: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 41: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	4,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,  // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
-	8,  // 2: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	1,  // 3: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	4,  // 4: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	6,  // 5: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	7,  // 6: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	2,  // 7: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	2,  // 8: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	4,  // 9: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	6,  // 10: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	7,  // 11: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	5,  // 12: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	13, // 13: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	5,  // 14: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	13, // 15: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	22, // 16: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	23, // 17: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	1,  // 18: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	13, // 19: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	3,  // 20: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	28, // 21: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	29, // 22: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	3,  // 23: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	9,  // 24: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	10, // 25: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	10, // 26: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	11, // 27: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	14, // 28: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	16, // 29: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	18, // 30: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	20, // 31: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	24, // 32: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	26, // 33: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	30, // 34: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	32, // 35: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	12, // 36: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	12, // 37: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	12, // 38: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	12, // 39: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	15, // 40: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	17, // 41: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	19, // 42: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	21, // 43: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	25, // 44: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	27, // 45: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	31, // 46: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	33, // 47: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	36, // [36:48] is the sub-list for method output_type
-	24, // [24:36] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	14, // 2: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	12, // 3: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	13, // 4: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	8,  // 5: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
+	9,  // 6: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
+	10, // 7: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
+	11, // 8: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
+	1,  // 9: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	4,  // 10: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	6,  // 11: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	7,  // 12: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	2,  // 13: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	2,  // 14: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	4,  // 15: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	6,  // 16: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	7,  // 17: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	5,  // 18: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	19, // 19: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	5,  // 20: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	19, // 21: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	28, // 22: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	29, // 23: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	1,  // 24: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	19, // 25: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	3,  // 26: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	36, // 27: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	37, // 28: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	34, // 29: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	35, // 30: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	3,  // 31: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	15, // 32: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	16, // 33: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	16, // 34: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	17, // 35: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	20, // 36: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	22, // 37: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	24, // 38: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	26, // 39: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	30, // 40: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	32, // 41: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	38, // 42: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	40, // 43: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	18, // 44: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	18, // 45: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	18, // 46: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	18, // 47: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	21, // 48: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	23, // 49: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	25, // 50: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	27, // 51: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	31, // 52: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	33, // 53: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	39, // 54: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	41, // 55: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	44, // [44:56] is the sub-list for method output_type
+	32, // [32:44] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -2706,24 +3506,31 @@ func file_mendlog_v1_ledger_proto_init() {
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{
 		(*Control_SetLimit)(nil),
+		(*Control_SetIdWindow)(nil),
+		(*Control_MoveHorizon)(nil),
+		(*Control_Archived)(nil),
+		(*Control_AcceptArchiveLoss)(nil),
+		(*Control_Restored)(nil),
+		(*Control_Open)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[15].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[22].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   30,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -236,7 +236,7 @@ impl Cluster {
         Ran::of(self.command().args(line.split_whitespace()))
     }
 
-    fn member(&self, verb: &str, replica: usize) -> Command {
+    pub fn member(&self, verb: &str, replica: usize) -> Command {
         let mut command = mendlog();
         command.arg(verb).arg("--data").arg(self.data(replica));
         command.args(["--cluster", NAME, "--replica", &replica.to_string()]);

@@ -11,6 +11,7 @@ mod directories;
 mod faults;
 mod feeds;
 mod foundings;
+mod id_window;
 mod idempotency;
 mod import;
 mod limits;

@@ -2,6 +2,7 @@
 //! tables, and opens the state machine. From then on it applies the log and installs each new
 //! checkpoint.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position};
@@ -18,7 +19,7 @@ use super::{
     Applied, CheckpointSet, Manifests, RecoveryAction, StateMachineFinished, Swept, segments_in,
 };
 use crate::budget::Budget;
-use crate::config::SHORT_REPLAY_ENTRIES;
+use crate::config::{MAX_LOADING_JOBS, SHORT_REPLAY_ENTRIES};
 use crate::context::Context;
 use crate::job::{Finished, Generation};
 use crate::log::Log;
@@ -56,8 +57,16 @@ enum Stage {
     Reading,
     /// The manifest has been read, and the checkpoint's tables may still be being fetched.
     Read,
-    Opening(Stepper<StateMachine>),
+    Opening(Opening),
     Open(Box<Open>),
+}
+
+/// A checkpoint that is being loaded.
+struct Opening {
+    /// The parts that have not come back finished, by number.
+    parts: BTreeMap<usize, Stepper<Option<StateMachine>>>,
+    /// From the part that ended last. Its job need not be the last to come back.
+    result: Option<StateMachine>,
 }
 
 struct Open {
@@ -211,15 +220,21 @@ impl Applier {
             // Wait for any deletion to finish, since the replay may write a file with the same
             // name.
             Stage::Read if checkpoints.has_whole_checkpoint() && !self.file_gc.removing => {
-                self.stage = Stage::Opening(Stepper::new(StateMachine::open(
-                    &cx.store,
-                    checkpoints.manifest().cloned(),
-                    self.seed,
-                )));
+                let manifest = checkpoints.manifest().cloned();
+                let parts = StateMachine::open_in_parts(&cx.store, manifest, self.seed);
+                self.stage = Stage::Opening(Opening {
+                    parts: parts.into_iter().map(Stepper::new).enumerate().collect(),
+                    result: None,
+                });
                 cx.wake = cx.now;
             }
-            Stage::Opening(opening) if opening.is_ready(cx, repairer) => {
-                opening.step(cx, "open books", generation, StateMachineFinished::Opening);
+            Stage::Opening(opening) => {
+                for (&number, part) in opening.parts.iter_mut().take(MAX_LOADING_JOBS) {
+                    if part.is_ready(cx, repairer) {
+                        let wrap = move |stepped| StateMachineFinished::Opening(number, stepped);
+                        part.step(cx, "open books", generation, wrap);
+                    }
+                }
             }
             Stage::Open(open) => {
                 open.pipeline.poll(cx, log, repairer, need);
@@ -313,9 +328,16 @@ impl Applier {
                     .for_each(|&damage| checkpoints.report(cx, repairer, damage));
                 self.stage = Stage::Unread(unread.damage.first().map(|damage| damage.block));
             }
-            (StateMachineFinished::Opening(stepped), Stage::Opening(opening)) => {
-                if let Some(state_machine) = opening.on_stepped(cx, stepped, checkpoints, repairer)
-                {
+            (StateMachineFinished::Opening(number, stepped), Stage::Opening(opening)) => {
+                let part = opening
+                    .parts
+                    .get_mut(&number)
+                    .expect("a part stays until it has ended");
+                if let Some(result) = part.on_stepped(cx, stepped, checkpoints, repairer) {
+                    opening.parts.remove(&number);
+                    opening.result = opening.result.take().or(result);
+                }
+                if let Some(state_machine) = opening.result.take_if(|_| opening.parts.is_empty()) {
                     self.open(state_machine, log.commit());
                 }
             }

@@ -438,7 +438,7 @@ fn tail_piece(log: &Log, indexes: Range<u64>) -> ScanRange {
 pub(crate) enum StateMachineFinished {
     LogChecked(Walked<Hash>),
     Manifests(Result<Box<Manifests>, Box<Unread>>),
-    Opening(Stepped<StateMachine>),
+    Opening(usize, Stepped<Option<StateMachine>>),
     ApplyPipeline(Progress),
     MaintenanceTask(u64, Stepped<Option<Manifest>>),
     Hashing(Stepped<(Position, Hash)>),

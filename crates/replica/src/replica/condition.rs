@@ -38,6 +38,7 @@ impl Replica {
                 .map_or(Position(0), |checkpoint| checkpoint.head.position),
             pruned: pruned.map_or(Position(0), |epoch| epoch.end.position),
             pruned_epochs: checkpoints.floor.epochs(self.cx.store.geometry()),
+            id_window: ledger.window,
             accounts: ledger.accounts,
             open_holds: ledger.open_holds,
             holds_by_bank: checkpoints
@@ -103,8 +104,32 @@ impl Replica {
         }
     }
 
+    /// Reports each move of the horizon, and a logged window that is not the one given to `format`.
+    fn report_id_window(&mut self) {
+        let state_machine = self.applier.checkpoints.state_machine();
+        let Some(state_machine) = state_machine.filter(|_| self.applied().position > Position(0))
+        else {
+            return;
+        };
+        let now = state_machine.stats().window;
+        let before = self.reported_id_window.replace(now);
+        if before.is_some_and(|before| before.horizon < now.horizon) {
+            self.cx.event(Event::HorizonMoved(now.horizon.position));
+        }
+        if let Some(formatted) = self.formatted_id_window
+            && formatted != now.policy
+            && before.is_none_or(|before| before.policy != now.policy)
+        {
+            self.cx.event(Event::IdWindowDiffers {
+                formatted,
+                logged: now.policy,
+            });
+        }
+    }
+
     /// Updates the alarms and the halt, and sends gossip if it is due.
     pub(super) fn poll_condition(&mut self) {
+        self.report_id_window();
         self.health.poll(&mut self.cx);
         let durable = self.superblock_writer.durable().head;
         self.fitness

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
-use mendlog_ledger::IdWindow;
+use mendlog_ledger::{IdWindow, WindowState};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
@@ -59,6 +59,8 @@ pub struct Replica {
     founder: Founder,
     /// What `format` was given, which the superblock keeps.
     formatted_id_window: Option<IdWindow>,
+    /// The ID window as of the last poll, so that changes can be reported.
+    reported_id_window: Option<WindowState>,
     divergence: Divergence,
     /// Scrubs and state hashes that were requested during [standby](standby), each with its
     /// deadline.
@@ -221,6 +223,7 @@ impl Replica {
             unreadable: None,
             founder,
             formatted_id_window: state.critical.id_window,
+            reported_id_window: None,
             divergence: Divergence::default(),
             deferred: VecDeque::new(),
             stopped: None,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
+use mendlog_ledger::WindowState;
 use mendlog_state::HoldCounts;
 
 pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
@@ -44,6 +45,8 @@ pub struct Status {
     pub pruned: Position,
     /// How many epochs have been pruned.
     pub pruned_epochs: u32,
+    /// The size of the ID window that the log has set, and where it begins.
+    pub id_window: WindowState,
     /// The number of accounts. It is zero while the state machine is being opened.
     pub accounts: u64,
     /// The number of open holds. It is also zero then.

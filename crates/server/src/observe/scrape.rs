@@ -209,6 +209,21 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         "Epochs that have been deleted from this disk",
         status.pruned_epochs,
     );
+    page.level(
+        "id_window_horizon_position",
+        "Entries up to here have left the ID window",
+        status.id_window.horizon.position.0,
+    );
+    page.level(
+        "id_window_min_seconds",
+        "The least time for which a transfer ID stays in use",
+        status.id_window.policy.seconds,
+    );
+    page.level(
+        "id_window_min_entries",
+        "The least number of entries for which a transfer ID stays in use",
+        status.id_window.policy.entries,
+    );
     page.counter(
         "old_reads",
         "Reads and retries answered from the archive",

@@ -19,6 +19,7 @@ mod feeds;
 mod fixtures;
 mod flow_control;
 mod full_disks;
+mod id_window;
 mod leadership;
 mod limits;
 mod lost_entries;

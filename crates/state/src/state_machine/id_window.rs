@@ -2,7 +2,7 @@
 //!
 //! The ledger has the policy and the horizon (see [`WindowState`](mendlog_ledger::WindowState)).
 //! This module adds what only the state machine knows: where epochs end, and which of them the
-//! archive can be searched for. `docs/design/archive.md` has the whole design.
+//! archive can be searched for. `docs/design/id-window.md` has the whole design.
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Horizon, Ledger, WindowState};

@@ -122,6 +122,36 @@ pub(crate) struct State {
     pub archive: ArchiveMarks,
 }
 
+/// The parts of a checkpoint that have been loaded so far.
+struct Loaded {
+    store: Store,
+    seed: u64,
+    manifest: Manifest,
+    snapshot: Option<(Ledger, Clients)>,
+    /// In the order in which they were finished.
+    runs: Vec<Run>,
+}
+
+impl Loaded {
+    /// Adds a part, and returns the state machine if that was the last.
+    fn add(&mut self, put: impl FnOnce(&mut Self)) -> Option<StateMachine> {
+        put(self);
+        let has_all_runs = self.runs.len() == self.manifest.runs.len();
+        let (ledger, clients) = self.snapshot.take_if(|_| has_all_runs)?;
+        let mut runs = std::mem::take(&mut self.runs);
+        runs.sort_by_key(|run| run.segments().start);
+        let manifest = Some(self.manifest.clone());
+        Some(StateMachine::new(
+            self.store.clone(),
+            self.seed,
+            ledger,
+            clients,
+            manifest,
+            runs,
+        ))
+    }
+}
+
 impl StateMachine {
     /// Loads a checkpoint, or with `None` starts from an empty log. `seed` keys the in-memory hash
     /// tables against hostile IDs, and has no effect on any result.
@@ -129,31 +159,64 @@ impl StateMachine {
     /// It reads only the account tables, the snapshot and the runs' filters. The checkpoint's other
     /// blocks need not be on this disk yet.
     pub fn open(store: &Store, manifest: Option<Manifest>, seed: u64) -> BoxedWork<Self> {
+        let parts = work::each(Self::open_in_parts(store, manifest, seed));
+        work::map(parts, |mut results| {
+            results
+                .pop()
+                .flatten()
+                .expect("the last part has the result")
+        })
+    }
+
+    /// [`open`](Self::open), as parts that may run at the same time. The part that ends last
+    /// returns the state machine.
+    ///
+    /// The filters of a full ID window take 9 GB, which one thread could not read and verify within
+    /// the time allowed for a restart. The longest parts come first.
+    pub fn open_in_parts(
+        store: &Store,
+        manifest: Option<Manifest>,
+        seed: u64,
+    ) -> Vec<BoxedWork<Option<Self>>> {
         let store = store.clone();
         let Some(manifest) = manifest else {
-            return work::steps(move || {
+            return vec![work::steps(move || {
                 let clients = Clients::new(seed, snapshot::client_limits(&store));
-                Ok(Some(Self::new(
+                let empty = Self::new(
                     store.clone(),
                     seed,
                     Ledger::new(seed),
                     clients,
                     None,
                     Vec::new(),
-                )))
-            });
+                );
+                Ok(Some(Some(empty)))
+            })];
         };
-        let runs = work::each(
-            manifest
-                .runs
-                .iter()
-                .map(|&table| Run::open(&store, table))
-                .collect(),
-        );
-        let loading = work::both(runs, snapshot::load(&store, &manifest, seed));
-        work::map(loading, move |(runs, (ledger, clients))| {
-            Self::new(store, seed, ledger, clients, Some(manifest), runs)
-        })
+        let snapshot = snapshot::load(&store, &manifest, seed);
+        let runs: Vec<_> = manifest
+            .runs
+            .iter()
+            .map(|&table| Run::open(&store, table))
+            .collect();
+        let loaded = Arc::new(Mutex::new(Loaded {
+            store,
+            seed,
+            manifest,
+            snapshot: None,
+            runs: Vec::new(),
+        }));
+        let of_runs = runs.into_iter().map(|opening| {
+            let loaded = loaded.clone();
+            work::map(opening, move |run| {
+                loaded.lock().add(|it| it.runs.push(run))
+            })
+        });
+        let of_runs: Vec<_> = of_runs.collect();
+        let of_snapshot = work::map(snapshot, move |snapshot| {
+            loaded.lock().add(|it| it.snapshot = Some(snapshot))
+        });
+        std::iter::once(of_snapshot).chain(of_runs).collect()
     }
 
     fn new(

@@ -1,0 +1,228 @@
+//! The ID window in a whole cluster: who sets it, when it moves, and what a late sender is told.
+
+use std::time::Duration;
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{Caller, IdWindow, Operation, Outcome, Request, RequestId, Transfer};
+use mendlog_replica::{Call, Event, Rejection, Reply};
+use mendlog_sim::{Clock, Cluster, Setup, millis, replicas, seconds, transfer};
+use mendlog_state::{Found, Query};
+use mendlog_store::{FileName, TableKind};
+
+use crate::fixtures::*;
+use crate::pruning::{archived, cut_off_from_archive};
+
+const WINDOW: IdWindow = IdWindow {
+    seconds: 2,
+    entries: 20,
+};
+
+/// Three replicas that delete history as soon as it is archived.
+fn with_window() -> Setup {
+    Setup {
+        id_window: Some(WINDOW),
+        ..archived(3, Duration::ZERO)
+    }
+}
+
+fn pay_for(cluster: &mut Cluster, span: Duration) {
+    let end = cluster.world.now() + span;
+    while cluster.world.now() < end {
+        cluster.commit(transfer(1, 3, 1));
+        cluster.run_for(millis(50));
+    }
+}
+
+fn horizon(cluster: &Cluster, replica: u8) -> Position {
+    cluster.status(replica).id_window.horizon.position
+}
+
+/// Pays until all that has been logged so far has left the window, and its index the disks.
+fn forget(cluster: &mut Cluster) {
+    let end = cluster.world.truth.commit_position();
+    for _ in 0..60 {
+        let is_past = |replica: &u8| horizon(cluster, *replica) >= end;
+        if cluster.all().iter().all(is_past) {
+            return pay_for(cluster, seconds(3));
+        }
+        pay_for(cluster, seconds(1));
+    }
+    panic!("the horizon never passed {end}\n{}", cluster.describe());
+}
+
+fn outcome(cluster: &mut Cluster, transfer: Transfer) -> Outcome {
+    let request = cluster.request(transfer);
+    cluster.write(&request).outcomes[0]
+}
+
+fn dated_now(cluster: &Cluster, transfer: Transfer) -> Transfer {
+    Transfer {
+        created_at: Some(Clock::TRUE.wall(cluster.world.now())),
+        ..transfer
+    }
+}
+
+#[test]
+fn after_the_window_only_an_undated_payment_in_a_new_request_is_paid_again() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let request = cluster.request(transfer(1, 2, 1));
+    let receipt = cluster.write(&request);
+    let skipped = cluster.request(transfer(1, 2, 1000));
+    let undated = cluster.commit(transfer(1, 2, 10)).transfer;
+    let dated = dated_now(&cluster, transfer(1, 2, 100));
+    let dated = cluster.commit(dated).transfer;
+    forget(&mut cluster);
+    // One replica has only ever seen a checkpoint from after all that.
+    cluster.stop([C]).wipe([C]).start([C]).assert_converges();
+    cluster.reboot([A, B]).assert_converges();
+
+    for replica in [A, B, C] {
+        let answer =
+            cluster.call_until_answered(replicas([replica]), &Call::Write(request.clone()));
+        assert_eq!(answer, Reply::Written(receipt.clone()));
+        let answer = cluster.ask(replica, Call::Write(skipped.clone()));
+        assert_eq!(answer, Err(Rejection::NumberUsed));
+    }
+    assert_eq!(outcome(&mut cluster, dated), Outcome::TooOld);
+    assert_eq!(outcome(&mut cluster, undated), Outcome::Accepted);
+    assert_eq!(outcome(&mut cluster, undated), Outcome::DuplicateId);
+    assert_eq!(cluster.balance(2), 121);
+
+    let search = Query::TransfersDuring {
+        sender: Some(Caller::Operator),
+        ids: vec![undated.id],
+        times: Timestamp(0)..=Timestamp(u64::MAX),
+    };
+    assert!(matches!(cluster.read(search), Found::Transfers(both, _) if both.len() == 2));
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let old = cluster.request(transfer(1, 2, 1));
+    let forgotten = cluster.commit(transfer(1, 2, 10)).transfer;
+    cluster.write(&old);
+    forget(&mut cluster);
+    cut_off_from_archive(&mut cluster, [A, B, C]);
+    let recent = cluster.commit(transfer(1, 2, 100)).transfer;
+    pay_for(&mut cluster, seconds(10));
+    cluster.reboot([A, B, C]).assert_converges();
+
+    let began = cluster.world.now();
+    assert_eq!(outcome(&mut cluster, forgotten), Outcome::Accepted);
+    assert_eq!(outcome(&mut cluster, recent), Outcome::DuplicateId);
+    assert!(cluster.world.now() - began < millis(100));
+    cluster.assert_refused(replicas([A, B, C]), &Call::Write(old));
+    assert_eq!(cluster.balance(2), 121);
+    cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
+}
+
+#[test]
+fn without_an_archive_nothing_leaves_the_window_however_small_it_is() {
+    let setup = Setup {
+        buckets: 0,
+        ..with_window()
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let skipped = cluster.request(transfer(1, 2, 1));
+    let paid = cluster.commit(transfer(1, 2, 10)).transfer;
+    pay_for(&mut cluster, seconds(10));
+
+    assert_eq!(horizon(&cluster, A), Position(0));
+    assert_eq!(outcome(&mut cluster, paid), Outcome::DuplicateId);
+    assert_eq!(*cluster.write(&skipped).outcomes, [Outcome::Accepted]);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn replicas_formatted_with_different_windows_agree_and_never_narrow_it() {
+    let windows =
+        [(2, 20), (1, 0), (4, 20)].map(|(seconds, entries)| IdWindow { seconds, entries });
+    let mut cluster = Cluster::formatted(with_window());
+    for replica in [A, B, C] {
+        cluster.world.setup.id_window = Some(windows[usize::from(replica)]);
+        cluster.format([replica]);
+    }
+    cluster.start([A, B, C]).settle().run_for(seconds(1));
+    let first = cluster.status(A).id_window.policy;
+    assert_eq!(first, windows[usize::from(cluster.primary())]);
+    cluster.commit_all([1, 2, 3].map(|id| Operation::Account(mendlog_sim::account(id))));
+
+    let mut widest = first;
+    for _ in 0..4 {
+        let primary = cluster.primary();
+        cluster.stop([primary]).settle().start([primary]).settle();
+        pay_for(&mut cluster, seconds(3));
+        let logged = cluster.assert_converges().status(A).id_window.policy;
+        assert!(logged.seconds >= widest.seconds && logged.entries >= widest.entries);
+        widest = logged;
+    }
+    assert_eq!(widest, windows[2]);
+    assert!(horizon(&cluster, B) > Position(0));
+    assert!(cluster.has_event(|event| matches!(event, Event::IdWindowDiffers { .. })));
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn forgotten_runs_and_merged_client_tables_leave_the_disk() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let count = |cluster: &Cluster, kind| {
+        let is_of_kind =
+            |file: &&FileName| matches!(file, FileName::Table(name) if name.kind == kind);
+        cluster.files(B).iter().filter(is_of_kind).count()
+    };
+    let mut most = [(0, 0); 2];
+    for half in &mut most {
+        for _ in 0..30 {
+            pay_for(&mut cluster, seconds(1));
+            half.0 = count(&cluster, TableKind::Run).max(half.0);
+            half.1 = count(&cluster, TableKind::Clients).max(half.1);
+        }
+    }
+    assert!(cluster.status(B).id_window.horizon.epochs > 50);
+    assert!(
+        most[1].0 <= most[0].0 * 5 / 4 && most[1].1 <= most[0].1 + 4,
+        "{most:?}"
+    );
+}
+
+#[test]
+fn a_client_that_has_left_memory_carries_on_where_it_stopped() {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let of_idle_client = |cluster: &mut Cluster, number| {
+        let request = cluster.request(transfer(1, 2, 1));
+        let id = RequestId {
+            client: mendlog_ledger::ClientId(77),
+            number,
+            ..request.id()
+        };
+        Request::new(id, &request.operations().collect::<Vec<_>>()).unwrap()
+    };
+    let first = of_idle_client(&mut cluster, 1);
+    let receipt = cluster.write(&first);
+    forget(&mut cluster);
+
+    let second = of_idle_client(&mut cluster, 2);
+    assert_eq!(*cluster.write(&second).outcomes, [Outcome::Accepted]);
+    assert_eq!(cluster.write(&first), receipt);
+    assert_eq!(cluster.balance(2), 2);
+    cluster.assert_guarantees_hold();
+}
+
+/// The cluster's time is then the earliest that it could be, which may be hours behind.
+#[test]
+fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6));
+    cluster
+        .stop([E, F])
+        .jump_clock([A, B], 3 * 3600)
+        .run_for(seconds(5));
+    let mut payment = dated_now(&cluster, transfer(1, 2, 1));
+    payment.created_at = payment.created_at.map(|date| date + seconds(3 * 3600));
+    let request = cluster.request(payment);
+    cluster.assert_refused(replicas([A]), &Call::Write(request.clone()));
+
+    cluster.jump_clock([C, D], 3 * 3600).run_for(seconds(5));
+    assert_eq!(*cluster.write(&request).outcomes, [Outcome::Accepted]);
+}

@@ -1,0 +1,115 @@
+// The ID window, as the comments in ledger.proto give it. Epochs cannot be seen from outside, so the model follows
+// the log's MoveHorizon entries, and checks that each one keeps what was promised.
+
+package main
+
+import (
+	"sort"
+	"time"
+
+	"blackbox/api"
+)
+
+const (
+	tooOld        = api.Outcome_OUTCOME_TOO_OLD
+	furthestAhead = uint64(time.Hour) // that a transfer may be dated
+)
+
+// A ClientKey is a client ID together with its sender.
+type ClientKey struct {
+	sender uint32
+	client ID
+}
+
+// A pastRequest is what matters about a request once it leaves the window.
+type pastRequest struct {
+	position, number uint64
+	client           ClientKey
+	latest           uint64 // its time, or the latest date of a transfer in it that was judged
+}
+
+// A stamp is the first position that has some time.
+type stamp struct{ position, time uint64 }
+
+// A Window is the expected state of the ID window.
+type Window struct {
+	policy         *api.SetIdWindow
+	horizon        *api.MoveHorizon
+	archivedEpochs uint32
+	requests       []pastRequest        // those in the window, in order
+	floors         map[ClientKey]uint64 // each client's highest number before the horizon
+	stamps         []stamp
+}
+
+func NewWindow() *Window {
+	return &Window{
+		policy: &api.SetIdWindow{Seconds: 24 * 3600, Entries: 4_000_000_000}, horizon: &api.MoveHorizon{},
+		floors: map[ClientKey]uint64{},
+	}
+}
+
+// isClusterControl reports whether an entry is a control that the cluster wrote by itself.
+func isClusterControl(entry *api.Entry) bool {
+	return entry.ClientId == "" && entry.GetControl() != nil
+}
+
+// Follow applies a control that the cluster wrote, and reports whether it was allowed to.
+func (w *Window) Follow(entry *api.Entry) bool {
+	switch control := entry.GetControl(); {
+	case control.GetArchived() != nil:
+		w.archivedEpochs = max(w.archivedEpochs, control.GetArchived().Epochs)
+		return entry.Outcome == accepted
+	case control.GetSetIdWindow() != nil:
+		old := w.policy
+		w.policy = control.GetSetIdWindow()
+		widens := w.policy.Seconds >= old.Seconds && w.policy.Entries >= old.Entries
+		return entry.Outcome == accepted && (widens || entry.Position == 1)
+	case control.GetMoveHorizon() != nil:
+		return entry.Outcome != accepted || w.move(control.GetMoveHorizon(), entry)
+	}
+	return false
+}
+
+func (w *Window) move(to *api.MoveHorizon, entry *api.Entry) bool {
+	isRight := to.Position > w.horizon.Position && to.Time >= w.horizon.Time && to.Epochs <= w.archivedEpochs &&
+		to.Position+w.policy.Entries < entry.Position && to.Time+uint64(w.policy.Seconds)*uint64(time.Second) <= entry.Time
+	for ; len(w.requests) > 0 && w.requests[0].position <= to.Position; w.requests = w.requests[1:] {
+		request := w.requests[0]
+		w.floors[request.client] = max(w.floors[request.client], request.number)
+		// Otherwise a dated transfer could be sent again, and be neither a duplicate nor too old.
+		isRight = isRight && request.latest <= to.Time
+	}
+	w.horizon = to
+	return isRight
+}
+
+// Note adds a request that ran.
+func (w *Window) Note(entries []*api.Entry) {
+	first := entries[0]
+	request := pastRequest{first.Position, first.RequestNumber, ClientKey{first.SenderBank, idOf(first.ClientId)}, first.Time}
+	for _, entry := range entries {
+		if entry.Outcome != duplicate && entry.Outcome != tooOld {
+			request.latest = max(request.latest, entry.GetTransfer().GetCreatedAt())
+		}
+	}
+	w.requests = append(w.requests, request)
+	if len(w.stamps) == 0 || w.stamps[len(w.stamps)-1].time != first.Time {
+		w.stamps = append(w.stamps, stamp{first.Position, first.Time})
+	}
+}
+
+// TimeOf returns the time of an entry in a request that has been noted.
+func (w *Window) TimeOf(position uint64) uint64 {
+	return w.stamps[sort.Search(len(w.stamps), func(i int) bool { return w.stamps[i].position > position })-1].time
+}
+
+// HasLapsed reports whether a client had come at least as far as this number before the horizon.
+func (w *Window) HasLapsed(sender uint32, name Name) bool {
+	return name.Number <= w.floors[ClientKey{sender, idOf(name.Client)}]
+}
+
+// IsTooOld reports whether a transfer must be refused for its date.
+func (w *Window) IsTooOld(entry *api.Entry) bool {
+	date := entry.GetTransfer().GetCreatedAt()
+	return date != 0 && (date <= w.horizon.Time || date > entry.Time+furthestAhead)
+}
