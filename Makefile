@@ -15,7 +15,7 @@ build:
 	cargo build --release --locked
 
 # The quickest checks come first.
-test: fmt patches imports imports proto alerts clippy rust python console
+test: fmt patches imports proto alerts clippy rust python console
 
 # Runs every case of the PAR paper's experiments. See docs/design/testing.md.
 evaluation:
