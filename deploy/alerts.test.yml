@@ -120,7 +120,7 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 8m
         exp_samples:
-          - {labels: '{alertname="MendlogDamageNotMended"}', value: 1}
+          - {labels: '{alertname="MendlogDamageNotRepaired"}', value: 1}
           - {labels: '{alertname="MendlogEntryLost"}', value: 1}
 
   - name: A disk that keeps going bad, although each block is repaired

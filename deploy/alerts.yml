@@ -74,7 +74,7 @@ groups:
           summary: "Replica {{ $labels.replica }} is missing part of its history, and is not fetching it."
           runbook: docs/operations.md#a-replaced-disk
 
-      - alert: MendlogDamageNotMended
+      - alert: MendlogDamageNotRepaired
         expr: mendlog_damaged_blocks > 0
         for: 5m
         labels: {severity: page}

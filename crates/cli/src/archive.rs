@@ -1,6 +1,6 @@
-//! What the commands that use the archive have in common: the `--archive` flag, the check that a
-//! replica makes of its stores when it starts, and the retries, threads, progress and errors of
-//! `restore` and `archive verify`.
+//! Code shared by the commands that use the archive: the `--archive` flag, a starting replica's
+//! check of its stores, and the retries, threads, progress display and error advice of `restore`
+//! and `archive verify`.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,8 +22,8 @@ use tokio::task::spawn_blocking;
 use crate::error::{Error, Exit, Result};
 use crate::output;
 
-/// The waits between a command's tries at a store that cannot be reached. They outlast a blip, and
-/// keep nobody waiting long to hear of a wrong URL.
+/// The delays between a command's attempts to reach a store. They outlast a brief outage, and still
+/// report a wrong URL quickly.
 const RETRY_PAUSES: [Duration; 3] = [
     Duration::from_millis(100),
     Duration::from_millis(500),
@@ -33,7 +33,7 @@ const RETRY_PAUSES: [Duration; 3] = [
 /// How often progress is printed if standard error is not a terminal.
 const PROGRESS_LINE_PERIOD: Duration = Duration::from_secs(10);
 
-/// How often a starting replica is asked whether it knows its ledger yet.
+/// How often a starting replica is asked whether it knows its ledger ID yet.
 const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(50);
 
 /// The stores of the archive. The URLs are parsed here and not by clap, which would quote a
@@ -53,7 +53,7 @@ pub struct ArchiveFlags {
 }
 
 impl ArchiveFlags {
-    /// The URLs that were given, of which there may be none.
+    /// Parses the URLs that were given. There may be none.
     pub fn urls(&self) -> Result<Vec<ArchiveUrl>> {
         let mut urls: Vec<ArchiveUrl> = Vec::new();
         for text in self.archive.iter().filter(|text| !text.is_empty()) {
@@ -79,7 +79,7 @@ impl ArchiveFlags {
         Ok(urls)
     }
 
-    /// Prepares to use the stores, without calling them.
+    /// Creates a client for each store, without contacting it.
     pub fn open(&self, if_absent: IfAbsent) -> Result<Vec<Arc<dyn Bucket>>> {
         let open = |url: &ArchiveUrl| {
             url.open(if_absent)
@@ -88,13 +88,14 @@ impl ArchiveFlags {
         self.urls()?.iter().map(open).collect()
     }
 
-    /// Prepares to use stores that must exist, for a command that has nothing to do without them.
-    pub fn open_patiently(&self) -> Result<Vec<Arc<dyn Bucket>>> {
-        let patient = |bucket| Arc::new(Patient(bucket)) as Arc<dyn Bucket>;
+    /// Like [`Self::open`], for commands that cannot work without the stores: each must exist, and
+    /// failed calls are retried.
+    pub fn open_with_retries(&self) -> Result<Vec<Arc<dyn Bucket>>> {
+        let retrying = |bucket| Arc::new(Retrying(bucket)) as Arc<dyn Bucket>;
         Ok(self
             .open(IfAbsent::Fail)?
             .into_iter()
-            .map(patient)
+            .map(retrying)
             .collect())
     }
 }
@@ -105,11 +106,12 @@ fn usage(message: String) -> Error {
         .exit(Exit::Usage)
 }
 
-/// Ends only if a store's first answer shows that it belongs to another ledger.
+/// Completes with an error if a store's first answer shows that it belongs to another ledger.
+/// Otherwise it never completes.
 ///
-/// It runs beside the replica, so a store that is slow or down delays nothing. The replica never
-/// writes to such a store in any case: this only turns a line in the status into an error that the
-/// operator cannot miss. A store that turns out to be wrong later does not stop a running replica.
+/// It runs alongside the replica, so a slow or unreachable store delays nothing. The replica never
+/// writes to such a store anyway: this only turns a line in its status into an error that the
+/// operator cannot miss. A store that is found to be wrong later does not stop a running replica.
 pub async fn find_foreign_store(buckets: &[Arc<dyn Bucket>], replica: Handle) -> Error {
     let read = |bucket: &Arc<dyn Bucket>| {
         let bucket = bucket.clone();
@@ -145,7 +147,7 @@ pub async fn find_foreign_store(buckets: &[Arc<dyn Bucket>], replica: Handle) ->
     std::future::pending().await
 }
 
-/// Says what to do about a restore or a check that failed.
+/// Adds advice to an error from a restore or an archive check.
 pub fn explain(error: RestoreError) -> Error {
     let failure = Error::new(&error);
     match error {
@@ -179,11 +181,11 @@ pub fn explain(error: RestoreError) -> Error {
     }
 }
 
-/// A store that is tried several times, so that one dropped connection does not end a long command.
-/// Its errors name it.
-struct Patient(Arc<dyn Bucket>);
+/// A store whose calls are retried, so that one dropped connection does not end a long command. Its
+/// errors include the store's name.
+struct Retrying(Arc<dyn Bucket>);
 
-impl Patient {
+impl Retrying {
     fn retry<T>(&self, call: impl Fn() -> Result<T, BucketError>) -> Result<T, BucketError> {
         let mut pauses = RETRY_PAUSES.into_iter();
         loop {
@@ -203,7 +205,7 @@ impl Patient {
     }
 }
 
-impl Bucket for Patient {
+impl Bucket for Retrying {
     fn name(&self) -> &str {
         self.0.name()
     }
@@ -226,10 +228,10 @@ impl Bucket for Patient {
 }
 
 /// Runs a restore's tasks on threads, and shows its progress on standard error: as a bar on a
-/// terminal, and otherwise as a line now and then.
+/// terminal, and otherwise as a periodic line.
 #[derive(Default)]
 pub struct Progress {
-    /// The stage, its bar, and when a line was last printed for it.
+    /// The current stage, its bar, and when a line was last printed for it.
     shown: Mutex<Option<(Stage, ProgressBar, Instant)>>,
 }
 

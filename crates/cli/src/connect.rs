@@ -1,4 +1,4 @@
-//! The flags by which every command finds a cluster and says who it is.
+//! The flags that every client command uses to find a cluster and to authenticate.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -7,10 +7,11 @@ use mendlog_client::{Client, Options, Replica, Tls};
 
 use crate::error::Result;
 
-/// Where `mendlog dev` listens.
+/// The client addresses of a default `mendlog dev` cluster.
 const DEV_ADDRESSES: &str =
     "127.0.0.1:7400,127.0.0.1:7401,127.0.0.1:7402,127.0.0.1:7403,127.0.0.1:7404,127.0.0.1:7405";
 
+/// How to connect to a cluster.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Cluster {
@@ -54,6 +55,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// The client options that the flags give.
     pub fn options(&self) -> Result<Options> {
         let tls = match (&self.tls_ca, &self.tls_cert, &self.tls_key) {
             (Some(ca), Some(cert), Some(key)) => Some(Tls::from_files(ca, cert, key)?),
@@ -66,8 +68,8 @@ impl Cluster {
         })
     }
 
-    /// [`options`](Self::options), with another holder's certificate: `holder` with `.pem` and
-    /// `.key` added.
+    /// Like [`options`](Self::options), with the certificate and key in `holder` plus `.pem` and
+    /// `.key`.
     pub fn options_as(&self, holder: &Path) -> Result<Options> {
         let tls = |ca| {
             Tls::from_files(
@@ -88,7 +90,7 @@ impl Cluster {
         Ok(Client::new(&self.addresses, self.options()?)?)
     }
 
-    /// Each replica by itself, in the order given.
+    /// A client of each single replica, in the order given.
     pub fn replicas(&self) -> Result<Vec<Replica>> {
         let options = self.options()?;
         self.addresses

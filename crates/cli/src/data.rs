@@ -1,5 +1,5 @@
-//! What the commands that touch a data directory have in common: its flags, and what to say when it
-//! is wrong.
+//! Code shared by the commands that open a data directory: their flags, and the advice for a
+//! directory that cannot be used.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -13,7 +13,7 @@ use mendlog_store::{FORMAT_VERSION, Geometry};
 
 use crate::error::{Error, Exit, Result};
 
-/// One replica of one cluster.
+/// The flags that identify one replica of one cluster, and its data directory.
 #[derive(clap::Args)]
 pub struct Member {
     /// The replica's data directory
@@ -48,15 +48,15 @@ pub enum GeometryName {
 }
 
 impl GeometryName {
-    /// What `MENDLOG_GEOMETRY` says, for commands that have no flag for it. `start` reports a bad
-    /// value.
+    /// The value of `MENDLOG_GEOMETRY`, for commands that have no flag for it. An invalid value
+    /// gives the default here, and `start` reports it.
     pub fn from_environment() -> Self {
-        let name = std::env::var("MENDLOG_GEOMETRY").ok();
+        let name = crate::settings::get("MENDLOG_GEOMETRY");
         name.and_then(|name| Self::from_str(&name, false).ok())
             .unwrap_or_default()
     }
 
-    /// The sizes that it stands for.
+    /// The sizes that this name stands for.
     pub fn sizes(self) -> Geometry {
         match self {
             Self::Standard => Geometry::STANDARD,
@@ -65,7 +65,7 @@ impl GeometryName {
         }
     }
 
-    /// What to pass to `--geometry` for these sizes, if anything gives them.
+    /// The `--geometry` value that gives these sizes, if there is one.
     pub fn flag_for(sizes: Geometry) -> Option<String> {
         let found = Self::value_variants()
             .iter()
@@ -74,7 +74,7 @@ impl GeometryName {
     }
 }
 
-/// Reads `--id-window`: a duration, and perhaps a comma and a count of entries.
+/// Parses `--id-window`: a duration, optionally followed by a comma and a count of entries.
 pub fn parse_id_window(text: &str) -> Result<IdWindow, &'static str> {
     const FORM: &str =
         "give whole seconds or more, and if you like a count of entries: 48h, or 30s,100000";
@@ -94,6 +94,7 @@ pub fn parse_id_window(text: &str) -> Result<IdWindow, &'static str> {
     })
 }
 
+/// Parses a cluster's name.
 pub fn cluster_name(name: &str) -> Result<String, String> {
     if (1..=Cluster::MAX_NAME).contains(&name.len()) && !name.contains(char::is_control) {
         Ok(name.into())
@@ -106,11 +107,13 @@ pub fn cluster_name(name: &str) -> Result<String, String> {
 }
 
 impl Member {
+    /// This replica's number.
     pub fn id(&self) -> ReplicaId {
         ReplicaId(self.replica)
     }
 
-    /// Its cluster, given the number of replicas and the flag that this came from.
+    /// The cluster's configuration, given its number of replicas. `flag` names the source of that
+    /// number in error messages.
     pub fn cluster(&self, replicas: usize, flag: &str) -> Result<Cluster> {
         if !(1..=usize::from(ReplicaId::LIMIT)).contains(&replicas) {
             let error = format!(
@@ -134,7 +137,7 @@ impl Member {
         })
     }
 
-    /// Makes it a founding member.
+    /// Formats the data directory, as an initial member of the new `cluster`.
     pub fn format(&self, cluster: &Cluster, id_window: Option<IdWindow>) -> Result {
         let disk = FileDisk::open(&self.data).map_err(|error| unusable(&self.data, error))?;
         if disk.has_recycled_files() {
@@ -144,7 +147,7 @@ impl Member {
             .map_err(|error| unreadable(&self.data, error))
     }
 
-    /// Explains why it cannot start as a member of `wanted`.
+    /// Explains why the directory cannot be opened as this member of the cluster `wanted`.
     pub fn explain(&self, wanted: &Cluster, error: OpenError) -> Error {
         let OpenError::Mismatch { cluster, replica } = error else {
             return unreadable(&self.data, error);
@@ -191,6 +194,7 @@ impl Member {
 const NO_UPGRADE: &str = "there is no upgrade between formats: run the older mendlog that wrote it. \
     If it was only a trial, delete the whole cluster's data and begin again";
 
+/// Adds advice to an error from opening the directory `data`.
 pub fn unusable(data: &Path, error: DirectoryError) -> Error {
     let failure = Error::new(format!("cannot use {}: {error}", data.display()));
     failure.help(match error {
@@ -210,9 +214,11 @@ pub fn unusable(data: &Path, error: DirectoryError) -> Error {
     })
 }
 
+/// Adds advice to an error from reading the superblock in `data`.
 pub fn unreadable(data: &Path, error: OpenError) -> Error {
     let mut failure = Error::new(format!("cannot use {}: {error}", data.display()));
-    // To `verify` and `inspect`, 1 would mean that there is damage, or that the entry is absent.
+    // Do not exit with 1, which for `verify` means damage and for `inspect` means that the entry is
+    // absent.
     if matches!(error, OpenError::Io(_)) {
         failure = failure.exit(Exit::Usage);
     }

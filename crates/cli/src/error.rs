@@ -1,4 +1,5 @@
-//! How a command fails: what happened, what to do next, and an exit code that a script can act on.
+//! The error type of all commands: what happened, what to do next, and an exit code that scripts
+//! can act on.
 
 use std::any::Any;
 use std::fmt::Display;
@@ -9,7 +10,7 @@ use crate::hints;
 /// What a command returns.
 pub type Result<T = (), E = Error> = std::result::Result<T, E>;
 
-/// The table of [`Exit`], for `--help`.
+/// The descriptions of the [`Exit`] codes, for `--help`.
 pub const EXIT_CODES: &str = "\
 Exit codes:
   0  Done
@@ -20,7 +21,7 @@ Exit codes:
   5  No answer from the cluster; a write may or may not have run
   6  The ID was used for a different transfer, or is too old to check; money may have moved under it";
 
-/// Why a command failed, as scripts see it.
+/// The exit code of a failed command. [`EXIT_CODES`] describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exit {
     Failed = 1,
@@ -31,7 +32,7 @@ pub enum Exit {
     IdConflict = 6,
 }
 
-/// A failure, told to a person. Any `std::error::Error` becomes one through `?`.
+/// A failure with a message for a person. `?` converts any `std::error::Error` to one.
 #[derive(Debug)]
 pub struct Error {
     message: String,
@@ -40,7 +41,8 @@ pub struct Error {
 }
 
 impl Error {
-    /// Says what happened. The exit code is [`Exit::Failed`] unless [`Error::exit`] gives another.
+    /// An error with this message. The exit code is [`Exit::Failed`] unless [`Error::exit`] changes
+    /// it.
     pub fn new(message: impl Display) -> Self {
         Self {
             message: message.to_string(),
@@ -49,19 +51,19 @@ impl Error {
         }
     }
 
-    /// Adds a line on what to do next.
+    /// Adds a line of advice.
     pub fn help(mut self, help: impl Display) -> Self {
         self.help.push(help.to_string());
         self
     }
 
-    /// Adds a line on what to do, if a library has said something that we know the likely cause of.
+    /// Adds a line of advice if `said`, an error message from a library, has a known likely cause.
     pub fn hint(mut self, said: &str) -> Self {
         self.help.extend(hints::for_message(said).map(String::from));
         self
     }
 
-    /// Says what was being done.
+    /// Prefixes the message with what was being done.
     pub fn during(self, doing: impl Display) -> Self {
         Self {
             message: format!("{doing}: {}", self.message),
@@ -69,12 +71,14 @@ impl Error {
         }
     }
 
+    /// Sets the exit code.
     pub fn exit(mut self, exit: Exit) -> Self {
         self.exit = exit;
         self
     }
 
-    /// Fails if any of the things asked for, each a `what`, is `missing`.
+    /// Fails with [`Exit::NotFound`] if `missing` has any IDs. `what` names their kind, such as
+    /// "account".
     pub fn if_any_missing(what: &str, missing: impl Iterator<Item = impl Display>) -> Result {
         let missing: Vec<_> = missing.map(|id| id.to_string()).collect();
         if missing.is_empty() {
@@ -101,7 +105,7 @@ impl Error {
         }
     }
 
-    /// Prints the error to standard error.
+    /// Prints the error to standard error, and returns its exit code.
     pub fn report(self) -> ExitCode {
         eprintln!("error: {}", self.message);
         for help in &self.help {
@@ -116,12 +120,13 @@ impl<E: std::error::Error + 'static> From<E> for Error {
         let mut message = error.to_string();
         for cause in std::iter::successors(error.source(), |cause| cause.source()) {
             let cause = cause.to_string();
-            // Some errors quote their cause, and some leave it to us.
+            // Append the cause only if the message does not include it already, as some do.
             if !message.contains(&cause) {
                 message = format!("{message}: {cause}");
             }
         }
-        // So that a bare `?` on a call to the cluster gives the right exit code.
+        // Recognize the client's errors, so that a bare `?` on a call to the cluster gives the
+        // right exit code and advice.
         match (&error as &dyn Any).downcast_ref() {
             Some(cause) => Self::new(message).explain(cause),
             None => Self::new(message),
@@ -129,9 +134,9 @@ impl<E: std::error::Error + 'static> From<E> for Error {
     }
 }
 
-/// Says what was being done when something failed:
-/// `fs::read(path).context("cannot read the key")?`.
+/// Adds what was being done to an error: `fs::read(path).context("cannot read the key")?`.
 pub trait Context<T> {
+    /// Prefixes the error's message with `doing`.
     fn context(self, doing: impl Display) -> Result<T>;
 }
 

@@ -1,9 +1,8 @@
-//! Plain words for what the TLS and HTTP/2 libraries say when a connection is set up wrongly.
+//! Advice for the errors that the TLS and HTTP/2 libraries give when a connection is misconfigured.
 //!
-//! By the time that such an error has come through a client's retries, only its text is left to go
-//! by.
+//! These are matched by their text, because that is all that survives the client's retries.
 
-/// What a library says, and what to do about it.
+/// Fragments of library messages, and the advice for each.
 const HINTS: [(&[&str], &str); 5] = [
     (
         &["frame with invalid size"],
@@ -27,6 +26,7 @@ const HINTS: [(&[&str], &str); 5] = [
     ),
 ];
 
+/// The advice for a library's error message, if there is any.
 pub fn for_message(message: &str) -> Option<&'static str> {
     let (_, hint) = HINTS
         .iter()

@@ -1,4 +1,4 @@
-//! A whole cluster on this machine, as child processes, for `dev` and `demo`.
+//! Runs a whole cluster on this machine as child processes, for `dev` and `demo`.
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
@@ -16,17 +16,23 @@ use tokio::process::{Child, Command};
 use crate::data::{GeometryName, Member};
 use crate::error::{Context, Error, Result};
 
-const PATIENCE: Duration = Duration::from_secs(60);
-const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// How long the cluster has to become healthy, or its archive to catch up.
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often the replicas' status is polled meanwhile.
+const POLL_PERIOD: Duration = Duration::from_millis(20);
 
-/// Where one replica listens.
+/// The three addresses on which one replica listens.
 #[derive(Clone, Copy)]
 pub struct Ports {
+    /// The address for clients.
     pub clients: SocketAddr,
+    /// The address for peers.
     pub peers: SocketAddr,
+    /// The address for metrics and the console.
     pub http: SocketAddr,
 }
 
+/// The replicas of a local cluster, each of which may be running or stopped.
 pub struct LocalCluster {
     name: &'static str,
     root: PathBuf,
@@ -38,6 +44,8 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
+    /// A cluster under the directory `root`, with one replica for each item of `ports`. Nothing is
+    /// started.
     pub fn new(name: &'static str, root: PathBuf, ports: Vec<Ports>) -> Result<Self> {
         let replica = |ports: &Ports| Replica::new(&ports.clients.to_string(), &Options::default());
         let replicas = ports.iter().map(replica).collect::<Result<_, _>>()?;
@@ -51,10 +59,12 @@ impl LocalCluster {
         })
     }
 
+    /// A client of each single replica.
     pub fn replicas(&self) -> &[Replica] {
         &self.replicas
     }
 
+    /// A client of the whole cluster.
     pub fn client(&self) -> Result<Client> {
         Ok(Client::new(
             self.replicas.iter().map(Replica::address),
@@ -62,29 +72,34 @@ impl LocalCluster {
         )?)
     }
 
+    /// The URL of a replica's console.
     pub fn console(&self, replica: usize) -> String {
         format!("http://{}/", self.ports[replica].http)
     }
 
+    /// A replica's data directory.
     pub fn data(&self, replica: usize) -> PathBuf {
         self.root.join(format!("replica-{replica}"))
     }
 
-    /// Has the replicas archive to a directory beside their own.
+    /// Makes the replicas archive to a directory next to their data directories.
     pub fn archive_locally(&mut self) -> Result {
         let directory = std::path::absolute(self.root.join("archive"))?;
         self.archive = vec![ArchiveUrl::spell_directory(&directory)];
         Ok(())
     }
 
+    /// The file that receives a replica's log output.
     pub fn log(&self, replica: usize) -> PathBuf {
         self.data(replica).with_extension("log")
     }
 
+    /// A replica's process ID, if it is running.
     pub fn process(&self, replica: usize) -> Option<u32> {
         self.children[replica].as_ref()?.id()
     }
 
+    /// Formats every replica's data directory.
     pub fn format(&self) -> Result {
         (0..self.ports.len()).try_for_each(|replica| {
             let member = Member {
@@ -97,11 +112,13 @@ impl LocalCluster {
         })
     }
 
+    /// Starts every replica, and waits until the cluster is healthy.
     pub async fn start_all(&mut self) -> Result {
         (0..self.ports.len()).try_for_each(|replica| self.start(replica))?;
         self.settle().await.map(drop)
     }
 
+    /// Starts one replica's process.
     pub fn start(&mut self, replica: usize) -> Result {
         let log = File::options()
             .create(true)
@@ -135,7 +152,8 @@ impl LocalCluster {
             &self.ports[replica].http.to_string(),
         ]);
         command.args(self.archive.iter().flat_map(|url| ["--archive", url]));
-        // These may be set for some real cluster.
+        command.envs(crate::settings::from_file());
+        // Clear the settings that may be meant for a real cluster.
         for name in [
             "CONFIG",
             "ARCHIVE",
@@ -146,7 +164,7 @@ impl LocalCluster {
         ] {
             command.env_remove(format!("MENDLOG_{name}"));
         }
-        // In a group of its own, it does not hear the Ctrl-C that is meant for us.
+        // Use a separate process group, so that a Ctrl-C in the terminal reaches only this process.
         command
             .stdin(Stdio::null())
             .stdout(Stdio::null())
@@ -160,25 +178,25 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits until the archive has all that is committed now, and gives the position that it has.
+    /// Waits until the archive has everything that is committed now. Returns the archived position.
     pub async fn until_archived(&mut self) -> Result<u64> {
         let committed = self.settle().await?.commit_position;
         let began = Instant::now();
-        while began.elapsed() < PATIENCE {
+        while began.elapsed() < SETTLE_TIMEOUT {
             let uploaded = self.settle().await?.archive.uploaded_position;
             if uploaded >= committed {
                 return Ok(uploaded);
             }
         }
         Err(Error::new(format!(
-            "the archive did not catch up within {PATIENCE:?}"
+            "the archive did not catch up within {SETTLE_TIMEOUT:?}"
         )))
     }
 
-    /// Runs `mendlog restore`, to make every replica's directory anew.
+    /// Runs `mendlog restore` to recreate every replica's data directory.
     pub async fn restore(&self) -> Result {
         let mut command = Command::new(std::env::current_exe()?);
-        // These may be set for some real cluster.
+        // Clear the settings that may be meant for a real cluster.
         for (name, _) in
             std::env::vars_os().filter(|it| it.0.to_string_lossy().starts_with("MENDLOG_"))
         {
@@ -206,7 +224,7 @@ impl LocalCluster {
         )))
     }
 
-    /// SIGKILL.
+    /// Kills a replica with SIGKILL.
     pub async fn kill(&mut self, replica: usize) -> Result {
         if let Some(mut child) = self.children[replica].take() {
             child.kill().await?;
@@ -214,12 +232,14 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Stops every replica with SIGTERM.
     pub async fn stop_all(&mut self) {
         let stop = async |mut child: Child| {
             if let Some(process) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
                 kill_process(process, Signal::TERM).ok();
             }
-            // One that somebody has frozen is killed as it is dropped.
+            // A replica that does not exit in time, such as a frozen one, is killed when `child` is
+            // dropped.
             tokio::time::timeout(Duration::from_secs(5), child.wait())
                 .await
                 .ok();
@@ -227,7 +247,7 @@ impl LocalCluster {
         join_all(self.children.iter_mut().filter_map(Option::take).map(stop)).await;
     }
 
-    /// Waits for a replica to end by no doing of ours, and says which.
+    /// Waits until a replica exits without having been stopped from here, and returns its number.
     pub async fn next_exit(&mut self) -> usize {
         let exits = self.children.iter_mut().map(|child| {
             Box::pin(async move {
@@ -242,17 +262,18 @@ impl LocalCluster {
         replica
     }
 
-    /// Waits until all that are running are whole and follow one primary, and gives that one's
-    /// status.
+    /// Waits until all running replicas are undamaged, caught up and in one view. Returns the
+    /// primary's status.
     pub async fn settle(&mut self) -> Result<GetStatusResponse> {
         let began = Instant::now();
-        while began.elapsed() < PATIENCE {
+        while began.elapsed() < SETTLE_TIMEOUT {
             let primary = self.settled().await;
-            // Even if it is, the answers may have come from whoever has taken our ports.
-            if let Ok(replica) = tokio::time::timeout(LOOK_EVERY, self.next_exit()).await {
-                return Err(self.last_words(replica));
+            // Watch for an exit even if the cluster looks healthy. If a replica could not bind its
+            // ports, the answers came from another process.
+            if let Ok(replica) = tokio::time::timeout(POLL_PERIOD, self.next_exit()).await {
+                return Err(self.exit_error(replica));
             }
-            if let Some(primary) = primary.filter(|_| began.elapsed() > 5 * LOOK_EVERY) {
+            if let Some(primary) = primary.filter(|_| began.elapsed() > 5 * POLL_PERIOD) {
                 return Ok(primary);
             }
         }
@@ -266,7 +287,7 @@ impl LocalCluster {
             .map(|trouble| format!(": {trouble}"))
             .unwrap_or_default();
         Err(Error::new(format!(
-            "the cluster did not settle within {PATIENCE:?}{why}"
+            "the cluster did not settle within {SETTLE_TIMEOUT:?}{why}"
         ))
         .help(format!("the replicas' logs are in {}", self.root.display())))
     }
@@ -290,8 +311,8 @@ impl LocalCluster {
         statuses.iter().all(whole).then(|| primary.clone())
     }
 
-    /// Why a replica has stopped, from the end of its log.
-    fn last_words(&self, replica: usize) -> Error {
+    /// The error with which a replica stopped, taken from the end of its log.
+    fn exit_error(&self, replica: usize) -> Error {
         let log = fs::read_to_string(self.log(replica)).unwrap_or_default();
         let error = log
             .lines()

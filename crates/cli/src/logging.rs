@@ -1,4 +1,4 @@
-//! A running replica's log, on standard error.
+//! Sets up a running replica's log output, which goes to standard error.
 
 use std::io::{IsTerminal, stderr};
 
@@ -6,13 +6,15 @@ use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
-/// If nobody reads the log, lines beyond these are dropped. Payments do not wait for a pipe.
+/// The most log lines that are buffered. If nobody reads the log, further lines are dropped, so
+/// that payments never wait for a pipe.
 const BUFFERED_LINES: usize = 1024;
 
+/// The flags for log output.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logging")]
 pub struct Logging {
-    /// The least that is worth a line: error, warn, info or debug
+    /// The lowest level that is logged: error, warn, info or debug
     #[arg(
         long,
         value_name = "LEVEL",
@@ -37,7 +39,7 @@ enum Style {
 }
 
 impl Logging {
-    /// Dropping the guard writes out the last lines.
+    /// Starts logging. Dropping the returned guard flushes the last lines.
     pub fn start(&self) -> WorkerGuard {
         let (writer, guard) = NonBlockingBuilder::default()
             .buffered_lines_limit(BUFFERED_LINES)
@@ -50,7 +52,8 @@ impl Logging {
             Style::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
             Style::Json => lines.json().flatten_event(true).boxed(),
         };
-        // Libraries warn of each client that misbehaves, which would let anyone fill the log.
+        // Log only errors from libraries. They warn about each misbehaving client, which would let
+        // anyone fill the log.
         let filter = Targets::new()
             .with_target("mendlog", self.log_level)
             .with_default(LevelFilter::ERROR);

@@ -1,8 +1,9 @@
-//! The `mendlog` binary: it runs replicas, looks after their disks, and makes everyday payments.
+//! The `mendlog` binary: it runs replicas, maintains their disks, and is a command-line client of
+//! the ledger.
 //!
-//! Each command is a file under [`commands`], with an `Args` for its flags and a `run` that returns
-//! [`error::Result`]. This file only parses the command line and turns the result into an exit
-//! code.
+//! Each command is a module under [`commands`], with an `Args` for its flags and a `run` that
+//! returns [`error::Result`]. This file only parses the command line, and turns the result into an
+//! exit code.
 
 mod archive;
 mod commands;
@@ -33,16 +34,15 @@ struct Cli {
 
 fn main() -> ExitCode {
     abort_on_panic();
-    // SAFETY: no other thread has been started yet.
-    let cli = unsafe { settings::parse::<Cli>() };
+    let cli = settings::parse::<Cli>();
     match cli.and_then(|cli| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }
 }
 
-/// A failed assertion is a bug of ours. Ending the process is safe; limping on with a thread gone
-/// is not.
+/// Makes a panic on any thread abort the process. A replica is designed to survive a crash, but not
+/// to run with one thread missing.
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {

@@ -1,8 +1,8 @@
-//! Writes that can be run again, by a new process, without happening twice.
+//! Idempotent writes: a command that is run again, in a new process, does not write anything twice.
 //!
-//! For transfers, the client does this itself ([`Client::resubmit`]). An account is the same as one
-//! that is already open if it has the same attributes. This module gives the commands one way to
-//! write both.
+//! For transfers the client does this itself ([`Client::resubmit`]). An account counts as already
+//! written if one with the same number and attributes exists. This module gives the commands one
+//! interface for both.
 
 use std::collections::HashMap;
 use std::hash::Hash;
@@ -10,16 +10,19 @@ use std::hash::Hash;
 use mendlog_client::{Account, AccountId, Client, Outcome, Receipt, Result, Transfer, Uuid};
 use serde::Serialize;
 
-/// What became of an item, in this run or an earlier one.
+/// The result of writing an item, in this run or an earlier one.
 #[derive(Clone, Copy, Serialize)]
-pub struct Verdict {
+pub struct WriteResult {
+    /// Whether the item was accepted, and if not, why.
     pub outcome: Outcome,
-    /// The ledger does not say where an account that was opened earlier is in the log.
+    /// The item's log position. `None` for an account that was opened earlier, whose position the
+    /// ledger does not report.
     pub position: Option<u64>,
+    /// Whether an earlier run wrote the item.
     pub earlier: bool,
 }
 
-impl From<Receipt> for Verdict {
+impl From<Receipt> for WriteResult {
     fn from(receipt: Receipt) -> Self {
         Self {
             outcome: receipt.outcome,
@@ -29,16 +32,20 @@ impl From<Receipt> for Verdict {
     }
 }
 
-/// An account or a transfer.
+/// Something that can be written idempotently: an account or a transfer.
 pub trait Item: Sized {
+    /// The type of the item's ID.
     type Id: Copy + Eq + Hash + std::fmt::Display;
-    /// Whether an earlier item that owns an ID may have moved money.
+    /// Whether a different item that already has this ID may have moved money.
     const MOVES_MONEY: bool;
 
+    /// The item's ID.
     fn id(&self) -> Self::Id;
+    /// Whether the item is chained to the next one.
     fn is_linked(&self) -> bool;
-    /// Writes those of 1 to 10,000 items that have not been written, and gives the verdict on each.
-    async fn write(client: &Client, items: &[Self]) -> Result<Vec<Verdict>>;
+    /// Writes those of 1 to 10,000 items that have not been written yet, and returns the result of
+    /// each.
+    async fn write(client: &Client, items: &[Self]) -> Result<Vec<WriteResult>>;
 }
 
 impl Item for Transfer {
@@ -53,12 +60,12 @@ impl Item for Transfer {
         self.linked
     }
 
-    async fn write(client: &Client, transfers: &[Self]) -> Result<Vec<Verdict>> {
+    async fn write(client: &Client, transfers: &[Self]) -> Result<Vec<WriteResult>> {
         Ok(client
             .resubmit(transfers)
             .await?
             .into_iter()
-            .map(Verdict::from)
+            .map(WriteResult::from)
             .collect())
     }
 }
@@ -75,47 +82,48 @@ impl Item for Account {
         false
     }
 
-    async fn write(client: &Client, accounts: &[Self]) -> Result<Vec<Verdict>> {
-        // Looking first keeps a second run from filling the log with refusals.
-        let mut verdicts = already_open(client, accounts).await?;
+    async fn write(client: &Client, accounts: &[Self]) -> Result<Vec<WriteResult>> {
+        // Look the accounts up first, so that a second run does not fill the log with refusals.
+        let mut results = already_open(client, accounts).await?;
         let new: Vec<usize> = (0..accounts.len())
-            .filter(|&index| verdicts[index].is_none())
+            .filter(|&index| results[index].is_none())
             .collect();
         if !new.is_empty() {
             let receipts = client
                 .create_accounts(new.iter().map(|&index| accounts[index].clone()).collect())
                 .await?;
-            // The last request of an interrupted run may have landed after we looked.
+            // Look again after a duplicate: the last request of an interrupted run may have
+            // committed since the first look-up.
             if receipts.outcomes.contains(&Outcome::DuplicateId) {
-                verdicts = already_open(client, accounts).await?;
+                results = already_open(client, accounts).await?;
             }
             for (index, receipt) in new.into_iter().zip(receipts.iter()) {
-                let earlier = verdicts[index].filter(|_| receipt.outcome == Outcome::DuplicateId);
-                verdicts[index] = Some(earlier.unwrap_or(receipt.into()));
+                let earlier = results[index].filter(|_| receipt.outcome == Outcome::DuplicateId);
+                results[index] = Some(earlier.unwrap_or(receipt.into()));
             }
         }
-        Ok(verdicts
+        Ok(results
             .into_iter()
-            .map(|verdict| verdict.expect("each account was found or sent"))
+            .map(|result| result.expect("each account was found or sent"))
             .collect())
     }
 }
 
-/// A verdict for each account that is open with the same attributes.
-async fn already_open(client: &Client, accounts: &[Account]) -> Result<Vec<Option<Verdict>>> {
+/// For each account, a result of "accepted earlier" if it exists with the same attributes.
+async fn already_open(client: &Client, accounts: &[Account]) -> Result<Vec<Option<WriteResult>>> {
     let ids: Vec<AccountId> = accounts.iter().map(|account| account.id).collect();
     let states = client.accounts(&ids).await?;
     let open: HashMap<_, _> = states
         .iter()
         .map(|state| (state.account.id, &state.account))
         .collect();
-    let verdict = Verdict {
+    let result = WriteResult {
         outcome: Outcome::Accepted,
         position: None,
         earlier: true,
     };
     Ok(accounts
         .iter()
-        .map(|account| (open.get(&account.id) == Some(&account)).then_some(verdict))
+        .map(|account| (open.get(&account.id) == Some(&account)).then_some(result))
         .collect())
 }

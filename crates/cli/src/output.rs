@@ -1,6 +1,6 @@
-//! What commands print: tables for people, and with `--json` one object to a line for scripts.
+//! Formats commands' output: tables for people, or with `--json` one object per line for scripts.
 //!
-//! Results go to standard output, and all else (progress, hints, errors) to standard error.
+//! Results go to standard output. Progress, advice and errors go to standard error.
 
 use std::fmt::Display;
 use std::io::{ErrorKind, Write};
@@ -13,9 +13,10 @@ use serde::Serialize;
 
 use crate::error::{Context, Result};
 
-/// What a shell reports for a program whose reader has left, as in `mendlog log | head`.
+/// The exit code that a shell reports for a program killed by SIGPIPE, as in `mendlog log | head`.
 const EXIT_BROKEN_PIPE: i32 = 141;
 
+/// The flag that chooses between text and JSON.
 #[derive(clap::Args, Clone, Copy)]
 #[command(next_help_heading = "Output")]
 pub struct Format {
@@ -25,7 +26,7 @@ pub struct Format {
 }
 
 impl Format {
-    /// Prints `values` as JSON, or else what `for_people` makes of them.
+    /// Prints `values` as JSON lines, or as the text that `for_people` returns.
     pub fn print<T: Serialize>(
         self,
         values: &[T],
@@ -44,12 +45,13 @@ impl Format {
         print(lines.join("\n"))
     }
 
+    /// Like [`Self::print`], for one value.
     pub fn print_one<T: Serialize>(self, value: &T, for_people: impl FnOnce() -> String) -> Result {
         self.print(&[value], |_| for_people())
     }
 }
 
-/// Prints a line. Unlike `println!`, it does not panic when nobody is reading.
+/// Prints a line. Unlike `println!`, this exits quietly instead of panicking if the pipe is closed.
 pub fn print(text: impl Display) -> Result {
     match std::io::stdout().write_all(format!("{text}\n").as_bytes()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => std::process::exit(EXIT_BROKEN_PIPE),
@@ -57,8 +59,7 @@ pub fn print(text: impl Display) -> Result {
     }
 }
 
-/// Lines up `rows` under `headings`. A heading that starts with `>` has its column set to the
-/// right.
+/// Formats a table. A heading that starts with `>` marks a right-aligned column.
 pub fn table<const N: usize>(
     headings: [&str; N],
     rows: impl IntoIterator<Item = [String; N]>,
@@ -77,7 +78,7 @@ pub fn table<const N: usize>(
     table.trim_fmt()
 }
 
-/// A bar on standard error, drawn only if that is a terminal, and gone when dropped.
+/// A progress bar on standard error. It is drawn only on a terminal, and is erased when dropped.
 pub fn progress(doing: &'static str, total: u64) -> ProgressBar {
     let style = ProgressStyle::with_template(
         "{prefix} {wide_bar} {human_pos}/{human_len}, {eta} left {msg}",
@@ -87,6 +88,7 @@ pub fn progress(doing: &'static str, total: u64) -> ProgressBar {
         .with_style(style.expect("the template is well formed"))
 }
 
+/// Formats accounts and their balances as a table.
 pub fn accounts(states: &[AccountState]) -> String {
     let rows = states.iter().map(|state| {
         let account = &state.account;
@@ -114,11 +116,12 @@ pub fn accounts(states: &[AccountState]) -> String {
     )
 }
 
+/// Formats nanoseconds since 1970 as an RFC 3339 time.
 pub fn time(nanoseconds: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_nanos(nanoseconds)).to_string()
 }
 
-/// A length of time, in the one unit that suits it.
+/// Formats a duration in the one unit that suits it.
 pub fn span(length: Duration) -> String {
     let units = [
         ("years", 365.0 * 86_400.0),
@@ -133,6 +136,7 @@ pub fn span(length: Duration) -> String {
     }
 }
 
+/// The command line's word for a kind of transfer.
 pub fn kind(kind: TransferKind) -> &'static str {
     match kind {
         TransferKind::Immediate => "pay",
@@ -143,7 +147,8 @@ pub fn kind(kind: TransferKind) -> &'static str {
     }
 }
 
-/// A reference is another bank's text, so it must not get to move the cursor or forge a line.
+/// A transfer's reference with control characters escaped. It is another bank's text, and must not
+/// be able to move the cursor or forge a line.
 pub fn reference(transfer: &Transfer) -> String {
     let printable = |c: char| {
         if c.is_control() {

@@ -1,5 +1,5 @@
-//! What `pay`, `hold`, `post` and `void` share: their flags, and sending one transfer and telling
-//! the result.
+//! Code shared by `pay`, `hold`, `post` and `void`: their flags, sending one transfer, and
+//! reporting the result.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -10,10 +10,10 @@ use serde::Serialize;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::once::{Item, Verdict};
+use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 
-/// Who pays whom how much.
+/// The flags for a payment's two accounts and its amount.
 #[derive(clap::Args)]
 pub struct Movement {
     /// The account to debit
@@ -27,29 +27,32 @@ pub struct Movement {
     pub amount: u64,
 }
 
+/// Parses an amount in minor units.
 pub fn parse_amount(text: &str) -> Result<u64, &'static str> {
     text.parse()
         .map_err(|_| "an amount is a positive whole number of minor units, such as 1250 for 12.50")
 }
 
+/// Parses an account number.
 pub fn parse_account(text: &str) -> Result<AccountId, &'static str> {
     text.parse()
         .map_err(|_| "an account is named by a whole number, from 1")
 }
 
+/// Parses a transfer ID.
 pub fn parse_id(text: &str) -> Result<Uuid, &'static str> {
     text.parse()
         .map_err(|_| "a transfer's ID is a UUID, such as 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90")
 }
 
-/// Reads a day, which stands for its start in UTC, or a time as in RFC 3339.
+/// Parses an RFC 3339 time, or a date, which means the start of that day in UTC.
 pub fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
     let time = humantime::parse_rfc3339_weak(text);
     let time = time.or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
     time.map_err(|_| "a time is in UTC, such as 2027-01-31 or 2027-01-31T09:30:00Z")
 }
 
-/// Says whose ID is meant, since each bank has its own.
+/// The flag that says whose transfer ID is meant, since each bank has its own namespace.
 #[derive(clap::Args)]
 pub struct SenderFilter {
     /// Whose ID it is: a bank's number, `operator` or `own` [default: your own, or else any
@@ -59,7 +62,7 @@ pub struct SenderFilter {
 }
 
 impl SenderFilter {
-    /// A search of the ID window for this sender's IDs.
+    /// A search for this sender's IDs among the recent transfers (the ID window).
     pub fn search(&self) -> Search {
         Search {
             sender: self.sender,
@@ -77,6 +80,7 @@ fn parse_sender(text: &str) -> Result<Sender, &'static str> {
     }
 }
 
+/// The flags of every command that sends one transfer.
 #[derive(clap::Args)]
 pub struct Sending {
     /// This transfer's ID; with one, the command can be run again and never pays twice [default:
@@ -101,14 +105,16 @@ struct Sent<'a> {
     #[serde(flatten)]
     transfer: &'a Transfer,
     #[serde(flatten)]
-    verdict: Verdict,
+    result: WriteResult,
 }
 
 impl Sending {
+    /// Applies the flags to `transfer`, sends it idempotently, and prints the result.
     pub async fn send(self, client: &Client, mut transfer: Transfer) -> Result {
         transfer = match (self.id, self.created_at) {
             (Some(id), Some(date)) => transfer.with_id_and_date(id, date),
-            // It may have been sent at any time, so today's date would hide that from the ledger.
+            // Leave the transfer undated. It may have been sent at any time, and dating it today
+            // could make the ledger miss the original.
             (Some(id), None) => transfer.with_id(id),
             (None, _) => transfer,
         };
@@ -126,9 +132,9 @@ impl Sending {
             date_flag.unwrap_or_default(),
             transfer.id
         );
-        let verdict = tokio::select! {
+        let result = tokio::select! {
             written = Transfer::write(client, std::slice::from_ref(&transfer)) => match written {
-                Ok(verdicts) => verdicts[0],
+                Ok(results) => results[0],
                 Err(error @ mendlog_client::Error::Unknown(_)) => return Err(Error::from(error).help(find_out)),
                 Err(error) => return Err(error.into()),
             },
@@ -138,25 +144,25 @@ impl Sending {
             }
         };
 
-        let accepted = verdict.outcome == Outcome::Accepted;
+        let accepted = result.outcome == Outcome::Accepted;
         if accepted || self.format.json {
             self.format.print_one(
                 &Sent {
                     transfer: &transfer,
-                    verdict,
+                    result,
                 },
-                || sentence(&transfer, verdict),
+                || sentence(&transfer, result),
             )?;
         }
         if accepted {
             Ok(())
         } else {
-            Err(refusal(&transfer, verdict))
+            Err(refusal(&transfer, result))
         }
     }
 }
 
-/// The hold with this ID, whose accounts its post or void must repeat.
+/// Looks up the hold with this ID, because its post or void must name the same accounts.
 pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result<Transfer> {
     let found = client.search_transfers(sender.search(), &[id]).await?;
     let entries = found.entries;
@@ -197,7 +203,7 @@ pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Resu
     }
 }
 
-fn sentence(transfer: &Transfer, verdict: Verdict) -> String {
+fn sentence(transfer: &Transfer, result: WriteResult) -> String {
     let Transfer {
         id,
         debit,
@@ -211,27 +217,27 @@ fn sentence(transfer: &Transfer, verdict: Verdict) -> String {
         TransferKind::Post { .. } => "posted",
         TransferKind::Void { .. } | TransferKind::Expire { .. } => "released",
     };
-    let already = if verdict.earlier { "already " } else { "" };
-    let position = verdict.position.unwrap_or_default();
+    let already = if result.earlier { "already " } else { "" };
+    let position = result.position.unwrap_or_default();
     format!("{already}{verb} {amount} from {debit} to {credit} at position {position}, as {id}")
 }
 
-fn refusal(transfer: &Transfer, verdict: Verdict) -> Error {
+fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
     let Transfer {
         id, debit, credit, ..
     } = transfer;
-    let position = verdict.position.unwrap_or_default();
-    if verdict.outcome == Outcome::DuplicateId {
+    let position = result.position.unwrap_or_default();
+    if result.outcome == Outcome::DuplicateId {
         return Error::new("the ID is already used by a different transfer")
             .help(format!(
                 "this one did not run, but that one may have moved money: see `mendlog lookup {id}`"
             ))
             .exit(Exit::IdConflict);
     }
-    if verdict.outcome == Outcome::TooOld {
+    if result.outcome == Outcome::TooOld {
         return Error::new(format!(
             "refused at position {position}: {}",
-            verdict.outcome
+            result.outcome
         ))
         .help("check --created-at and this machine's clock")
         .help(format!(
@@ -241,10 +247,10 @@ fn refusal(transfer: &Transfer, verdict: Verdict) -> Error {
     }
     let error = Error::new(format!(
         "refused at position {position}: {}",
-        verdict.outcome
+        result.outcome
     ))
     .exit(Exit::Refused);
-    let error = error.help(match (verdict.outcome, transfer.kind.hold_id()) {
+    let error = error.help(match (result.outcome, transfer.kind.hold_id()) {
         (Outcome::HoldIdInUse, _) => {
             format!("`mendlog statement {debit}` shows that hold; use another ID")
         }
@@ -264,7 +270,7 @@ fn refusal(transfer: &Transfer, verdict: Verdict) -> Error {
         }
         _ => format!("see `mendlog account show {debit} {credit}`"),
     });
-    match verdict.earlier {
+    match result.earlier {
         true => error
             .help("this ID was refused earlier, and that is final; to try again, use a new one"),
         false => error,

@@ -1,15 +1,20 @@
-//! Where a flag's value comes from: the command line, or else the environment, or else a file.
+//! Merges the sources of a flag's value: the command line first, then the environment, then the
+//! `--config` file.
 //!
-//! Every flag has a variable. Those that several commands share, and all of `start`'s, have a plain
-//! one such as `MENDLOG_TLS_CA`; the rest have their command in the name, as in
-//! `MENDLOG_BENCH_RATE`. The file is TOML, and only supplies variables that are not set:
-//! `tls-ca = "ca.pem"`, or `rate = 5` under `[bench]`. So all three ways are checked by the same
-//! code, and a new flag needs nothing here.
+//! Every flag has an environment variable. Flags that several commands share, and all of `start`'s,
+//! have a plain one such as `MENDLOG_TLS_CA`. The rest include their command's name, as in
+//! `MENDLOG_BENCH_RATE`. The file is TOML, and its keys mirror the variables: `tls-ca = "ca.pem"`,
+//! or `rate = 5` under `[bench]`. Its values are appended to the command line, so clap validates
+//! all three sources alike, and a new flag needs no code here.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::{env, fs};
 
+use clap::ArgMatches;
+use clap::parser::ValueSource;
 use clap::{Arg, Command, Parser};
 use toml::{Table, Value};
 
@@ -17,35 +22,87 @@ use crate::error::{Context, Error, Exit, Result};
 
 const PREFIX: &str = "MENDLOG";
 
-/// Parses the command line, and exits as clap does if it is wrong or asks for help.
-///
-/// # Safety
-///
-/// It sets environment variables, so no other thread may be running.
-pub unsafe fn parse<Cli: Parser>() -> Result<Cli> {
-    let stats = complete(Cli::command())
-        .ignore_errors(true)
-        .try_get_matches();
-    if let Some(path) = stats
-        .ok()
-        .and_then(|matches| matches.get_one::<PathBuf>("config").cloned())
+/// The values from the `--config` file that the environment does not override, by variable name.
+static FROM_FILE: OnceLock<BTreeMap<String, String>> = OnceLock::new();
+
+/// Parses the command line. Exits as clap does if it is invalid or asks for help.
+pub fn parse<Cli: Parser>() -> Result<Cli> {
+    let command = complete(Cli::command());
+    let mut arguments: Vec<OsString> = env::args_os().collect();
+
+    // This first pass only finds the file, and which flags the command line gives.
+    if let Ok(given) = command.clone().ignore_errors(true).try_get_matches()
+        && let Some(path) = given.get_one::<PathBuf>("config")
     {
-        let settings = read(&path, &complete(Cli::command()))
-            .context(format!("cannot use {}", path.display()));
-        for (name, value) in settings.map_err(|error| error.exit(Exit::Usage))? {
-            if env::var_os(&name).is_none() {
-                // SAFETY: the caller has no other threads.
-                unsafe { env::set_var(name, value) };
-            }
-        }
+        let unusable = |error: Error| {
+            error
+                .during(format!("cannot use {}", path.display()))
+                .exit(Exit::Usage)
+        };
+        let mut settings = read(path, &command).map_err(unusable)?;
+        settings.retain(|name, _| env::var_os(name).is_none());
+        let flags = flags_from_file(&command, &given, &settings).map_err(unusable)?;
+        let end_of_flags = arguments
+            .iter()
+            .position(|it| it == "--")
+            .unwrap_or(arguments.len());
+        arguments.splice(end_of_flags..end_of_flags, flags);
+        FROM_FILE.get_or_init(|| settings);
     }
-    Ok(
-        Cli::from_arg_matches(&complete(Cli::command()).get_matches())
-            .unwrap_or_else(|error| error.exit()),
-    )
+    let matches = command.get_matches_from(arguments);
+    Ok(Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit()))
 }
 
-/// Adds `--config`, and a variable for each flag that has none.
+/// The `--config` file's values as environment variables, for child processes to inherit.
+pub fn from_file() -> impl Iterator<Item = (&'static String, &'static String)> {
+    FROM_FILE.get().into_iter().flatten()
+}
+
+/// The value of the variable `name`, from the environment or else from the `--config` file.
+pub fn get(name: &str) -> Option<String> {
+    env::var(name)
+        .ok()
+        .or_else(|| FROM_FILE.get()?.get(name).cloned())
+}
+
+/// The arguments that apply `settings` to the chosen subcommand, leaving out the flags that the
+/// command line gives.
+fn flags_from_file(
+    command: &Command,
+    given: &ArgMatches,
+    settings: &BTreeMap<String, String>,
+) -> Result<Vec<OsString>> {
+    if let Some((name, given)) = given.subcommand() {
+        let inner = command.find_subcommand(name).expect("clap has matched it");
+        return flags_from_file(inner, given, settings);
+    }
+    let mut flags = Vec::new();
+    for arg in command.get_arguments() {
+        let value = arg.get_env().and_then(|name| settings.get(name.to_str()?));
+        let (Some(flag), Some(value)) = (arg.get_long(), value) else {
+            continue;
+        };
+        if given.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine) {
+            continue;
+        }
+        if arg.get_action().takes_values() {
+            flags.push(format!("--{flag}={value}").into());
+            continue;
+        }
+        // A switch is given once for true, and a counter such as `--trace` that many times.
+        let times = match value.to_lowercase().as_str() {
+            "true" | "yes" | "on" => 1,
+            "false" | "no" | "off" => 0,
+            count => count
+                .parse::<u8>()
+                .map_err(|_| Error::new(format!("{flag} must be true or false")))?,
+        };
+        flags.extend((0..times).map(|_| format!("--{flag}").into()));
+    }
+    Ok(flags)
+}
+
+/// Adds `--config` to `command`, and an environment variable to each flag that has none.
 pub fn complete(command: Command) -> Command {
     let config = Arg::new("config")
         .long("config")
@@ -116,7 +173,7 @@ fn flatten(
         } else {
             into.insert(
                 name,
-                spell(value)
+                to_argument(value)
                     .ok_or_else(|| Error::new(format!("no flag takes a value like {key}'s")))?,
             );
         }
@@ -124,8 +181,8 @@ fn flatten(
     Ok(())
 }
 
-/// As it would be on the command line.
-fn spell(value: &Value) -> Option<String> {
+/// Formats a TOML value as it would be written on the command line.
+fn to_argument(value: &Value) -> Option<String> {
     match value {
         Value::String(text) => Some(text.clone()).filter(|text| !text.contains('\0')),
         Value::Integer(number) => Some(number.to_string()),
@@ -134,7 +191,7 @@ fn spell(value: &Value) -> Option<String> {
         Value::Array(items) => Some(
             items
                 .iter()
-                .map(spell)
+                .map(to_argument)
                 .collect::<Option<Vec<_>>>()?
                 .join(","),
         ),

@@ -1,8 +1,8 @@
-//! Being told to stop.
+//! Handles the signals that ask a command to stop.
 
 use tokio::signal::unix::{SignalKind, signal};
 
-/// Catches SIGTERM and SIGINT from now on, and ends at the first of them.
+/// Starts catching SIGTERM and SIGINT. The returned future completes at the first of them.
 pub fn stop() -> std::io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,

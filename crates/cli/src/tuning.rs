@@ -1,4 +1,4 @@
-//! The flags for a replica's waits and bounds. No promise depends on them.
+//! The flags that tune a replica's timeouts and resources. No safety guarantee depends on them.
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -10,35 +10,36 @@ use mendlog_store::BLOCK_SIZE;
 
 use crate::error::{Error, Exit};
 
+/// The tuning flags of `mendlog start`.
 #[derive(clap::Args)]
 #[command(next_help_heading = "Tuning")]
 pub struct TuningFlags {
     /// The longest silence before a primary is replaced. Keep it well above the longest round trip
-    #[arg(long, value_name = "TIME", env = "MENDLOG_TIMEOUT", value_parser = some_time)]
-    #[arg(default_value = spell(Tuning::default().timeout))]
+    #[arg(long, value_name = "TIME", env = "MENDLOG_TIMEOUT", value_parser = parse_period)]
+    #[arg(default_value = format_duration(Tuning::default().timeout))]
     timeout: Duration,
-    /// Small batches are spaced to waste at most 4 KiB on padding in this time. With 0, only the
-    /// disk spaces them
+    /// Small batches are spaced so that at most 4 KiB of padding is written in this time. With 0,
+    /// only the disk's speed spaces them
     #[arg(long, value_name = "TIME", env = "MENDLOG_LINGER", value_parser = humantime::parse_duration)]
-    #[arg(default_value = spell(Tuning::default().linger))]
+    #[arg(default_value = format_duration(Tuning::default().linger))]
     linger: Duration,
-    /// A batch of this size or more is sent to one backup, which passes it on. It spares the
-    /// primary's link
+    /// A batch of this size or more is sent to one backup, which relays it to the others. That
+    /// saves the primary's bandwidth
     #[arg(long, value_name = "SIZE", env = "MENDLOG_RELAY_FROM")]
     #[arg(default_value_t = ByteSize(Tuning::default().relay_blocks * BLOCK_SIZE as u64))]
     relay_from: ByteSize,
     /// How often the background scrubber reads back everything
-    #[arg(long, value_name = "TIME", env = "MENDLOG_SCRUB_PERIOD", value_parser = some_time)]
-    #[arg(default_value = spell(Tuning::default().scrub_period))]
+    #[arg(long, value_name = "TIME", env = "MENDLOG_SCRUB_PERIOD", value_parser = parse_period)]
+    #[arg(default_value = format_duration(Tuning::default().scrub_period))]
     scrub_period: Duration,
-    /// Let catch-up, scrubbing and checkpoints run flat out, whatever that costs live traffic
+    /// Let catch-up, scrubbing and checkpoints run at full speed, even if that slows live traffic
     #[arg(long, env = "MENDLOG_NO_BUDGET", value_parser = clap::builder::BoolishValueParser::new())]
     no_budget: bool,
     /// With less free space than this, the disk counts as full
     #[arg(long, value_name = "SIZE", env = "MENDLOG_RESERVE")]
     #[arg(default_value_t = ByteSize(Tuning::default().reserve_bytes))]
     reserve: ByteSize,
-    /// Memory for blocks that were read lately
+    /// The size of the block cache
     #[arg(long, value_name = "SIZE", env = "MENDLOG_CACHE")]
     #[arg(default_value_t = ByteSize((Tuning::default().cache_blocks * BLOCK_SIZE) as u64))]
     cache: ByteSize,
@@ -49,9 +50,6 @@ pub struct TuningFlags {
     /// [default: 1 or 2]
     #[arg(long, value_name = "N", env = "MENDLOG_CLIENT_THREADS")]
     pub client_threads: Option<NonZero<u8>>,
-    /// Has no effect. It is accepted so that an existing configuration still starts
-    #[arg(long, hide = true, env = "MENDLOG_ROAM", value_parser = clap::builder::BoolishValueParser::new())]
-    pub roam: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -74,7 +72,7 @@ impl TuningFlags {
         }
     }
 
-    /// The settings that the flags give, unless a replica could not work with them.
+    /// The settings that the flags give. Fails if a replica could not work with them.
     pub fn tuning(&self) -> Result<Tuning, Error> {
         let tuning = Tuning {
             linger: self.linger,
@@ -95,11 +93,11 @@ impl TuningFlags {
     }
 }
 
-fn spell(time: Duration) -> String {
+fn format_duration(time: Duration) -> String {
     humantime::format_duration(time).to_string()
 }
 
-fn some_time(text: &str) -> Result<Duration, String> {
+fn parse_period(text: &str) -> Result<Duration, String> {
     let time = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     if time < Duration::from_millis(10) {
         Err("it must be at least 10ms".into())

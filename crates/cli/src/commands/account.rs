@@ -1,11 +1,11 @@
-//! `mendlog account`: opens accounts and shows their balances.
+//! `mendlog account`: opens accounts, and shows their balances.
 
 use mendlog_client::{Account, AccountId, Outcome};
 use serde::Serialize;
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
-use crate::once::{Item, Verdict};
+use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 use crate::payment::{parse_account, parse_amount};
 
@@ -71,14 +71,16 @@ struct Opened {
     #[serde(flatten)]
     account: Account,
     #[serde(flatten)]
-    verdict: Verdict,
+    result: WriteResult,
 }
 
+/// Parses a bank's number from the command line.
 pub(super) fn parse_bank(text: &str) -> Result<u32, &'static str> {
     text.parse()
         .map_err(|_| "a bank is named by a whole number, from 1")
 }
 
+/// Runs `mendlog account`.
 pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Create(args) => create(args).await,
@@ -92,12 +94,12 @@ async fn create(args: Create) -> Result {
     };
     let accounts: Vec<_> = args.ids.iter().map(account).collect();
     accounts.iter().try_for_each(Account::check)?;
-    let verdicts = Account::write(&args.cluster.client()?, &accounts).await?;
+    let results = Account::write(&args.cluster.client()?, &accounts).await?;
 
     let results = accounts
         .into_iter()
-        .zip(verdicts)
-        .map(|(account, verdict)| Opened { account, verdict });
+        .zip(results)
+        .map(|(account, result)| Opened { account, result });
     let results: Vec<_> = results.collect();
     args.format.print(&results, |all| {
         all.iter()
@@ -107,12 +109,12 @@ async fn create(args: Create) -> Result {
     })?;
     match results
         .iter()
-        .find(|result| result.verdict.outcome != Outcome::Accepted)
+        .find(|result| result.result.outcome != Outcome::Accepted)
     {
         None => Ok(()),
         Some(refused) => Err(Error::new("not every account was opened")
             .help(format!(
-                "see `mendlog account show {}`; an account's terms never change",
+                "see `mendlog account show {}`; an account's attributes never change",
                 refused.account.id
             ))
             .exit(Exit::Refused)),
@@ -122,7 +124,7 @@ async fn create(args: Create) -> Result {
 impl Opened {
     fn sentence(&self) -> String {
         let id = self.account.id;
-        match (self.verdict.outcome, self.verdict.position) {
+        match (self.result.outcome, self.result.position) {
             (Outcome::Accepted, Some(position)) => {
                 format!("opened account {id} at position {position}")
             }

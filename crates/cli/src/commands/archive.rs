@@ -1,5 +1,4 @@
-//! `mendlog archive`: `verify` reads the archive back and can replay it, and `accept-loss` lets a
-//! cluster go on without archived entries that are lost.
+//! `mendlog archive verify`: reads the archive back and verifies it, and can replay its log.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -17,7 +16,7 @@ use crate::error::{Context, Error, Exit, Result};
 use crate::output::{self, Format};
 use crate::{data, signals};
 
-/// The most stretches of damage that are listed for one epoch.
+/// The most damaged ranges that are listed for one epoch.
 const MAX_LISTED: usize = 10;
 
 /// Check the archive, or accept that some of it is lost
@@ -96,6 +95,7 @@ struct Verify {
     format: Format,
 }
 
+/// Runs `mendlog archive`.
 pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Verify(args) => verify(args).await,
@@ -123,7 +123,7 @@ async fn verify(args: Verify) -> Result {
 
 impl Verify {
     fn run(&self, scratch: Option<&Path>) -> Result {
-        let buckets = self.archive.open_patiently()?;
+        let buckets = self.archive.open_with_retries()?;
         if buckets.is_empty() {
             return Err(Error::new("--archive is needed").exit(Exit::Usage));
         }
@@ -148,7 +148,7 @@ impl Verify {
         )
     }
 
-    /// Gives whether the store is intact.
+    /// Verifies one store and prints the results. Returns whether it is intact.
     fn check_store(&self, bucket: &Arc<dyn Bucket>) -> Result<bool> {
         let check =
             ArchiveCheck::open(std::slice::from_ref(bucket), self.incarnation).map_err(explain)?;
@@ -185,7 +185,8 @@ impl Verify {
             .partition_point(|epoch| epoch.end.position < Position(self.from))
     }
 
-    /// `epoch` is `None` for the newest checkpoint and the log after it.
+    /// Prints the result for one epoch. `epoch` is `None` for the newest checkpoint and the log
+    /// after it.
     fn print_checked(
         &self,
         store: &str,

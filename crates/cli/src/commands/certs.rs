@@ -1,4 +1,4 @@
-//! `mendlog certs`: a small certificate authority, for those who have none of their own.
+//! `mendlog certs`: a small certificate authority, for operators who do not have their own.
 
 use std::fs;
 use std::io::Write;
@@ -20,13 +20,14 @@ use crate::data::cluster_name;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::{print, table};
 
-/// Not the library's default, P-384: it makes a handshake so dear that banks dialling together time
-/// out.
+/// The signature algorithm. The library's default, P-384, makes handshakes so slow that banks time
+/// out when many connect together.
 const ALGORITHM: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 
 const CA_LIFE: Duration = Duration::from_secs(3653 * 24 * 3600);
 
-/// So that a new certificate is good at once, on a machine whose clock is behind.
+/// How far a certificate's validity starts in the past, so that it is valid at once on a machine
+/// whose clock is behind.
 const BACKDATE: Duration = Duration::from_secs(3600);
 
 const PUBLIC: u32 = 0o644;
@@ -91,6 +92,7 @@ fn life(text: &str) -> Result<Duration, String> {
     }
 }
 
+/// Runs `mendlog certs`.
 pub fn run(args: Args) -> Result {
     let holders = args.holders();
     if args.hosts.is_empty()
@@ -106,7 +108,7 @@ pub fn run(args: Args) -> Result {
     }
     args.check_cluster()?;
     let ca = if args.issue.is_empty() {
-        args.found_ca()?
+        args.create_ca()?
     } else {
         args.open_ca()?
     };
@@ -145,7 +147,8 @@ impl Args {
         replicas.chain(banks).chain([Identity::Operator]).collect()
     }
 
-    /// A slip in the name would replace a good certificate with one that no replica takes.
+    /// Checks `--cluster` against the existing certificates. A typo would replace a good
+    /// certificate with one that no replica accepts.
     fn check_cluster(&self) -> Result {
         let path = self.dir.join(format!("{}.pem", Identity::Operator));
         let Ok(earlier) = CertificateDer::from_pem_file(&path) else {
@@ -163,7 +166,7 @@ impl Args {
             })
     }
 
-    fn found_ca(&self) -> Result<Issuer<'static, KeyPair>> {
+    fn create_ca(&self) -> Result<Issuer<'static, KeyPair>> {
         let path = self.dir.join("ca.pem");
         if path.exists() || path.with_extension("key").exists() {
             return Err(Error::new(format!("{} holds a CA already", self.dir.display())).help(
@@ -171,8 +174,8 @@ impl Args {
             ));
         }
         fs::create_dir_all(&self.dir).context(format!("cannot make {}", self.dir.display()))?;
-        // While one CA takes over from another, both are trusted, and some TLS libraries tell them
-        // by name.
+        // Give each CA a unique name. During a rotation two are trusted, and some TLS libraries
+        // distinguish them only by name.
         let name = format!("mendlog CA {:08x}", rand::random::<u32>());
         let (key, mut params) = (
             KeyPair::generate_for(ALGORITHM)?,
@@ -246,7 +249,7 @@ fn save(path: &Path, certificate: &str, key: &KeyPair) -> Result {
     replace(path, certificate, PUBLIC)
 }
 
-/// Whole or not at all, since a running replica may be reading it.
+/// Replaces a file atomically, because a running replica may be reading it.
 fn replace(path: &Path, text: &str, mode: u32) -> Result {
     let write = || -> Result {
         let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);

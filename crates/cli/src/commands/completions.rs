@@ -1,4 +1,4 @@
-//! `mendlog completions`: teaches a shell the commands and their flags.
+//! `mendlog completions`: prints a shell completion script.
 
 use std::io::Write;
 
@@ -16,6 +16,7 @@ pub struct Args {
     shell: clap_complete::Shell,
 }
 
+/// Runs `mendlog completions`.
 pub fn run(args: Args) -> Result {
     let mut script = Vec::new();
     clap_complete::generate(

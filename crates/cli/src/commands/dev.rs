@@ -1,4 +1,4 @@
-//! `mendlog dev`: a cluster on this machine, to try things against.
+//! `mendlog dev`: runs a cluster on this machine, for development and experiments.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -17,7 +17,8 @@ const DEFAULT_REPLICAS: u8 = 6;
 const PEER_PORTS_ABOVE: u16 = 100;
 const HTTP_PORTS_ABOVE: u16 = 200;
 
-/// Long enough to see the others carry on without it.
+/// How long a stopped replica stays down, which is long enough to watch the others continue without
+/// it.
 const RESTART_AFTER: Duration = Duration::from_secs(5);
 
 /// Run a cluster on this machine until Ctrl-C, without TLS
@@ -54,6 +55,7 @@ fn listen(text: &str) -> Result<SocketAddr, &'static str> {
     address.ok_or("it must be an IP address and a port from 1, such as 127.0.0.1:8400")
 }
 
+/// Runs `mendlog dev`.
 pub async fn run(args: Args) -> Result {
     let stop = signals::stop()?;
     let mut cluster = args.open()?;
@@ -70,9 +72,10 @@ pub async fn run(args: Args) -> Result {
 }
 
 impl Args {
-    /// Founds the cluster if this is the first run.
+    /// Prepares the cluster, and formats its directories if this is the first run.
     fn open(&self) -> Result<LocalCluster> {
-        // Written once all are formatted. From then on, an empty directory is a lost disk.
+        // This marker file is written once all replicas are formatted. From then on, an empty
+        // directory means a lost disk, and must not be formatted again.
         let founded = self.data.join("replicas");
         let last_time = match fs::read_to_string(&founded) {
             Err(error)

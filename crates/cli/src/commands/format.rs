@@ -1,4 +1,4 @@
-//! `mendlog format`: makes a founding member.
+//! `mendlog format`: creates the data directory of one replica of a new cluster.
 
 use mendlog_ledger::IdWindow;
 
@@ -28,6 +28,7 @@ pub struct Args {
     id_window: Option<IdWindow>,
 }
 
+/// Runs `mendlog format`.
 pub fn run(
     Args {
         member,

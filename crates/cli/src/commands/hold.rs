@@ -1,4 +1,4 @@
-//! `mendlog hold`: the first step of a payment in two.
+//! `mendlog hold`: reserves money, which is the first step of a two-phase payment.
 
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ pub struct Args {
     sending: Sending,
 }
 
+/// Runs `mendlog hold`.
 pub async fn run(args: Args) -> Result {
     let Movement { from, to, amount } = args.movement;
     let client = args.sending.cluster.client()?;

@@ -1,4 +1,4 @@
-//! `mendlog inspect`: finds an entry's bytes on a replica's disk.
+//! `mendlog inspect`: locates a log entry's bytes on a replica's disk.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -31,6 +31,7 @@ pub struct Args {
     format: Format,
 }
 
+/// Runs `mendlog inspect`.
 pub fn run(
     Args {
         data,

@@ -1,4 +1,4 @@
-//! `mendlog limits`: shows and changes how much of the cluster each bank may use.
+//! `mendlog limits`: shows and changes the limits on each bank's use of the cluster.
 
 use mendlog_client::{BankLimits, Control, Limit};
 use serde::Serialize;
@@ -92,7 +92,7 @@ struct Values {
     new_clients_per_hour: Option<Value>,
 }
 
-/// A number, or `None` for the default.
+/// A limit's new value, or `None` to reset it to the default.
 #[derive(Clone, Copy)]
 struct Value(Option<u64>);
 
@@ -114,6 +114,7 @@ fn parse_value(text: &str) -> Result<Value, &'static str> {
     }
 }
 
+/// Runs `mendlog limits`.
 pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Show(args) => args
@@ -162,7 +163,7 @@ async fn set(
     })
 }
 
-/// What a control does, in a few words.
+/// Describes a control in a few words, to follow the word "set".
 pub fn describe(control: &Control) -> String {
     match *control {
         Control::SetLimit { bank, limit, value } => describe_limit(bank, limit, value),
@@ -210,8 +211,8 @@ fn table(banks: &[BankLimits]) -> String {
         [
             bank.bank
                 .map_or("default".to_owned(), |bank| bank.to_string()),
-            // For the defaults, that is of all banks, so it belongs under the table and not beside
-            // one bank's limit.
+            // In the defaults' row this count is the total of all banks, so it is printed under the
+            // table instead.
             bank.bank
                 .map_or(String::new(), |_| bank.open_holds.to_string()),
             cell(Limit::OpenHolds),

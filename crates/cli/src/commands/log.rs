@@ -1,4 +1,4 @@
-//! `mendlog log`: the committed entries, in the one order that everybody sees.
+//! `mendlog log`: prints committed log entries in order, and can follow the log.
 
 use mendlog_client::{Account, Entry, Feed, Operation, Outcome, Transfer};
 
@@ -54,7 +54,7 @@ fn is_original(incarnation: &u64) -> bool {
     *incarnation == 0
 }
 
-/// The flags that resume a feed where it is.
+/// The flags that would resume `feed` from its current position.
 fn resume_flags(feed: &Feed) -> String {
     match feed.incarnation() {
         0 => format!("--after {}", feed.position()),
@@ -62,6 +62,7 @@ fn resume_flags(feed: &Feed) -> String {
     }
 }
 
+/// Runs `mendlog log`.
 pub async fn run(args: Args) -> Result {
     let mut feed = args
         .cluster
@@ -124,10 +125,11 @@ pub async fn run(args: Args) -> Result {
     }
 }
 
-/// A stream has no widest row to fit a table to, so each entry is a line that stands by itself.
+/// Formats an entry as one line. A table is not used, because a stream's column widths are not
+/// known in advance.
 fn line(entry: &Entry) -> String {
     let what = match &entry.operation {
-        None => "(a place kept by a retry)".to_owned(),
+        None => "(a placeholder for a retry)".to_owned(),
         Some(Operation::Account(Account {
             id,
             bank,

@@ -1,4 +1,4 @@
-//! `mendlog lookup`: what became of a transfer.
+//! `mendlog lookup`: shows transfers and their outcomes, by ID.
 
 use std::time::SystemTime;
 
@@ -37,6 +37,7 @@ pub struct Args {
     cluster: Cluster,
 }
 
+/// Runs `mendlog lookup`.
 pub async fn run(args: Args) -> Result {
     let search = Search {
         since: args.since,

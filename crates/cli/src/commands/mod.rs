@@ -1,4 +1,4 @@
-//! The commands, one to a file. A command's help is the doc comment on its `Args`.
+//! The subcommands, one per module. Each command's help text is the doc comment on its `Args`.
 
 mod account;
 mod archive;
@@ -60,6 +60,7 @@ pub enum Command {
 }
 
 impl Command {
+    /// Runs the command to its end.
     pub fn run(self) -> Result {
         match self {
             Self::Demo(args) => block_on(demo::run(args)),
@@ -92,13 +93,14 @@ impl Command {
     }
 }
 
-/// Runs a command that talks to a cluster. One thread is plenty for that.
+/// Runs an asynchronous command on a single-threaded runtime.
 fn block_on(command: impl Future<Output = Result>) -> Result {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
     let result = runtime.block_on(command);
-    // A name look-up that hangs must not outlast the command's deadline.
+    // Do not wait for blocking tasks, so that a hung DNS look-up cannot outlast the command's
+    // deadline.
     runtime.shutdown_background();
     result
 }

@@ -1,4 +1,4 @@
-//! `mendlog open`: ends the closed period that follows a restore.
+//! `mendlog open`: opens a restored ledger to writes.
 
 use std::collections::BTreeSet;
 
@@ -23,9 +23,11 @@ pub struct Args {
     cluster: Cluster,
 }
 
+/// Runs `mendlog open`.
 pub async fn run(args: Args) -> Result {
     let client = args.cluster.client()?;
-    // A linearizable read, after which at least one replica has applied the `Restored` entry.
+    // Make a linearizable read, so that at least one replica's status reflects the `Restored`
+    // entry.
     client.limits(None).await?;
     let reports = status::ask(&args.cluster.replicas()?).await;
     let statuses = reports.iter().flat_map(|report| &report.status);

@@ -1,4 +1,4 @@
-//! `mendlog pay`: an immediate transfer.
+//! `mendlog pay`: makes an immediate transfer.
 
 use mendlog_client::Transfer;
 
@@ -18,6 +18,7 @@ pub struct Args {
     sending: Sending,
 }
 
+/// Runs `mendlog pay`.
 pub async fn run(args: Args) -> Result {
     let Movement { from, to, amount } = args.movement;
     let client = args.sending.cluster.client()?;

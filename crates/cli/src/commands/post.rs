@@ -1,4 +1,4 @@
-//! `mendlog post`: settles a hold.
+//! `mendlog post`: settles a hold, by moving all or part of its money.
 
 use mendlog_client::Uuid;
 
@@ -24,6 +24,7 @@ pub struct Args {
     sending: Sending,
 }
 
+/// Runs `mendlog post`.
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
     let hold = find_hold(&client, args.hold, &args.sender).await?;

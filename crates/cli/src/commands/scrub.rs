@@ -1,4 +1,5 @@
-//! `mendlog scrub`: has running replicas check their disks now, rather than in their own time.
+//! `mendlog scrub`: has running replicas verify their disks now, instead of waiting for the
+//! background scrubber.
 
 use futures::future::join_all;
 use mendlog_client::Replica;
@@ -9,7 +10,7 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
 
-/// Have running replicas read back all that they store, and mend what is damaged
+/// Have running replicas read back all that they store, and repair what is damaged
 #[derive(clap::Args)]
 #[command(after_help = "\
 It waits for as long as the reading takes, and exits 1 if any damage is left, or if the replicas do not all
@@ -33,6 +34,7 @@ struct Scrubbed<'a> {
     repaired_blocks: u64,
 }
 
+/// Runs `mendlog scrub`.
 pub async fn run(args: Args) -> Result {
     let replicas = args.cluster.replicas()?;
     let (mut scrubbed, mut failures) = (Vec::new(), Vec::new());
@@ -41,11 +43,11 @@ pub async fn run(args: Args) -> Result {
         .zip(join_all(replicas.iter().map(Replica::scrub)).await)
     {
         match result {
-            Ok(pass) => scrubbed.push(Scrubbed {
+            Ok(result) => scrubbed.push(Scrubbed {
                 address: replica.address(),
-                checked_blocks: pass.checked_blocks,
-                damaged_blocks: pass.damaged_blocks,
-                repaired_blocks: pass.repaired_blocks,
+                checked_blocks: result.checked_blocks,
+                damaged_blocks: result.damaged_blocks,
+                repaired_blocks: result.repaired_blocks,
             }),
             Err(error) => failures.push(error),
         }
@@ -58,20 +60,20 @@ pub async fn run(args: Args) -> Result {
         .for_each(|error| eprintln!("error: {error}"));
     let left: u64 = scrubbed
         .iter()
-        .map(|pass| pass.damaged_blocks.saturating_sub(pass.repaired_blocks))
+        .map(|result| result.damaged_blocks.saturating_sub(result.repaired_blocks))
         .sum();
     if left > 0 {
         last_failure.inspect(|error| eprintln!("error: {error}"));
         return Err(
-            Error::new(format!("{left} damaged blocks are not yet mended"))
+            Error::new(format!("{left} damaged blocks are not yet repaired"))
                 .help(
                     "replicas keep looking for intact copies; `mendlog status` says what they lack",
                 )
                 .exit(Exit::Failed),
         );
     }
-    // Each replica checks its disk against its own hashes, which says nothing of whose ledger that
-    // is.
+    // A scrub checks each disk only against its own hashes, so also check that all replicas hold
+    // the same ledger.
     let mismatches = status::mismatches(&status::ask(&replicas).await);
     if !mismatches.is_empty() {
         last_failure.inspect(|error| eprintln!("error: {error}"));
@@ -84,14 +86,17 @@ pub async fn run(args: Args) -> Result {
 }
 
 fn table(scrubbed: &[Scrubbed]) -> String {
-    let rows = scrubbed.iter().map(|pass| {
+    let rows = scrubbed.iter().map(|result| {
         let [checked, damaged, repaired] = [
-            pass.checked_blocks,
-            pass.damaged_blocks,
-            pass.repaired_blocks,
+            result.checked_blocks,
+            result.damaged_blocks,
+            result.repaired_blocks,
         ]
         .map(|count| count.to_string());
-        [pass.address.to_owned(), checked, damaged, repaired]
+        [result.address.to_owned(), checked, damaged, repaired]
     });
-    output::table(["REPLICA", ">BLOCKS CHECKED", ">DAMAGED", ">MENDED"], rows)
+    output::table(
+        ["REPLICA", ">BLOCKS CHECKED", ">DAMAGED", ">REPAIRED"],
+        rows,
+    )
 }

@@ -1,7 +1,7 @@
-//! `mendlog simulate`: many whole clusters, on every core, on disks that lie.
+//! `mendlog simulate`: runs many deterministic simulations of a cluster under faults, on all cores.
 //!
-//! Each cluster is a function of its seed and runs on one thread. Results are only ever added up,
-//! so the digest and the tables are the same on any number of cores.
+//! Each simulation depends only on its seed, and runs on one thread. Results are combined by
+//! addition, so the digest and the tables are the same on any number of cores.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -53,8 +53,9 @@ fn cluster_sizes() -> impl TypedValueParser<Value = u8> {
         .try_map(|size| size.parse::<u8>())
 }
 
-/// Failures beyond these are counted, and their seeds listed, but not told.
-const FAILURES_TOLD: usize = 10;
+/// The most failures that are described in full. Further ones are only counted, and listed in the
+/// JSON.
+const FAILURES_SHOWN: usize = 10;
 
 #[derive(Default)]
 struct Totals {
@@ -62,19 +63,20 @@ struct Totals {
     coverage: Coverage,
     entries: u64,
     simulated: Duration,
-    /// Summed over the threads.
+    /// The real time spent simulating, summed over the threads.
     busy: Duration,
-    /// With its seed.
+    /// The longest recovery after the faults ended, and the seed that had it.
     slowest_recovery: (Duration, u64),
-    /// Clusters that committed nothing while faults were being dealt.
+    /// Clusters that committed nothing while faults were being injected.
     idle: u64,
-    /// Clusters in which backups counted acks and answered writes.
+    /// Clusters in which backups counted acknowledgments themselves and answered writes.
     cross_site: u64,
-    /// Clusters that ran with the server's own timeouts.
+    /// Clusters that ran with the server's default timeouts.
     shipped_timeouts: u64,
     failures: BTreeMap<u64, String>,
 }
 
+/// Runs `mendlog simulate`.
 pub fn run(args: Args) -> Result {
     let first = args
         .seed
@@ -87,7 +89,7 @@ pub fn run(args: Args) -> Result {
         output::print(tables(&totals.coverage))?;
         output::print(summary(&args, first, &totals, began.elapsed()))?;
     }
-    for (seed, why) in totals.failures.iter().take(FAILURES_TOLD) {
+    for (seed, why) in totals.failures.iter().take(FAILURES_SHOWN) {
         eprintln!("\nseed {seed} failed: {why}");
     }
     let Some(seed) = totals.failures.keys().next() else {
@@ -110,7 +112,7 @@ fn replay(args: &Args, seed: u64) -> String {
 }
 
 thread_local! {
-    /// Why this thread's cluster has failed.
+    /// The panic message of this thread's failed simulation.
     static FAILURE: Cell<String> = const { Cell::new(String::new()) };
 }
 
@@ -184,7 +186,7 @@ impl Totals {
         self.shipped_timeouts += u64::from(run.shipped_timeouts);
     }
 
-    /// Simulated time to real time, on one core.
+    /// The ratio of simulated time to real time, on one core.
     fn speed(&self) -> f64 {
         self.simulated.as_secs_f64() / self.busy.as_secs_f64().max(1e-9)
     }
@@ -237,7 +239,7 @@ fn summary(args: &Args, first: u64, totals: &Totals, took: Duration) -> String {
     );
     if *idle > 0 {
         text += &format!(
-            "\n{idle} committed nothing while faults were being dealt, and so prove little"
+            "\n{idle} committed nothing while faults were being injected, and so prove little"
         );
     }
     text

@@ -1,4 +1,4 @@
-//! `mendlog start`: runs one replica until it is told to stop.
+//! `mendlog start`: runs one replica until it receives a signal to stop.
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
@@ -64,17 +64,17 @@ pub struct Args {
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Security (the files are read again every second)")]
 struct SecurityFlags {
-    /// The CA certificates that vouch for replicas, banks and the operator
+    /// The certificates of the CAs that issue those of replicas, banks and the operator
     #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CA")]
     tls_ca: Option<PathBuf>,
     /// This replica's certificate, followed by any intermediate ones
     #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_CERT")]
     tls_cert: Option<PathBuf>,
-    /// Its private key
+    /// This replica's private key
     #[arg(long, value_name = "FILE", env = "MENDLOG_TLS_KEY")]
     tls_key: Option<PathBuf>,
-    /// Who is refused despite a good certificate, one to a line: bank-17, or serial=HEX for one
-    /// certificate
+    /// A file of callers to refuse despite a valid certificate, one per line: bank-17, or
+    /// serial=HEX for one certificate
     #[arg(long, value_name = "FILE", env = "MENDLOG_DENY_LIST")]
     deny_list: Option<PathBuf>,
     /// Turn TLS and authorization off: anyone who can reach a port can move anyone's money
@@ -82,14 +82,11 @@ struct SecurityFlags {
     insecure: bool,
 }
 
+/// Runs `mendlog start`.
 pub async fn run(args: Args) -> Result {
     let _log = args.logging.start();
     let options = args.options()?;
-    if args.tuning.roam {
-        tracing::warn!(
-            "--roam has no effect, because threads are no longer kept to a few cores; remove it"
-        );
-    }
+
     let cluster = options.config.cluster.clone();
     let buckets = options.config.archive.buckets.clone();
     let stop = signals::stop()?;

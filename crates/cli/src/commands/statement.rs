@@ -1,4 +1,4 @@
-//! `mendlog statement`: a page of one account's history.
+//! `mendlog statement`: prints a page of one account's history.
 
 use mendlog_client::{AccountId, Entry, Statement, TransferKind};
 
@@ -30,6 +30,7 @@ pub struct Args {
     cluster: Cluster,
 }
 
+/// Runs `mendlog statement`.
 pub async fn run(args: Args) -> Result {
     let page = args
         .cluster

@@ -1,4 +1,4 @@
-//! `mendlog status`: a table of all replicas.
+//! `mendlog status`: prints a table of all replicas' roles, progress and health.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,8 +13,9 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format, table};
 
-/// A replica answers from memory, so one that takes longer is worth showing as silent.
-const PATIENCE: Duration = Duration::from_secs(2);
+/// How long to wait for a replica's status. It answers from memory, so one that takes longer is
+/// shown as silent.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 const MISMATCH_SECTION: &str = "A disk with another ledger";
 
@@ -33,15 +34,20 @@ pub struct Args {
     cluster: Cluster,
 }
 
+/// One replica's answer to a status request.
 #[derive(Serialize)]
 pub struct Report {
+    /// The address that was asked.
     pub address: String,
+    /// The replica's status, if it answered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub status: Option<GetStatusResponse>,
+    /// Why the replica did not answer, if it did not.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
 }
 
+/// Runs `mendlog status`.
 pub async fn run(args: Args) -> Result {
     let mut reports = ask(&args.cluster.replicas()?).await;
     drop_surplus(&mut reports);
@@ -75,14 +81,18 @@ pub async fn run(args: Args) -> Result {
     Err(error.exit(Exit::NoAnswer))
 }
 
+/// Asks all `replicas` for their status, concurrently.
 pub async fn ask(replicas: &[Replica]) -> Vec<Report> {
     join_all(replicas.iter().map(async |replica| {
-        let answer = match tokio::time::timeout(PATIENCE, replica.status()).await {
+        let answer = match tokio::time::timeout(STATUS_TIMEOUT, replica.status()).await {
             Ok(answer) => answer.map_err(|error| match error {
                 mendlog_client::Error::Unavailable(why) => why,
                 error => error.to_string(),
             }),
-            Err(_) => Err(format!("{} was silent for {PATIENCE:?}", replica.address())),
+            Err(_) => Err(format!(
+                "{} was silent for {STATUS_TIMEOUT:?}",
+                replica.address()
+            )),
         };
         Report {
             address: replica.address().into(),
@@ -93,7 +103,8 @@ pub async fn ask(replicas: &[Replica]) -> Vec<Report> {
     .await
 }
 
-/// The default addresses are six, but `mendlog dev` may be running fewer.
+/// Drops trailing addresses that are beyond the cluster's size and did not answer. The default list
+/// has six, but `mendlog dev` may be running fewer.
 fn drop_surplus(reports: &mut Vec<Report>) {
     if let Some(replicas) = reports
         .iter()
@@ -111,8 +122,17 @@ fn drop_surplus(reports: &mut Vec<Report>) {
 
 fn describe(reports: &[Report]) -> String {
     let headings = [
-        "ADDRESS", ">REPLICA", "ROLE", ">VIEW", ">COMMIT", ">APPLIED", ">DAMAGED", ">MISSING",
-        ">MENDED", ">STORED", ">FREE",
+        "ADDRESS",
+        ">REPLICA",
+        "ROLE",
+        ">VIEW",
+        ">COMMIT",
+        ">APPLIED",
+        ">DAMAGED",
+        ">MISSING",
+        ">REPAIRED",
+        ">STORED",
+        ">FREE",
     ];
     let remarks = reports.iter().flat_map(|report| match &report.status {
         Some(status) => remarks(status),
@@ -129,7 +149,8 @@ fn describe(reports: &[Report]) -> String {
         .join("\n")
 }
 
-/// A line for each store of the archive, and one for each way in which its calls fail.
+/// One line for each store of the archive, and one for each distinct error that replicas report
+/// about it.
 fn archive_lines(reports: &[Report]) -> Vec<String> {
     let mut stores = BTreeMap::<&str, Vec<(u32, &StoreStatus)>>::new();
     let mut without = BTreeSet::new();
@@ -146,7 +167,8 @@ fn archive_lines(reports: &[Report]) -> Vec<String> {
     }
     let mut lines = Vec::new();
     for (url, views) in &stores {
-        // The replicas take turns, so the one that knows of the latest upload is right.
+        // Replicas take turns to upload, so show the view of the one that knows of the latest
+        // upload.
         let best = views.iter().map(|(_, store)| store);
         let best = best.max_by_key(|store| (store.uploaded_position, store.lag_milliseconds));
         lines.extend(best.map(|store| {
@@ -177,7 +199,7 @@ fn archive_lines(reports: &[Report]) -> Vec<String> {
     lines
 }
 
-/// When the first disk will be full, if any is filling.
+/// A line that says when the first disk will be full, if any is filling.
 fn disk_forecast(reports: &[Report]) -> Option<String> {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let (seconds, replica) = statuses
@@ -189,7 +211,7 @@ fn disk_forecast(reports: &[Report]) -> Option<String> {
     ))
 }
 
-/// A line for each sign that the replicas do not all hold the same ledger. Empty in good health.
+/// One line for each sign that the replicas do not all hold the same ledger. Empty if they do.
 pub fn mismatches(reports: &[Report]) -> Vec<String> {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let mut members = BTreeMap::<&str, BTreeSet<u32>>::new();
@@ -217,7 +239,7 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
             "the replicas hold different ledgers under one name: {groups}"
         ));
     }
-    // Each side ignores the other, but only the smaller is worth a line.
+    // Each group of replicas ignores the other, so report only those in the smaller group.
     let size_of_side = |replica| {
         members
             .values()

@@ -1,4 +1,4 @@
-//! `mendlog verify`: checks a stopped replica's disk.
+//! `mendlog verify`: checks a stopped replica's disk for damage.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use crate::output::{Format, table};
 ///
 /// It changes nothing. It exits with 0 if there is no damage, 1 if there is some, and 2 if the
 /// directory or a file in it cannot be opened. For a running replica, use `mendlog scrub`, which
-/// also mends what it finds.
+/// also repairs what it finds.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -28,6 +28,7 @@ pub struct Args {
     format: Format,
 }
 
+/// Runs `mendlog verify`.
 pub fn run(Args { data, format }: Args) -> Result {
     let disk = FileDisk::open_stopped(&data).map_err(|error| match error {
         DirectoryError::InUse => Error::new(format!("cannot use {}: {error}", data.display()))
@@ -56,8 +57,9 @@ pub fn run(Args { data, format }: Args) -> Result {
     if found.damage.is_empty() {
         return Ok(());
     }
-    Err(Error::new(format!("{} is damaged", data.display()))
-        .help("start the replica and run `mendlog scrub`, and it will mend itself from its peers"))
+    Err(Error::new(format!("{} is damaged", data.display())).help(
+        "start the replica and run `mendlog scrub`, and it will repair itself from its peers",
+    ))
 }
 
 fn describe(

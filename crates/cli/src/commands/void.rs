@@ -1,4 +1,4 @@
-//! `mendlog void`: calls a hold off.
+//! `mendlog void`: cancels a hold.
 
 use mendlog_client::Uuid;
 
@@ -20,6 +20,7 @@ pub struct Args {
     sending: Sending,
 }
 
+/// Runs `mendlog void`.
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
     let hold = find_hold(&client, args.hold, &args.sender).await?;

@@ -1,5 +1,5 @@
-//! Sends the load: a few threads, each with its own runtime, clients and tally, sharing only the
-//! books.
+//! The benchmark's load generator. Each of a few threads has its own runtime, clients and
+//! [`Tally`]. They share only the [`ExpectedBalances`].
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -29,37 +29,39 @@ use super::workload::Workload;
 use crate::error::Result;
 use crate::output;
 
-/// Tokio's timers tick once a millisecond, which would show in latencies. A plain thread beats
-/// faster.
-const BEAT: Duration = Duration::from_micros(200);
-/// Transfers that one thread keeps waiting. Beyond this an open loop sheds, rather than run out of
-/// memory.
+/// How often an open loop sends the requests that are due. A plain thread provides this tick,
+/// because Tokio's millisecond timers would add to the measured latencies.
+const TICK: Duration = Duration::from_micros(200);
+/// The most unanswered transfers per thread. Beyond this an open loop drops new requests, rather
+/// than run out of memory.
 const MAX_BACKLOG: usize = 500_000;
-/// Requests on one stream. A smaller window would hold the busiest client back, and the wait would
-/// be ours.
+/// The most unanswered requests per client. A smaller window would queue the busiest client's
+/// requests here, and that delay would be blamed on the cluster.
 const MAX_IN_FLIGHT: usize = 16_384;
-/// For how many more deadlines an unknown outcome is pursued, so that the balances can still be
-/// checked.
+/// How many times the benchmark tries to resolve a write with an unknown outcome, so that it can
+/// still check the balances.
 const RESOLVE_ATTEMPTS: usize = 3;
-/// So many deadlines after its duration, a run stops waiting for anything.
+/// A run stops waiting for answers this many deadlines after its duration has ended.
 const DEADLINES_TO_FINISH: u32 = 2;
 
+/// What the load threads share.
 struct Shared<'a> {
     args: &'a Args,
     expected: &'a ExpectedBalances,
-    /// For each bank that sends, or for the operator alone.
+    /// The client options of each bank that sends, or of the operator alone.
     options: Vec<Options>,
-    beats: Vec<Notify>,
+    ticks: Vec<Notify>,
     connected: Barrier,
     failed_to_connect: OnceLock<mendlog_client::Error>,
     start: OnceLock<Instant>,
     answered: AtomicU64,
 }
 
+/// Sends the load for the run's duration, and returns the merged results of all threads.
 pub fn run(args: &Args, expected: &ExpectedBalances) -> Result<Tally> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    // Four are nearly full at 150,000 single transfers a second, and then much of each wait is
-    // theirs.
+    // Allow up to eight threads. Four are nearly saturated at 150,000 single transfers a second,
+    // and would add to the measured latency.
     let usual_threads = (cores / 2).clamp(1, 8);
     let threads = args
         .threads
@@ -90,7 +92,7 @@ pub fn run(args: &Args, expected: &ExpectedBalances) -> Result<Tally> {
         args,
         expected,
         options,
-        beats: (0..threads).map(|_| Notify::new()).collect(),
+        ticks: (0..threads).map(|_| Notify::new()).collect(),
         connected: Barrier::new(threads + 1),
         failed_to_connect: OnceLock::new(),
         start: OnceLock::new(),
@@ -105,8 +107,8 @@ pub fn run(args: &Args, expected: &ExpectedBalances) -> Result<Tally> {
 
     let tally = thread::scope(|scope| {
         let spawn = |(index, runtime): (_, tokio::runtime::Runtime)| {
-            // Tokio would otherwise make a driver yield after 128 answers, and then poll the rest
-            // in vain.
+            // Turn off Tokio's cooperative budget. It would make the thread yield after 128
+            // answers, and poll all other requests without progress.
             let drive =
                 move || runtime.block_on(tokio::task::unconstrained(Driver::run(shared, index)));
             let thread = thread::Builder::new().name(format!("load-{index}"));
@@ -116,7 +118,7 @@ pub fn run(args: &Args, expected: &ExpectedBalances) -> Result<Tally> {
         };
         let drivers: Vec<_> = runtimes.into_iter().enumerate().map(spawn).collect();
         let start = shared.begin();
-        shared.keep_time(start, || drivers.iter().all(|driver| driver.is_finished()));
+        shared.run_ticker(start, || drivers.iter().all(|driver| driver.is_finished()));
         drivers
             .into_iter()
             .map(|driver| driver.join().expect("a driver panicked"))
@@ -134,16 +136,16 @@ impl Shared<'_> {
         *self.start.get_or_init(Instant::now)
     }
 
-    fn keep_time(&self, start: Instant, finished: impl Fn() -> bool) {
+    fn run_ticker(&self, start: Instant, finished: impl Fn() -> bool) {
         let bar = output::progress("seconds", self.args.duration.as_secs());
         let mut answered_before = 0;
         while !finished() {
             thread::sleep(if self.args.rate.is_some() {
-                BEAT
+                TICK
             } else {
-                100 * BEAT
+                100 * TICK
             });
-            self.beats.iter().for_each(Notify::notify_one);
+            self.ticks.iter().for_each(Notify::notify_one);
             if start.elapsed().as_secs() > bar.position() {
                 let answered = self.answered.load(Relaxed);
                 bar.set_message(format!(
@@ -157,17 +159,20 @@ impl Shared<'_> {
     }
 }
 
+/// One simulated client.
 struct Sender {
     client: Client,
-    /// The bank that it sends as, and whose accounts it must pay from. `None` for the operator.
+    /// The bank that this client sends as, and whose accounts it must pay from. `None` for the
+    /// operator.
     bank: Option<u32>,
-    /// Its share of an open loop's requests.
+    /// This client's share of an open loop's requests.
     share: f64,
-    /// What it took to connect, which is no part of the run.
+    /// The client's counters after it had connected, which are subtracted from the run's.
     stats_at_start: Stats,
     open_holds: RefCell<VecDeque<Transfer>>,
 }
 
+/// The state of one load thread.
 struct Driver<'a> {
     shared: &'a Shared<'a>,
     start: Instant,
@@ -193,7 +198,7 @@ impl<'a> Driver<'a> {
         if shared.failed_to_connect.get().is_none() {
             let worked_before = thread_time();
             match args.rate {
-                Some(rate) => driver.open_loop(&senders, rate, &shared.beats[index]).await,
+                Some(rate) => driver.open_loop(&senders, rate, &shared.ticks[index]).await,
                 None => driver.closed_loop(&senders).await,
             }
             driver.tally.borrow_mut().busy =
@@ -203,7 +208,7 @@ impl<'a> Driver<'a> {
         driver.tally.into_inner()
     }
 
-    async fn open_loop(&self, senders: &[Sender], rate: u64, beat: &Notify) {
+    async fn open_loop(&self, senders: &[Sender], rate: u64, tick: &Notify) {
         let args = self.shared.args;
         let choice = WeightedIndex::new(senders.iter().map(|sender| sender.share))
             .expect("shares are positive");
@@ -214,7 +219,7 @@ impl<'a> Driver<'a> {
         };
 
         let mut due = gap(&mut random);
-        let mut flying = FuturesUnordered::new();
+        let mut in_flight = FuturesUnordered::new();
         while self.start.elapsed() < args.duration || due < args.duration {
             let now = self.start.elapsed();
             while due <= now && due < args.duration {
@@ -222,7 +227,7 @@ impl<'a> Driver<'a> {
                 if self.backlog.get() < MAX_BACKLOG && now - due < args.cluster.deadline {
                     self.backlog
                         .update(|backlog| backlog + usize::from(args.batch));
-                    flying.push(self.request(sender, due));
+                    in_flight.push(self.request(sender, due));
                 } else {
                     self.tally
                         .borrow_mut()
@@ -230,16 +235,16 @@ impl<'a> Driver<'a> {
                 }
                 due += gap(&mut random);
             }
-            let mut beaten = pin!(beat.notified());
+            let mut ticked = pin!(tick.notified());
             loop {
                 tokio::select! {
                     biased;
-                    Some(()) = flying.next() => self.backlog.update(|backlog| backlog - usize::from(args.batch)),
-                    () = &mut beaten => break,
+                    Some(()) = in_flight.next() => self.backlog.update(|backlog| backlog - usize::from(args.batch)),
+                    () = &mut ticked => break,
                 }
             }
         }
-        flying.count().await;
+        in_flight.count().await;
     }
 
     async fn closed_loop(&self, senders: &[Sender]) {
@@ -248,8 +253,8 @@ impl<'a> Driver<'a> {
             .iter()
             .flat_map(|sender| std::iter::repeat_n(sender, args.in_flight.into()));
         let keep_sending = async |sender| {
-            // The first is due at the start. So `--in-flight` are sent, however long it takes to
-            // make them all.
+            // The first request is due at time zero, so that all `--in-flight` requests are sent
+            // however long it takes to create them.
             self.request(sender, Duration::ZERO).await;
             while self.start.elapsed() < args.duration {
                 self.request(sender, self.start.elapsed()).await;
@@ -283,21 +288,20 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// Sends `transfers` and enters the answer in the books. Says whether there was one.
+    /// Sends `transfers`, and records their outcomes. Returns whether they were answered.
     async fn submit(&self, sender: &Sender, client: &Client, transfers: Vec<Transfer>) -> bool {
         let mut answer = client.submit(transfers.clone()).await;
         for _ in 0..RESOLVE_ATTEMPTS {
             if let Err(mendlog_client::Error::Unknown(write)) = &answer
-                && let Some(client) = self.in_time(sender)
+                && let Some(client) = self.client_within_run(sender)
             {
-                // Boxed, or this rare path would make the future of every request many times
-                // larger.
+                // Box this rare path, or it would make every request's future many times larger.
                 answer = Box::pin(client.resolve(write)).await;
             }
         }
         let mut tally = self.tally.borrow_mut();
         match &answer {
-            Ok(receipts) => self.enter(sender, transfers, receipts, &mut tally),
+            Ok(receipts) => self.record_outcomes(sender, transfers, receipts, &mut tally),
             Err(mendlog_client::Error::Unknown(_)) => tally.unknown += transfers.len() as u64,
             Err(_) => {
                 let closers = transfers
@@ -311,8 +315,9 @@ impl<'a> Driver<'a> {
         answer.is_ok()
     }
 
-    /// The sender's client, with a deadline that keeps to the end of the run, unless that has come.
-    fn in_time(&self, sender: &Sender) -> Option<Client> {
+    /// The sender's client, with its deadline cut to the end of the run. `None` once the run has
+    /// ended.
+    fn client_within_run(&self, sender: &Sender) -> Option<Client> {
         let args = self.shared.args;
         let end = args
             .duration
@@ -321,7 +326,7 @@ impl<'a> Driver<'a> {
         Some(sender.client.with_deadline(left.min(args.cluster.deadline)))
     }
 
-    fn enter(
+    fn record_outcomes(
         &self,
         sender: &Sender,
         transfers: Vec<Transfer>,
@@ -346,7 +351,8 @@ impl<'a> Driver<'a> {
         }
     }
 
-    /// Once the clock has stopped, voids the holds that are left, so that nothing should be held.
+    /// After the timed part of the run, voids the remaining holds, so that every account should
+    /// have nothing held.
     async fn finish(&self, sender: &Sender) {
         let stats = sender.client.stats();
         let voids: Vec<_> = sender
@@ -356,7 +362,7 @@ impl<'a> Driver<'a> {
             .map(Transfer::void)
             .collect();
         for request in voids.chunks(MAX_ITEMS) {
-            match self.in_time(sender) {
+            match self.client_within_run(sender) {
                 Some(client) => _ = self.submit(sender, &client, request.to_vec()).await,
                 None => self
                     .tally
@@ -371,19 +377,19 @@ impl<'a> Driver<'a> {
     }
 }
 
-/// For how long the calling thread has had a processor.
+/// The processor time that the calling thread has used.
 fn thread_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime)
         .try_into()
         .expect("it is not negative")
 }
 
-/// Makes this thread's clients, and has each connect before the clock starts.
+/// Creates this thread's clients, and connects each before the timing starts.
 async fn connect(shared: &Shared<'_>, thread: usize) -> mendlog_client::Result<Vec<Sender>> {
     let args = shared.args;
     let weight = |rank: u16| f64::from(rank).powf(-args.client_skew);
     let total: f64 = (1..=args.clients).map(weight).sum();
-    let ranks = (1..=args.clients).skip(thread).step_by(shared.beats.len());
+    let ranks = (1..=args.clients).skip(thread).step_by(shared.ticks.len());
     try_join_all(ranks.map(async |rank| {
         let nth_bank = usize::from(rank - 1) % shared.options.len();
         let bank = args

@@ -1,7 +1,8 @@
-//! The benchmark's own books: what each balance must be, if every acknowledgment was true.
+//! The benchmark's model of the ledger: what each balance and each feed must be, given the
+//! acknowledged transfers.
 //!
-//! No account can run short, so every transfer must be accepted whatever the order. A transfer that
-//! was lost, or that ran twice, leaves two balances different from these.
+//! The accounts cannot run out of money, so every transfer must be accepted in any order. A
+//! transfer that was lost, or that ran twice, leaves two balances different from the model.
 
 use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -20,34 +21,39 @@ use super::tally::Tally;
 use crate::error::{Context, Error, Result};
 use crate::output;
 
+/// How many requests are in flight while accounts are opened or checked.
 const REQUESTS_AT_ONCE: usize = 4;
-/// Each is a read from disk.
+/// How many transfer IDs are looked up per request. Each costs the replica a disk read.
 const LOOK_UPS_AT_ONCE: usize = 500;
 
+/// The expected state of the benchmark's accounts.
 pub struct ExpectedBalances {
+    /// The number of the first account. The others follow it.
     pub first_account: u64,
-    /// The accounts are dealt out in turn among so many banks, numbered from `first_bank`.
+    /// The number of banks. Accounts are assigned to them round-robin.
     pub banks: u32,
+    /// The number of the first bank.
     pub first_bank: u32,
-    /// For each bank, what its feed must hold and the position of the last of that. Empty if nobody
-    /// follows.
+    /// For each bank, the digest of what its feed must contain, and the last position in it. Empty
+    /// without `--followers`.
     feeds: Vec<Mutex<(FeedDigest, u64)>>,
-    /// What the times in holds' references count from.
+    /// The origin of the due times that are written in holds' references.
     epoch: Instant,
     balances: Vec<AtomicI64>,
     /// Accounts with holds that an earlier, interrupted run left open.
     already_holding: HashSet<AccountId>,
 }
 
-/// Stands for a set of entries, in whatever order they were added.
+/// An order-independent digest of a set of entries.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct FeedDigest {
+    /// The number of entries.
     pub entries: u64,
     sum: u64,
 }
 
 impl FeedDigest {
-    /// Of one entry.
+    /// The digest of one entry.
     pub fn of(position: u64, transfer: &Transfer, outcome: Option<Outcome>) -> Self {
         let Transfer {
             id,
@@ -67,6 +73,7 @@ impl FeedDigest {
         }
     }
 
+    /// Adds the entries of `other` to this digest.
     pub fn add(&mut self, other: Self) {
         self.entries += other.entries;
         self.sum = self.sum.wrapping_add(other.sum);
@@ -74,7 +81,7 @@ impl FeedDigest {
 }
 
 impl ExpectedBalances {
-    /// Opens the accounts that are not yet open, and notes the balances of those that are.
+    /// Opens the accounts that do not exist yet, and records the balances of those that do.
     pub async fn open(client: &Client, args: &Args) -> Result<Self> {
         let Args {
             first_account,
@@ -103,7 +110,7 @@ impl ExpectedBalances {
         Ok(expected)
     }
 
-    /// Returns the accounts of the page that have open holds.
+    /// Opens one range of accounts. Returns those that already have open holds.
     async fn open_page(&self, client: &Client, page: Range<u64>) -> Result<Vec<AccountId>> {
         let bank = |id| self.bank_of(id).expect("the page is of our accounts");
         let ours = |id| Account::new(id, bank(id), "XTS").with_overdraft_limit(i64::MAX as u64 / 2);
@@ -152,7 +159,8 @@ impl ExpectedBalances {
         Some(self.first_bank + (index % u64::from(self.banks)) as u32)
     }
 
-    /// The index of an account of `bank` that is near the account with this index.
+    /// The index of an account of `bank` that is close to `index`, which preserves the skew of the
+    /// workload.
     pub fn nearby_index_of(&self, bank: u32, index: u64) -> u64 {
         let banks = u64::from(self.banks);
         let nearby = index - index % banks + u64::from(bank - self.first_bank);
@@ -163,7 +171,7 @@ impl ExpectedBalances {
         }
     }
 
-    /// Notes that a transfer, accepted or not, must appear in its banks' feeds.
+    /// Records that a transfer, accepted or not, must appear in the feeds of its two banks.
     pub fn record_logged(&self, transfer: &Transfer, receipt: Receipt) {
         if self.feeds.is_empty() {
             return;
@@ -180,12 +188,13 @@ impl ExpectedBalances {
         }
     }
 
-    /// All that has been given to [`record_logged`](Self::record_logged) for one bank.
+    /// The digest of everything that [`record_logged`](Self::record_logged) has recorded for
+    /// `bank`.
     pub fn expected_feed(&self, bank: u32) -> FeedDigest {
         self.feeds[(bank - self.first_bank) as usize].lock().0
     }
 
-    /// The highest position that has been given to [`record_logged`](Self::record_logged).
+    /// The highest position that [`record_logged`](Self::record_logged) has recorded.
     pub fn last_position(&self) -> u64 {
         self.feeds
             .iter()
@@ -194,17 +203,19 @@ impl ExpectedBalances {
             .unwrap_or(0)
     }
 
-    /// Writes in a hold's reference when it was due to be sent, for its payee to read with
+    /// Writes a hold's due time into its reference, for the payee to read with
     /// [`due_time`](Self::due_time).
     pub fn with_due_time(&self, hold: Transfer, due: Instant) -> Transfer {
         hold.with_reference((due - self.epoch).as_micros().to_string())
     }
 
+    /// The time at which a hold was due to be sent.
     pub fn due_time(&self, hold: &Transfer) -> Option<Instant> {
         self.epoch
             .checked_add(Duration::from_micros(hold.reference.parse().ok()?))
     }
 
+    /// Applies an accepted transfer to the expected balances.
     pub fn record_accepted(&self, transfer: &Transfer) {
         if let TransferKind::Immediate | TransferKind::Post { .. } = transfer.kind {
             self.balance(transfer.debit)
@@ -214,7 +225,8 @@ impl ExpectedBalances {
         }
     }
 
-    /// Compares every account, and the sampled transfers, with what the cluster now says.
+    /// Compares every account, and the sampled transfers, with what the cluster reports.
+    /// Differences are recorded in `tally`.
     pub async fn check(&self, client: &Client, tally: &mut Tally) -> Result {
         let bar = output::progress("checking balances", self.balances.len() as u64);
         let pages = stream::iter(self.pages()).map(|page| async {

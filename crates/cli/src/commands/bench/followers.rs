@@ -1,9 +1,9 @@
-//! `--followers`: banks that follow their feeds during the run, and with `--payee-posts` settle the
-//! holds they see.
+//! `--followers`: simulated banks that follow their feeds during the run, and with `--payee-posts`
+//! post the holds that they see.
 //!
-//! Each follower checks that positions rise and that every entry is its bank's, and adds the
-//! entries to a [`FeedDigest`]. The senders add every acknowledged transfer to a digest for each of
-//! its banks. At the end the two must be equal, so one entry that is missing, repeated or altered
+//! Each follower checks that positions increase and that every entry concerns its bank, and adds
+//! the entries to a [`FeedDigest`]. The senders add every acknowledged transfer to a digest for
+//! each of its banks. At the end the digests must match, so one missing, repeated or altered entry
 //! fails the run.
 
 use std::sync::Arc;
@@ -19,33 +19,35 @@ use tokio::runtime::{self, Runtime};
 
 use super::Args;
 use super::expected_balances::{ExpectedBalances, FeedDigest};
-use super::tally::{Tally, Waits, no_waits, record};
+use super::tally::{Latencies, Tally, latency_histogram, record};
 use crate::error::Result;
 
-/// How often the followers are looked at, while the end of the run waits for them.
+/// How often the end of the run checks whether the followers have caught up.
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 
-/// A follower whose entries are older than this when they arrive has not caught up.
+/// A follower counts as behind while its entries are older than this on arrival.
 const BEHIND: Duration = Duration::from_secs(1);
 
-/// The followers of a run, on threads of their own.
+/// All the followers of a run, on their own threads.
 pub struct Followers {
-    /// `None` only while it is being dropped.
+    /// The followers' runtime. It is `None` only during `drop`.
     runtime: Option<Runtime>,
     all: Vec<Arc<Follower>>,
 }
 
-/// What all the followers saw.
+/// The combined results of all followers.
 pub struct FeedTally {
+    /// The number of followers.
     pub followers: usize,
+    /// The entries that they received.
     pub entries: u64,
-    /// Streams that broke off or fell silent.
+    /// How many streams broke or fell silent.
     pub cut_offs: u64,
-    /// From each entry's time in the log to its arrival.
-    pub lag: Waits,
-    /// From when each hold was due to be sent, to the acknowledgment of its payee's post.
-    pub settled: Waits,
-    /// The last time, from the followers' start, at which any of them was behind.
+    /// The time from each entry's log timestamp to its arrival.
+    pub lag: Latencies,
+    /// The time from when each hold was due to be sent until its payee's post was acknowledged.
+    pub settled: Latencies,
+    /// The last moment, measured from the followers' start, at which any of them was behind.
     pub behind_until: Duration,
 }
 
@@ -62,17 +64,17 @@ struct Seen {
     through: u64,
     digest: FeedDigest,
     cut_offs: u64,
-    lag: Waits,
-    settled: Waits,
+    lag: Latencies,
+    settled: Latencies,
     behind_until: Duration,
     unanswered_posts: usize,
-    /// Only for its counts of wrong and unknown answers, and of holds left open.
+    /// Holds this follower's counts of wrong and unknown answers, and the holds that it left open.
     tally: Tally,
 }
 
 impl Followers {
-    /// Opens each feed at a cursor, which is an incarnation and a position, and returns once all
-    /// have answered.
+    /// Opens each feed at `cursor`, which is an incarnation and a position. Returns once every feed
+    /// has answered.
     pub async fn start(
         args: &Args,
         expected: &Arc<ExpectedBalances>,
@@ -119,16 +121,16 @@ impl Followers {
         Ok(followers)
     }
 
-    /// After the load: waits until every follower has read all that was acknowledged, and checks
-    /// what each got. It gives up on them once none has made progress for `patience`.
+    /// Waits until every follower has read all acknowledged entries, and checks what each received.
+    /// Gives up once none has made progress for `stall_timeout`.
     pub async fn finish(
         self,
         expected: &ExpectedBalances,
-        patience: Duration,
+        stall_timeout: Duration,
         tally: &mut Tally,
     ) -> FeedTally {
         let mut progress = (0, Instant::now());
-        while !self.have_caught_up(expected) && progress.1.elapsed() < patience {
+        while !self.have_caught_up(expected) && progress.1.elapsed() < stall_timeout {
             tokio::time::sleep(POLL_PERIOD).await;
             let end = expected.last_position();
             let read = self
@@ -145,8 +147,8 @@ impl Followers {
             followers: self.all.len(),
             entries: 0,
             cut_offs: 0,
-            lag: no_waits(),
-            settled: no_waits(),
+            lag: latency_histogram(),
+            settled: latency_histogram(),
             behind_until: Duration::ZERO,
         };
         for follower in &self.all {
@@ -161,7 +163,8 @@ impl Followers {
             tally.unknown += seen.tally.unknown;
             tally.left_holding.extend(seen.tally.left_holding.drain());
         }
-        // A transfer whose outcome is unknown may rightly be in a feed.
+        // Skip the comparison if any outcome is unknown, since such a transfer may or may not be in
+        // a feed.
         if tally.unknown == 0 {
             self.all
                 .iter()
@@ -183,7 +186,7 @@ impl Followers {
 
 impl Drop for Followers {
     fn drop(&mut self) {
-        // A plain drop would block, which is not allowed inside the command's own runtime.
+        // Dropping a runtime blocks, which is not allowed inside the command's own runtime.
         self.runtime
             .take()
             .into_iter()
@@ -211,8 +214,8 @@ impl Follower {
             through: after,
             digest: FeedDigest::default(),
             cut_offs: 0,
-            lag: no_waits(),
-            settled: no_waits(),
+            lag: latency_histogram(),
+            settled: latency_histogram(),
             behind_until: Duration::ZERO,
             unanswered_posts: 0,
             tally: Tally::new(Duration::MAX),
@@ -274,7 +277,7 @@ impl Follower {
                 seen.tally.wrong(what);
             }
             seen.through = entry.position;
-            // The same banks may have accounts that are no part of this run.
+            // Skip transfers between accounts that are not part of this run.
             let Some(transfer) = entry
                 .transfer()
                 .filter(|it| self.expected.bank_of(it.debit).is_some())
@@ -339,7 +342,8 @@ impl Follower {
         self.expected.bank_of(account) == Some(self.bank)
     }
 
-    /// What is wrong, if it did not get exactly the transfers that were acknowledged for its bank.
+    /// Describes the difference, if this follower did not receive exactly the transfers that were
+    /// acknowledged for its bank.
     fn mismatch(&self) -> Option<String> {
         let (seen, expected) = (self.seen.lock(), self.expected.expected_feed(self.bank));
         (seen.digest != expected).then(|| {

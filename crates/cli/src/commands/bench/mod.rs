@@ -1,12 +1,13 @@
 //! `mendlog bench`: measures a running cluster, and checks its answers while doing so.
 //!
-//! With `--rate` the loop is open: requests fall due at random, as they do from independent banks,
-//! and each is timed from when it was *due*. So a stall is charged to all that should have been
-//! sent during it, and not only to the few that were. A request that gets no answer counts as
-//! having waited the whole deadline.
+//! With `--rate` the load is an open loop: requests arrive as a Poisson process, and each is timed
+//! from when it was *due*. This avoids coordinated omission, since a stall counts against every
+//! request that should have been sent during it. A request that gets no answer counts as having
+//! waited its whole deadline.
 //!
-//! `workload` makes up the transfers, `driver` sends them, `expected` checks the answers, `tally`
-//! counts, and `report` tells. `followers` are the banks that follow their feeds meanwhile.
+//! `workload` generates the transfers, `driver` sends them, `expected_balances` checks the results,
+//! `tally` collects the measurements, and `report` prints them. `followers` read their feeds
+//! meanwhile.
 
 mod driver;
 mod expected_balances;
@@ -129,7 +130,7 @@ impl Args {
         Err(Error::new(mistake).exit(Exit::Usage))
     }
 
-    /// How to connect on behalf of a bank.
+    /// The client options for connecting as `bank`, or as the operator without `--bank-certs`.
     fn options_of(&self, bank: u32) -> Result<Options> {
         match &self.bank_certs {
             Some(directory) => self
@@ -139,9 +140,9 @@ impl Args {
         }
     }
 
-    /// The order in which a client tries the replicas. Homes go in turn, so that runs load the
-    /// replicas alike and can be compared. The rest is drawn, as a client's order usually is, or
-    /// all who lose a replica would arrive at the same one.
+    /// The order in which a client tries the replicas. First choices are assigned round-robin, so
+    /// that runs load the replicas equally and can be compared. The rest are shuffled, or all
+    /// clients of a failed replica would move to the same one.
     fn addresses_for(&self, client: usize) -> Vec<String> {
         let mut addresses = self.cluster.addresses.clone();
         addresses.rotate_left(client % self.cluster.addresses.len());
@@ -169,10 +170,11 @@ fn up_to(most: f64) -> impl Fn(&str) -> Result<f64, String> + Clone {
     }
 }
 
+/// Runs `mendlog bench`.
 pub async fn run(args: Args) -> Result {
     args.check()?;
-    // After a fail-over each client may have a connection to every replica. If this is refused,
-    // dials will say so.
+    // Raise the limit on open files, since after a fail-over each client may be connected to every
+    // replica. If that fails, connecting will report it.
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(
         Resource::Nofile,
@@ -195,14 +197,14 @@ pub async fn run(args: Args) -> Result {
         followers =
             Some(Followers::start(&args, &expected, (first_entry.incarnation(), log_end)).await?);
     }
-    // The load has threads of its own. This one has nothing to do meanwhile, and its client would
-    // be stale.
+    // The load has its own threads and clients. This client would sit idle for the whole run, so a
+    // new one is made afterwards.
     drop(client);
     let mut tally = driver::run(&args, &expected)?;
     let mut feeds = None;
     if let Some(followers) = followers {
-        let patience = args.cluster.deadline + args.followers_away.unwrap_or_default();
-        feeds = Some(followers.finish(&expected, patience, &mut tally).await);
+        let stall_timeout = args.cluster.deadline + args.followers_away.unwrap_or_default();
+        feeds = Some(followers.finish(&expected, stall_timeout, &mut tally).await);
     }
 
     let checked = match tally.unknown {

@@ -1,4 +1,4 @@
-//! The figures of a run, for a person or as JSON.
+//! The results of a benchmark run, as text or JSON.
 
 use std::fmt;
 use std::time::Duration;
@@ -9,13 +9,14 @@ use serde::Serialize;
 use super::Args;
 use super::expected_balances::ExpectedBalances;
 use super::followers::FeedTally;
-use super::tally::{Step, Tally, Waits, no_waits};
+use super::tally::{Latencies, Step, Tally, latency_histogram};
 
+/// The width of the sliding window in which the worst p99 is found.
 const WINDOW: Duration = Duration::from_secs(10);
-/// In percent of a thread's time.
+/// The report warns if a load thread was busy for this percentage of the run.
 const TOO_BUSY: u8 = 80;
 
-/// Counts are of transfers, not of requests.
+/// The results of a run. Counts are of transfers, not of requests.
 #[derive(Serialize)]
 pub struct Report {
     offered_rate: Option<u64>,
@@ -56,13 +57,14 @@ struct Percentiles {
 #[derive(Serialize)]
 struct Feeds {
     followers: usize,
-    /// A transfer between two banks counts twice.
+    /// The entries received. A transfer between two banks counts twice.
     entries: u64,
     cut_offs: u64,
     lag_ms: Percentiles,
-    /// When an entry last arrived more than a second late, or 0.
+    /// When an entry last arrived more than a second late. It is 0 if none did.
     behind_until_s: f64,
-    /// With `--payee-posts`: holds that were posted, and the wait from hold to settled.
+    /// With `--payee-posts`, the number of holds that were posted. `settled_ms` is the time from
+    /// hold to post.
     settled: u64,
     #[serde(skip_serializing_if = "Option::is_none")]
     settled_ms: Option<Percentiles>,
@@ -83,7 +85,7 @@ struct Point {
 }
 
 impl Percentiles {
-    fn of(waits: &Waits) -> Self {
+    fn of(waits: &Latencies) -> Self {
         let [p50, p90, p99, p999, max] =
             [0.5, 0.9, 0.99, 0.999, 1.0].map(|share| quantile_ms(waits, share));
         Self {
@@ -158,11 +160,12 @@ impl fmt::Display for Feeds {
     }
 }
 
-fn quantile_ms(waits: &Waits, share: f64) -> f64 {
+fn quantile_ms(waits: &Latencies, share: f64) -> f64 {
     waits.value_at_quantile(share) as f64 / 1e3
 }
 
 impl Report {
+    /// Summarizes a run. `checked` says whether the balances could be verified.
     pub fn new(
         args: &Args,
         expected: &ExpectedBalances,
@@ -215,14 +218,14 @@ fn steps_in(span: Duration, interval: Duration) -> usize {
     span.as_micros().div_ceil(interval.as_micros()) as usize
 }
 
-fn sum(steps: &[Step]) -> Waits {
-    steps.iter().fold(no_waits(), |mut all, step| {
+fn sum(steps: &[Step]) -> Latencies {
+    steps.iter().fold(latency_histogram(), |mut all, step| {
         all += &step.waits;
         all
     })
 }
 
-/// The ten seconds, starting at any step, with the highest p99. A shorter run is one window.
+/// The ten-second window with the highest p99, starting at any step. A shorter run is one window.
 fn worst_window(steps: &[Step], interval: Duration) -> Window {
     let width = steps_in(WINDOW, interval).min(steps.len());
     let mut waits = sum(&steps[..width]);

@@ -1,5 +1,5 @@
-//! What one thread saw, kept so that the threads' tallies add up. Times are since the start of the
-//! run.
+//! The measurements of one load thread, in a form that can be merged with those of the others.
+//! Times are measured from the start of the run.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -7,56 +7,69 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use mendlog_client::{AccountId, Receipts, Transfer};
 
-/// Transfers that each thread keeps, drawn evenly from the whole run, to be looked up afterwards.
+/// How many transfers each thread samples uniformly from the run, to look up afterwards.
 const SAMPLE: usize = 2_500;
 
-/// Waits in microseconds, one for each transfer, to within a percent.
-pub type Waits = Histogram<u64>;
+/// A histogram of latencies in microseconds, with one value per transfer and a precision of 1%.
+pub type Latencies = Histogram<u64>;
 
-pub fn no_waits() -> Waits {
+/// An empty latency histogram.
+pub fn latency_histogram() -> Latencies {
     Histogram::new(2).expect("two digits are allowed")
 }
 
-/// One step of the timeline.
+/// One interval of the timeline.
 #[derive(Clone)]
 pub struct Step {
-    /// Of the transfers that fell due in this step.
-    pub waits: Waits,
-    /// Transfers whose answers came in this step.
+    /// The latencies of the transfers that were due in this interval.
+    pub waits: Latencies,
+    /// Transfers that were answered in this interval.
     pub answered: u64,
-    /// Transfers that fell due in this step, and were shed or never answered.
+    /// Transfers that were due in this interval, and were dropped or never answered.
     pub lost: u64,
 }
 
-/// The requests that ended in one millisecond.
+/// A summary of the requests that ended in one millisecond, from which the longest pause is
+/// computed.
 #[derive(Clone, Copy)]
-struct Moment {
+struct Millisecond {
     earliest_due: u32,
     answered: bool,
 }
 
-const EMPTY_MOMENT: Moment = Moment {
+const EMPTY_MILLISECOND: Millisecond = Millisecond {
     earliest_due: u32::MAX,
     answered: false,
 };
 
+/// One thread's measurements, or the merged measurements of several.
 pub struct Tally {
+    /// The length of each interval of the timeline.
     pub interval: Duration,
+    /// The timeline.
     pub steps: Vec<Step>,
-    moments: Vec<Moment>,
-    /// How long after it was due each request was handed to its client: the benchmark's own delay.
-    pub lateness: Waits,
-    /// The share of the run for which the busiest thread worked. Near 1, answers wait to be read.
+    by_millisecond: Vec<Millisecond>,
+    /// The delay from when each request was due until it was handed to its client, which is the
+    /// benchmark's own overhead.
+    pub lateness: Latencies,
+    /// The fraction of the run for which the busiest thread was working. Near 1, answers wait to be
+    /// read and latencies are inflated.
     pub busy: f64,
+    /// Transfers that were never sent, because the backlog was too long.
     pub shed: u64,
+    /// Transfers that were sent and not answered.
     pub failed: u64,
-    /// Those of the failed that may have run.
+    /// The failed transfers that may have run.
     pub unknown: u64,
+    /// How often clients switched replicas.
     pub moves: u64,
+    /// How often clients were told to slow down.
     pub overloads: u64,
+    /// The number of wrong answers.
     pub wrong: u64,
+    /// A description of the first wrong answer.
     pub first_wrong: Option<String>,
-    /// Acknowledged transfers, with their positions.
+    /// A sample of the acknowledged transfers, with their positions.
     pub sample: Vec<(u64, Transfer)>,
     offered_for_sample: usize,
     /// Accounts with a hold whose post or void could not be sent.
@@ -64,12 +77,13 @@ pub struct Tally {
 }
 
 impl Tally {
+    /// An empty tally whose timeline has intervals of `interval`.
     pub fn new(interval: Duration) -> Self {
         Self {
             interval,
             steps: Vec::new(),
-            moments: Vec::new(),
-            lateness: no_waits(),
+            by_millisecond: Vec::new(),
+            lateness: latency_histogram(),
             busy: 0.0,
             shed: 0,
             failed: 0,
@@ -84,32 +98,38 @@ impl Tally {
         }
     }
 
+    /// Records that a request which was due at `due` was sent at `now`.
     pub fn sent(&mut self, due: Duration, now: Duration) {
         record(&mut self.lateness, now.saturating_sub(due), 1);
     }
 
+    /// Records an answered request.
     pub fn answered(&mut self, due: Duration, now: Duration, transfers: u64) {
         record(&mut self.step(due).waits, now - due, transfers);
         self.step(now).answered += transfers;
         self.ended(due, now).answered = true;
     }
 
+    /// Records a request that got no answer. Its latency counts as at least `deadline`.
     pub fn failed(&mut self, due: Duration, now: Duration, transfers: u64, deadline: Duration) {
         self.failed += transfers;
         self.lose(due, transfers, deadline.max(now - due));
         self.ended(due, now);
     }
 
+    /// Records a request that was never sent. Its latency counts as `deadline`.
     pub fn shed(&mut self, due: Duration, transfers: u64, deadline: Duration) {
         self.shed += transfers;
         self.lose(due, transfers, deadline);
     }
 
+    /// Records a wrong answer.
     pub fn wrong(&mut self, what: String) {
         self.wrong += 1;
         self.first_wrong.get_or_insert(what);
     }
 
+    /// Offers one random transfer of an answered request to the sample (reservoir sampling).
     pub fn maybe_sample(&mut self, transfers: &[Transfer], receipts: &Receipts) {
         self.offered_for_sample += 1;
         let pick = || {
@@ -129,19 +149,20 @@ impl Tally {
         }
     }
 
-    /// When the last request was answered or given up.
+    /// When the last request was answered or abandoned.
     pub fn last_end(&self) -> Duration {
-        Duration::from_millis(self.moments.len() as u64)
+        Duration::from_millis(self.by_millisecond.len() as u64)
     }
 
-    /// The longest time in which some request waited and none was answered, and when that began.
+    /// The longest time during which some request was waiting and none was answered, and when that
+    /// began.
     pub fn longest_pause(&self) -> (Duration, Duration) {
-        let mut waiting_since = vec![u32::MAX; self.moments.len() + 1];
-        for (now, moment) in self.moments.iter().enumerate().rev() {
+        let mut waiting_since = vec![u32::MAX; self.by_millisecond.len() + 1];
+        for (now, moment) in self.by_millisecond.iter().enumerate().rev() {
             waiting_since[now] = waiting_since[now + 1].min(moment.earliest_due);
         }
         let (mut longest, mut last_answer, mut began) = ((0, 0), 0, u32::MAX);
-        for ((now, moment), since) in (0_u32..).zip(&self.moments).zip(waiting_since) {
+        for ((now, moment), since) in (0_u32..).zip(&self.by_millisecond).zip(waiting_since) {
             began = began.min(since.max(last_answer));
             longest = longest.max((now.saturating_sub(began), began.min(now)));
             if moment.answered {
@@ -155,6 +176,7 @@ impl Tally {
         )
     }
 
+    /// Combines two threads' measurements.
     pub fn merge(mut self, other: Self) -> Self {
         for (index, theirs) in (0..).zip(other.steps) {
             let ours = self.step(self.interval * index);
@@ -162,9 +184,11 @@ impl Tally {
             ours.answered += theirs.answered;
             ours.lost += theirs.lost;
         }
-        self.moments
-            .resize(self.moments.len().max(other.moments.len()), EMPTY_MOMENT);
-        for (ours, theirs) in self.moments.iter_mut().zip(other.moments) {
+        self.by_millisecond.resize(
+            self.by_millisecond.len().max(other.by_millisecond.len()),
+            EMPTY_MILLISECOND,
+        );
+        for (ours, theirs) in self.by_millisecond.iter_mut().zip(other.by_millisecond) {
             ours.earliest_due = ours.earliest_due.min(theirs.earliest_due);
             ours.answered |= theirs.answered;
         }
@@ -194,7 +218,7 @@ impl Tally {
             self.steps.resize(
                 index + 1,
                 Step {
-                    waits: no_waits(),
+                    waits: latency_histogram(),
                     answered: 0,
                     lost: 0,
                 },
@@ -203,17 +227,18 @@ impl Tally {
         &mut self.steps[index]
     }
 
-    fn ended(&mut self, due: Duration, now: Duration) -> &mut Moment {
+    fn ended(&mut self, due: Duration, now: Duration) -> &mut Millisecond {
         let index = now.as_millis() as usize;
-        self.moments
-            .resize(self.moments.len().max(index + 1), EMPTY_MOMENT);
-        let moment = &mut self.moments[index];
+        self.by_millisecond
+            .resize(self.by_millisecond.len().max(index + 1), EMPTY_MILLISECOND);
+        let moment = &mut self.by_millisecond[index];
         moment.earliest_due = moment.earliest_due.min(due.as_millis() as u32);
         moment
     }
 }
 
-pub fn record(waits: &mut Waits, wait: Duration, count: u64) {
+/// Adds `count` values of `wait` to a histogram.
+pub fn record(waits: &mut Latencies, wait: Duration, count: u64) {
     waits
         .record_n(wait.as_micros() as u64, count)
         .expect("the histogram grows as needed");
@@ -231,8 +256,8 @@ mod tests {
     fn a_pause_is_time_spent_waiting_with_no_answer_on_any_thread() {
         let (mut one, mut other) = (Tally::new(ms(1000)), Tally::new(ms(1000)));
         one.answered(ms(0), ms(2), 1);
-        // Five idle seconds are no pause. Then one thread waits 900 ms, but the other hears
-        // something meanwhile.
+        // Five idle seconds do not count as a pause. Then one thread waits 900 ms, but the other
+        // gets an answer meanwhile.
         one.answered(ms(5000), ms(5900), 1);
         other.answered(ms(5100), ms(5200), 1);
         assert_eq!(one.merge(other).longest_pause(), (ms(700), ms(5200)));

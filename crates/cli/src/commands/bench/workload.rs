@@ -1,5 +1,5 @@
-//! Makes up transfers: random IDs, a few busy accounts and many quiet ones, and holds that are
-//! later closed.
+//! Generates the benchmark's transfers: random IDs, a Zipf distribution over accounts, and holds
+//! that are later posted or voided.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -12,12 +12,16 @@ use rand_distr::Zipf;
 use super::Args;
 use super::expected_balances::ExpectedBalances;
 
-/// Far longer than any outage that a run survives, so that no hold expires under it.
+/// The timeout of the benchmark's holds. It is far longer than any outage that a run survives, so
+/// none expires.
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The fraction of holds that are voided instead of posted.
 const VOID_SHARE: f64 = 0.1;
-/// A prime above any number of accounts. Multiplying by it scatters the busy ones among the rest.
+/// A prime larger than any number of accounts. Multiplying ranks by it scatters the busy accounts
+/// among the rest.
 const SCATTER: u128 = (1 << 32) + 15;
 
+/// One thread's generator of transfers.
 pub struct Workload<'a> {
     expected: &'a ExpectedBalances,
     random: SmallRng,
@@ -29,6 +33,7 @@ pub struct Workload<'a> {
 }
 
 impl<'a> Workload<'a> {
+    /// A generator for the accounts of `expected`, with the distribution that `args` sets.
     pub fn new(args: &Args, expected: &'a ExpectedBalances) -> Self {
         Self {
             expected,
@@ -42,8 +47,8 @@ impl<'a> Workload<'a> {
         }
     }
 
-    /// A request of `size` transfers, which closes the client's accepted holds before it starts new
-    /// payments. With a `bank`, they are paid from its accounts.
+    /// Generates a request of `size` transfers. It closes the client's `open_holds` before starting
+    /// new payments. With a `bank`, new payments debit that bank's accounts.
     pub fn request(
         &mut self,
         size: usize,

@@ -1,4 +1,5 @@
-//! The demo's customers: they pay all the time, remember each answer, and hold the cluster to them.
+//! The demo's load: tasks that make payments continuously and record each acknowledgment, so that
+//! the ledger can be checked afterwards.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,17 +14,19 @@ use crate::error::{Error, Result};
 const ACCOUNTS: u64 = 1000;
 const PAYERS: usize = 64;
 
-/// Each payer rests this long between payments, which leaves a small machine room for six replicas.
-const REST: Duration = Duration::from_millis(5);
+/// The pause between one payer's payments, which leaves a small machine enough time for six
+/// replicas.
+const PAYER_PAUSE: Duration = Duration::from_millis(5);
 
+/// The running payers.
 pub struct Banks {
     client: Client,
-    memory: Arc<Mutex<Memory>>,
+    history: Arc<Mutex<History>>,
     payers: JoinSet<Result>,
 }
 
-struct Memory {
-    /// In the order acknowledged, each with its position.
+struct History {
+    /// The acknowledged payments in order of acknowledgment, each with its position.
     paid: Vec<(Transfer, u64)>,
     last_answer: Instant,
     longest_pause: Duration,
@@ -35,6 +38,7 @@ fn account_ids() -> impl Iterator<Item = AccountId> {
 }
 
 impl Banks {
+    /// Opens the accounts, and starts the payers.
     pub async fn open(client: Client) -> Result<Self> {
         let accounts =
             account_ids().map(|id| Account::new(id, 1, "GBP").with_overdraft_limit(1 << 50));
@@ -42,51 +46,53 @@ impl Banks {
             .create_accounts(accounts.collect())
             .await?
             .all_accepted()?;
-        let memory = Memory {
+        let history = History {
             paid: Vec::new(),
             last_answer: Instant::now(),
             longest_pause: Duration::ZERO,
             closing: false,
         };
-        let memory = Arc::new(Mutex::new(memory));
+        let history = Arc::new(Mutex::new(history));
         let payers = (0..PAYERS)
-            .map(|_| keep_paying(client.clone(), memory.clone()))
+            .map(|_| keep_paying(client.clone(), history.clone()))
             .collect();
         Ok(Self {
             client,
-            memory,
+            history,
             payers,
         })
     }
 
+    /// How many payments have been acknowledged.
     pub fn acknowledged(&self) -> usize {
-        self.memory.lock().paid.len()
+        self.history.lock().paid.len()
     }
 
-    /// The position of the payment that is this share of the way through those acknowledged.
+    /// The position of the payment that is the fraction `share` of the way through the acknowledged
+    /// ones.
     pub fn settled_position(&self, share: f64) -> Result<u64> {
-        let paid = &self.memory.lock().paid;
+        let paid = &self.history.lock().paid;
         let payment = paid.get((paid.len() as f64 * share) as usize);
         payment
             .map(|&(_, position)| position)
             .ok_or_else(|| Error::new("no payment has been acknowledged"))
     }
 
-    /// The longest time without an answer since this was last asked.
+    /// The longest time without an answer since the last call.
     pub fn take_longest_pause(&self) -> Duration {
-        let mut memory = self.memory.lock();
-        std::mem::take(&mut memory.longest_pause).max(memory.last_answer.elapsed())
+        let mut history = self.history.lock();
+        std::mem::take(&mut history.longest_pause).max(history.last_answer.elapsed())
     }
 
-    /// Stops paying, once the payments that are under way have been answered.
+    /// Stops the payers, after their current payments have been answered.
     pub async fn close(self) -> Result<Payments> {
-        self.memory.lock().closing = true;
+        self.history.lock().closing = true;
         self.payers
             .join_all()
             .await
             .into_iter()
             .collect::<Result>()?;
-        let paid = std::mem::take(&mut self.memory.lock().paid);
+        let paid = std::mem::take(&mut self.history.lock().paid);
         Ok(Payments {
             client: self.client,
             paid,
@@ -101,7 +107,7 @@ pub struct Payments {
 }
 
 impl Payments {
-    /// Looks up every payment and every balance. Gives the number of payments.
+    /// Checks every payment and every balance against the cluster. Returns the number of payments.
     pub async fn check(&self) -> Result<usize> {
         let paid = &self.paid;
         let mut balances: BTreeMap<_, i64> = account_ids().map(|id| (id, 0)).collect();
@@ -141,8 +147,8 @@ impl Payments {
     }
 }
 
-async fn keep_paying(client: Client, memory: Arc<Mutex<Memory>>) -> Result {
-    while !memory.lock().closing {
+async fn keep_paying(client: Client, history: Arc<Mutex<History>>) -> Result {
+    while !history.lock().closing {
         let debit = rand::random_range(0..ACCOUNTS);
         let credit = (debit + rand::random_range(1..ACCOUNTS)) % ACCOUNTS;
         let transfer = Transfer::new(
@@ -151,14 +157,14 @@ async fn keep_paying(client: Client, memory: Arc<Mutex<Memory>>) -> Result {
             rand::random_range(1..100_000),
         );
         let position = client.pay(transfer.clone()).await?;
-        memory.lock().remember(transfer, position);
-        tokio::time::sleep(REST).await;
+        history.lock().record(transfer, position);
+        tokio::time::sleep(PAYER_PAUSE).await;
     }
     Ok(())
 }
 
-impl Memory {
-    fn remember(&mut self, transfer: Transfer, position: u64) {
+impl History {
+    fn record(&mut self, transfer: Transfer, position: u64) {
         self.paid.push((transfer, position));
         self.longest_pause = self.longest_pause.max(self.last_answer.elapsed());
         self.last_answer = Instant::now();

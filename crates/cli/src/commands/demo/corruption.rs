@@ -1,4 +1,4 @@
-//! Damages a running replica's files behind its back.
+//! The demo's disk faults: corrupts log blocks in a running replica's files.
 
 use std::fmt;
 use std::fs::File;
@@ -15,33 +15,39 @@ use crate::error::{Error, Result};
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 
-/// The block that holds an entry, and what it held before.
-pub struct Wound {
+/// A block that has been corrupted, and its original contents.
+pub struct Corruption {
     file: File,
     place: Place,
     intact: [u8; BLOCK_SIZE],
 }
 
-impl Wound {
+impl Corruption {
+    /// Flips one bit of the entry at `position`, in the data directory `data`.
     pub fn flip_bit(data: &Path, position: u64) -> Result<Self> {
-        let wound = Self::aim(data, position)?;
-        let mut block = wound.intact;
-        block[((wound.place.offset + wound.place.length / 2) % BLOCK) as usize] ^= 1;
-        wound.strike(&block)
+        let corruption = Self::locate(data, position)?;
+        let mut block = corruption.intact;
+        block[((corruption.place.offset + corruption.place.length / 2) % BLOCK) as usize] ^= 1;
+        corruption.overwrite(&block)
     }
 
-    /// Overwrites an entry's block with the one before it.
+    /// Simulates a misdirected write: overwrites the block of the entry at `position` with the
+    /// block before it.
     pub fn misdirect(data: &Path, position: u64) -> Result<Self> {
-        let wound = Self::aim(data, position)?;
-        let neighbour = read(&wound.file, wound.place.offset.saturating_sub(BLOCK))?;
-        wound.strike(&neighbour)
+        let corruption = Self::locate(data, position)?;
+        let neighbour = read(
+            &corruption.file,
+            corruption.place.offset.saturating_sub(BLOCK),
+        )?;
+        corruption.overwrite(&neighbour)
     }
 
-    pub fn has_healed(&self) -> Result<bool> {
+    /// Whether the block has its original contents again.
+    pub fn is_repaired(&self) -> Result<bool> {
         Ok(read(&self.file, self.place.offset)? == self.intact)
     }
 
-    fn aim(data: &Path, position: u64) -> Result<Self> {
+    fn locate(data: &Path, position: u64) -> Result<Self> {
         let place = mendlog_replica::inspect(Arc::new(FileDisk::peek(data)?), Position(position))?
             .ok_or_else(|| {
                 Error::new(format!(
@@ -60,7 +66,7 @@ impl Wound {
         })
     }
 
-    fn strike(self, block: &[u8]) -> Result<Self> {
+    fn overwrite(self, block: &[u8]) -> Result<Self> {
         self.file
             .write_all_at(block, self.place.offset / BLOCK * BLOCK)?;
         self.file.sync_data()?;
@@ -68,14 +74,14 @@ impl Wound {
     }
 }
 
-/// The block around an offset.
+/// Reads the block that contains `offset`.
 fn read(file: &File, offset: u64) -> Result<[u8; BLOCK_SIZE]> {
     let mut block = [0; BLOCK_SIZE];
     file.read_exact_at(&mut block, offset / BLOCK * BLOCK)?;
     Ok(block)
 }
 
-impl fmt::Display for Wound {
+impl fmt::Display for Corruption {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(
             f,

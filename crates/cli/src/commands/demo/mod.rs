@@ -1,16 +1,18 @@
-//! `mendlog demo`: six real processes, real payments and real damage, checked at the end.
+//! `mendlog demo`: runs six replica processes under load, injects faults, and checks that no
+//! payment is lost.
 //!
-//! Nothing is staged. The faults are made from outside, as a disk or a power supply would make
-//! them, and each claim that is printed has been read back from the replicas or their files.
+//! Faults are injected from outside the replicas, as a failing disk or power supply would cause
+//! them. Every claim that the demo prints has been read back from the replicas or their files.
 
 mod banks;
 mod corruption;
 
-use std::net::TcpListener;
+use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use mendlog_client::{AccountId, Control, Transfer};
+use tokio::net::TcpSocket;
 use tokio::time::sleep;
 
 use crate::error::{Context, Error, Result};
@@ -18,12 +20,12 @@ use crate::local::{LocalCluster, Ports};
 use crate::output::print;
 use crate::signals;
 use banks::{Banks, Payments};
-use corruption::Wound;
+use corruption::Corruption;
 
 const REPLICAS: usize = 6;
 
-/// Time to read a step, and for payments to pile up behind it.
-const BREATH: Duration = Duration::from_secs(1);
+/// The pause between steps, which gives time to read each step and for payments to accumulate.
+const STEP_PAUSE: Duration = Duration::from_secs(1);
 
 /// Watch six replicas take payments while their disks are damaged and their primary is killed
 ///
@@ -32,13 +34,15 @@ const BREATH: Duration = Duration::from_secs(1);
 #[derive(clap::Args)]
 pub struct Args {}
 
+/// Runs `mendlog demo`.
 pub async fn run(_: Args) -> Result {
     let stop = signals::stop()?;
     let root = tempfile::Builder::new()
         .prefix("mendlog-demo-")
         .tempdir()
         .context("cannot make a directory")?;
-    let mut cluster = LocalCluster::new("demo", root.path().into(), free_ports()?)?;
+    let (ports, _reservations) = reserve_ports()?;
+    let mut cluster = LocalCluster::new("demo", root.path().into(), ports)?;
     let result = tokio::select! {
         () = stop => Ok(()),
         result = perform(&mut cluster) => result,
@@ -54,25 +58,36 @@ pub async fn run(_: Args) -> Result {
     })
 }
 
-fn free_ports() -> Result<Vec<Ports>> {
-    let listeners = (0..3 * REPLICAS)
-        .map(|_| TcpListener::bind("127.0.0.1:0"))
-        .collect::<Result<Vec<_>, _>>()?;
-    let ports = |its: &[TcpListener]| {
-        Ok(Ports {
-            clients: its[0].local_addr()?,
-            peers: its[1].local_addr()?,
-            http: its[2].local_addr()?,
-        })
+/// Picks free ports for every replica, and returns sockets that keep them reserved.
+///
+/// The sockets are bound and not listening, so a replica can still bind the same port. Without them
+/// any outgoing connection on the machine could take a port while its replica is stopped.
+fn reserve_ports() -> Result<(Vec<Ports>, Vec<TcpSocket>)> {
+    let mut sockets = Vec::new();
+    let mut reserve = || {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let address = socket.local_addr();
+        sockets.push(socket);
+        address
     };
-    listeners.chunks(3).map(ports).collect()
+    let mut ports = Vec::new();
+    for _ in 0..REPLICAS {
+        ports.push(Ports {
+            clients: reserve()?,
+            peers: reserve()?,
+            http: reserve()?,
+        });
+    }
+    Ok((ports, sockets))
 }
 
 fn step(title: &str) -> Result {
     print(format!("\n{title}"))
 }
 
-fn tell(line: String) -> Result {
+fn detail(line: String) -> Result {
     print(format!("   {line}"))
 }
 
@@ -83,17 +98,17 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
     cluster.format()?;
     cluster.start_all().await?;
     let primary = cluster.settle().await?.replica as usize;
-    tell(format!("replica {primary} is the primary"))?;
-    // The primary's own console would die with it.
-    tell(format!(
+    detail(format!("replica {primary} is the primary"))?;
+    // Point to a backup's console, because the primary will be killed.
+    detail(format!(
         "watch on the console, at {}",
         cluster.console((primary + REPLICAS - 1) % REPLICAS)
     ))?;
 
     step("2. Open accounts, and keep paying through every fault")?;
     let banks = Banks::open(cluster.client()?).await?;
-    sleep(2 * BREATH).await;
-    tell(format!(
+    sleep(2 * STEP_PAUSE).await;
+    detail(format!(
         "{} payments acknowledged so far, each on at least four disks",
         banks.acknowledged()
     ))?;
@@ -105,7 +120,7 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
     step("6. Stop paying, and check")?;
     let payments = banks.close().await?;
     let checked = payments.check().await?;
-    tell(format!(
+    detail(format!(
         "all {checked} acknowledged payments are at their positions, and every balance agrees"
     ))?;
     compare_hashes(cluster).await?;
@@ -121,36 +136,37 @@ async fn flip_bits(cluster: &LocalCluster, banks: &Banks) -> Result {
     step(&format!(
         "3. Flip a bit in the payment at position {position}, on five of the six disks"
     ))?;
-    let flip = |replica| Wound::flip_bit(&cluster.data(replica), position);
-    let wounds = (0..REPLICAS - 1).map(flip).collect::<Result<Vec<_>>>()?;
-    for (replica, wound) in wounds.iter().enumerate() {
-        mend(cluster, replica, wound).await?;
+    let flip = |replica| Corruption::flip_bit(&cluster.data(replica), position);
+    let corruptions = (0..REPLICAS - 1).map(flip).collect::<Result<Vec<_>>>()?;
+    for (replica, corruption) in corruptions.iter().enumerate() {
+        repair(cluster, replica, corruption).await?;
     }
-    sleep(BREATH).await;
+    sleep(STEP_PAUSE).await;
     Ok(())
 }
 
 async fn misdirect_a_write(cluster: &LocalCluster, banks: &Banks) -> Result {
     step("4. Misdirect a write: put a block, with a good checksum, where another belongs")?;
     let replica = REPLICAS - 1;
-    let wound = Wound::misdirect(&cluster.data(replica), banks.settled_position(0.1)?)?;
-    mend(cluster, replica, &wound).await?;
-    sleep(BREATH).await;
+    let corruption = Corruption::misdirect(&cluster.data(replica), banks.settled_position(0.1)?)?;
+    repair(cluster, replica, &corruption).await?;
+    sleep(STEP_PAUSE).await;
     Ok(())
 }
 
-/// A scrub finds now what the background scrubber, or the first read, would have found later.
-async fn mend(cluster: &LocalCluster, replica: usize, wound: &Wound) -> Result {
-    let victim = &cluster.replicas()[replica];
-    victim.scrub().await?;
-    let status = victim.status().await?;
-    if !wound.has_healed()? {
+/// Has `replica` find and repair `corruption` with a scrub. The background scrubber or the first
+/// read would otherwise find it later.
+async fn repair(cluster: &LocalCluster, replica: usize, corruption: &Corruption) -> Result {
+    let client = &cluster.replicas()[replica];
+    client.scrub().await?;
+    let status = client.status().await?;
+    if !corruption.is_repaired()? {
         return Err(Error::new(format!(
-            "replica {replica} did not repair {wound}"
+            "replica {replica} did not repair {corruption}"
         )));
     }
-    tell(format!(
-        "replica {replica} found it in {wound}, and repaired it with {} bytes from a peer",
+    detail(format!(
+        "replica {replica} found it in {corruption}, and repaired it with {} bytes from a peer",
         status.repair_bytes
     ))
 }
@@ -161,26 +177,26 @@ async fn kill_the_primary(cluster: &mut LocalCluster, banks: &Banks) -> Result {
     banks.take_longest_pause();
     cluster.kill(old).await?;
     let new = cluster.settle().await?;
-    sleep(BREATH).await;
+    sleep(STEP_PAUSE).await;
     let pause = banks.take_longest_pause();
-    tell(format!(
+    detail(format!(
         "replica {} is the primary of view {}; payments paused for {pause:.0?}",
         new.replica, new.view
     ))?;
 
     cluster.start(old)?;
     cluster.settle().await?;
-    tell(format!(
+    detail(format!(
         "replica {old} was started again, and has caught up"
     ))?;
-    sleep(BREATH).await;
+    sleep(STEP_PAUSE).await;
     Ok(())
 }
 
 async fn destroy_and_restore(cluster: &mut LocalCluster, payments: &Payments) -> Result {
     step("7. Destroy all six disks, and restore them from the archive")?;
     let archived = cluster.until_archived().await?;
-    tell(format!(
+    detail(format!(
         "the archive, which here is a directory, has the log up to position {archived}"
     ))?;
     for replica in 0..REPLICAS {
@@ -188,16 +204,16 @@ async fn destroy_and_restore(cluster: &mut LocalCluster, payments: &Payments) ->
         std::fs::remove_dir_all(cluster.data(replica))
             .context("cannot delete a replica's directory")?;
     }
-    tell("every replica has been killed, and its directory deleted".to_owned())?;
+    detail("every replica has been killed, and its directory deleted".to_owned())?;
 
     cluster.restore().await?;
     cluster.start_all().await?;
-    tell(
+    detail(
         "`mendlog restore` has made six new directories, and the cluster is up, closed to writes"
             .to_owned(),
     )?;
     let checked = payments.check().await?;
-    tell(format!(
+    detail(format!(
         "all {checked} payments are back at their positions, and every balance agrees"
     ))?;
 
@@ -210,7 +226,7 @@ async fn destroy_and_restore(cluster: &mut LocalCluster, payments: &Payments) ->
     let position = client
         .pay(Transfer::new(AccountId(1), AccountId(2), 1))
         .await?;
-    tell(format!(
+    detail(format!(
         "the ledger has been opened, and has taken a new payment at position {position}"
     ))
 }
@@ -225,18 +241,19 @@ async fn compare_hashes(cluster: &mut LocalCluster) -> Result {
                 .map(|replica| replica.state_hash()),
         )
         .await?;
-        // A backup hears of the last commit a moment after the client does.
+        // Retry until all replicas are at one position. A backup learns of the last commit slightly
+        // after the client does.
         if hashes
             .iter()
             .all(|hash| hash.position == hashes[0].position)
-            || began.elapsed() > 10 * BREATH
+            || began.elapsed() > 10 * STEP_PAUSE
         {
             break hashes;
         }
-        sleep(BREATH / 20).await;
+        sleep(STEP_PAUSE / 20).await;
     };
     for (replica, hash) in hashes.iter().enumerate() {
-        tell(format!(
+        detail(format!(
             "replica {replica} has state hash {} at position {}",
             hash.hash, hash.position
         ))?;

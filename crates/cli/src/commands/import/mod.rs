@@ -1,8 +1,8 @@
-//! `mendlog import`: a CSV file of transfers or accounts, run once however often it is started.
+//! `mendlog import`: writes the transfers or accounts of a CSV file, each exactly once however
+//! often the command is run.
 //!
-//! It keeps no record of its progress, since a record can be lost or stale. Each line has an ID
-//! that is the same on every run, and the ledger itself knows which IDs have run (see
-//! [`crate::once`]).
+//! It keeps no progress file, which could be lost or stale. Each line has an ID that is the same on
+//! every run, and the ledger knows which IDs it has seen (see [`crate::once`]).
 
 mod sheet;
 
@@ -16,12 +16,12 @@ use serde::Serialize;
 use self::sheet::{Lines, Sheet};
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
-use crate::once::{Item, Verdict};
+use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 use crate::payment::parse_time;
 
-/// Lines to a request, but for the end of a chain.
-const STEP: usize = 2_000;
+/// The most lines per request. Only a single chain that is longer may exceed it.
+const LINES_PER_REQUEST: usize = 2_000;
 
 /// Make the transfers, or open the accounts, of a CSV file
 #[derive(clap::Args)]
@@ -71,9 +71,10 @@ struct Refusal {
     line: u64,
     id: String,
     #[serde(flatten)]
-    verdict: Verdict,
+    result: WriteResult,
 }
 
+/// Runs `mendlog import`.
 pub async fn run(args: Args) -> Result {
     let name = args.name.as_deref();
     let sheet = match args.file.to_str() {
@@ -124,11 +125,11 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
     } = summary;
     let conflicts = refused
         .iter()
-        .filter(|refusal| refusal.verdict.outcome == Outcome::DuplicateId)
+        .filter(|refusal| refusal.result.outcome == Outcome::DuplicateId)
         .count();
     let too_old = refused
         .iter()
-        .filter(|refusal| refusal.verdict.outcome == Outcome::TooOld)
+        .filter(|refusal| refusal.result.outcome == Outcome::TooOld)
         .count();
     let refused = refused.len();
     args.format.print_one(&summary, || {
@@ -164,7 +165,7 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
     Ok(())
 }
 
-/// One request at a time, because a line may spend what an earlier one paid in.
+/// Sends the lines one request at a time, because a line may spend what an earlier one paid in.
 async fn send<T: Item>(
     client: &Client,
     lines: &Lines<T>,
@@ -174,21 +175,21 @@ async fn send<T: Item>(
     let bar = output::progress("importing", lines.items.len() as u64);
     let mut done = 0;
     while done < lines.items.len() {
-        let items = next_step(&lines.items[done..]);
-        let verdicts = T::write(client, items).await?;
-        for ((item, &line), verdict) in items.iter().zip(&lines.numbers[done..]).zip(verdicts) {
-            match verdict {
-                Verdict {
+        let items = next_request(&lines.items[done..]);
+        let results = T::write(client, items).await?;
+        for ((item, &line), result) in items.iter().zip(&lines.numbers[done..]).zip(results) {
+            match result {
+                WriteResult {
                     outcome: Outcome::Accepted,
                     earlier: false,
                     ..
                 } => summary.accepted += 1,
-                Verdict {
+                WriteResult {
                     outcome: Outcome::Accepted,
                     earlier: true,
                     ..
                 } => summary.accepted_earlier += 1,
-                Verdict { outcome, .. } => {
+                WriteResult { outcome, .. } => {
                     if !format.json {
                         bar.suspend(|| match outcome {
                             Outcome::DuplicateId if T::MOVES_MONEY => {
@@ -200,7 +201,7 @@ async fn send<T: Item>(
                     summary.refused.push(Refusal {
                         line,
                         id: item.id().to_string(),
-                        verdict,
+                        result,
                     });
                 }
             }
@@ -211,10 +212,13 @@ async fn send<T: Item>(
     Ok(())
 }
 
-/// As many whole chains as fit in a step, or else the one chain that does not.
-fn next_step<T: Item>(rest: &[T]) -> &[T] {
+/// The lines for the next request: as many whole chains as fit in [`LINES_PER_REQUEST`], or one
+/// chain if it alone is longer.
+fn next_request<T: Item>(rest: &[T]) -> &[T] {
     let ends_chain = |item: &T| !item.is_linked();
-    let last = rest[..rest.len().min(STEP)].iter().rposition(ends_chain);
+    let last = rest[..rest.len().min(LINES_PER_REQUEST)]
+        .iter()
+        .rposition(ends_chain);
     &rest[..=last
         .or_else(|| rest.iter().position(ends_chain))
         .expect("the sheet's last line is not linked")]
@@ -227,13 +231,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_step_never_ends_inside_a_chain() {
+    fn a_request_never_ends_inside_a_chain() {
         let single = Transfer::new(AccountId(1), AccountId(2), 1);
-        let mut lines = vec![single.clone(); 3 * STEP];
-        assert_eq!(next_step(&lines).len(), STEP);
+        let mut lines = vec![single.clone(); 3 * LINES_PER_REQUEST];
+        assert_eq!(next_request(&lines).len(), LINES_PER_REQUEST);
 
-        lines[STEP - 2..2 * STEP].fill(single.linked());
-        assert_eq!(next_step(&lines).len(), STEP - 2);
-        assert_eq!(next_step(&lines[STEP - 2..]).len(), STEP + 3);
+        lines[LINES_PER_REQUEST - 2..2 * LINES_PER_REQUEST].fill(single.linked());
+        assert_eq!(next_request(&lines).len(), LINES_PER_REQUEST - 2);
+        assert_eq!(
+            next_request(&lines[LINES_PER_REQUEST - 2..]).len(),
+            LINES_PER_REQUEST + 3
+        );
     }
 }

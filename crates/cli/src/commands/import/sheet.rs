@@ -1,4 +1,5 @@
-//! Reads a CSV file whole, and finds every malformed line before any money moves.
+//! Parses and validates a whole CSV file, so that every malformed line is reported before any money
+//! moves.
 
 use std::collections::HashMap;
 use std::io::Read;
@@ -29,21 +30,28 @@ const TRANSFER_COLUMNS: Columns = Columns {
 };
 const MOST_FAULTS_SHOWN: usize = 50;
 
-/// What is wrong with one line.
+/// A description of what is wrong with one line.
 type Fault = String;
 
+/// The parsed contents of a CSV file.
 pub enum Sheet {
+    /// Accounts to open.
     Accounts(Lines<Account>),
+    /// Transfers to make.
     Transfers(Lines<Transfer>),
 }
 
+/// The items of a file, in order.
 pub struct Lines<T> {
+    /// One item per line.
     pub items: Vec<T>,
-    /// Where each item is in the file, as an editor counts.
+    /// The line number of each item, as an editor shows it.
     pub numbers: Vec<u64>,
 }
 
 impl Sheet {
+    /// Reads a file. Its header says whether it holds accounts or transfers. `name` is used to
+    /// derive IDs for transfers that have none.
     pub fn read(mut file: impl Read, name: Option<&str>) -> Result<Self> {
         let mut bytes = Vec::new();
         file.read_to_end(&mut bytes)
@@ -89,8 +97,8 @@ struct Columns {
 }
 
 impl Columns {
-    /// A column that is not understood is refused, since ignoring a misspelt `linked` would move
-    /// money wrongly.
+    /// Checks the header. An unknown column is an error, because ignoring a misspelled `linked`
+    /// would move money wrongly.
     fn check(&self, header: &StringRecord) -> Result {
         let count = |name: &str| header.iter().filter(|&column| column == name).count();
         let known = |column: &&str| self.needed.contains(column) || self.optional.contains(column);
@@ -194,11 +202,11 @@ fn report(faults: &[(u64, Fault)]) -> Error {
     if faults.len() > MOST_FAULTS_SHOWN {
         text += &format!("\n  and {} more", faults.len() - MOST_FAULTS_SHOWN);
     }
-    malformed(text).help("mend them, and run the same command again")
+    malformed(text).help("correct them, and run the same command again")
 }
 
-/// The CSV reader puts a record where the last one ended, which is a line early after CRLF or a
-/// blank line.
+/// Computes line numbers. The CSV reader reports a record as starting where the previous one ended,
+/// which is a line too early after CRLF or a blank line.
 struct LineCounter<'a> {
     bytes: &'a [u8],
     offset: usize,
@@ -227,7 +235,7 @@ struct Row<'a> {
 }
 
 impl Row<'_> {
-    /// `None` if the column is absent or the field is empty.
+    /// Parses a field. `None` if the column is absent or the field is empty.
     fn optional<T: FromStr>(&self, column: &str, should_be: &str) -> Result<Option<T>, Fault> {
         let field = self
             .header
@@ -309,11 +317,12 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
     Ok(transfer)
 }
 
-/// Makes an ID from the import's name, what the line says, and how many lines before it said the
-/// same.
+/// Derives a transfer's ID from the import's name, the line's contents, and the number of identical
+/// lines before it.
 ///
-/// Not from the line's number or the file's hash: then adding or mending one line would give others
-/// new IDs, and pay them again. For the same reason this recipe can never change.
+/// The line number and the file's hash are not used, because adding or correcting one line would
+/// then give the others new IDs, and pay them again. For the same reason this derivation must never
+/// change.
 struct Ids<'a> {
     name: &'a str,
     seen: HashMap<blake3::Hash, u64>,
@@ -337,13 +346,13 @@ impl Ids<'_> {
             ..
         } = transfer;
         let (name, length) = (self.name, self.name.len());
-        let said = blake3::hash(
+        let contents = blake3::hash(
             format!("{length},{name},{kind},{detail},{debit},{credit},{amount},{reference}")
                 .as_bytes(),
         );
-        let repeats = self.seen.entry(said).or_default();
+        let repeats = self.seen.entry(contents).or_default();
         *repeats += 1;
-        let hash = blake3::keyed_hash(said.as_bytes(), &repeats.to_le_bytes());
+        let hash = blake3::keyed_hash(contents.as_bytes(), &repeats.to_le_bytes());
         uuid::Builder::from_custom_bytes(
             *hash.as_bytes().first_chunk().expect("a hash is 32 bytes"),
         )
@@ -362,7 +371,7 @@ mod tests {
         lines.items.iter().map(|transfer| transfer.id).collect()
     }
 
-    fn complaint(text: &str, name: Option<&str>) -> String {
+    fn error_of(text: &str, name: Option<&str>) -> String {
         format!(
             "{:?}",
             Sheet::read(text.as_bytes(), name)
@@ -394,26 +403,26 @@ mod tests {
     #[test]
     fn every_bad_line_is_named_as_an_editor_counts() {
         let text = "from,to,amount,reference\r\n1,2,5,\"two\r\nlines\"\r\n\r\n1,2,5.50,\r\n1,1,5,\r\n1,2\r\n";
-        let complaint = complaint(text, Some("may"));
+        let error_of = error_of(text, Some("may"));
         for expected in [
             "line 5: amount",
             "line 6: the debit and credit",
             "line 7: it has 2 fields",
         ] {
-            assert!(complaint.contains(expected), "{complaint}");
+            assert!(error_of.contains(expected), "{error_of}");
         }
     }
 
     #[test]
     fn a_file_that_could_move_money_wrongly_is_refused() {
         let id = Uuid::new_v4();
-        assert!(complaint("from,to,amount\n1,2,5\n", None).contains("no id column"));
-        assert!(complaint("from,to,amount,linkd\n", Some("may")).contains("linkd"));
+        assert!(error_of("from,to,amount\n1,2,5\n", None).contains("no id column"));
+        assert!(error_of("from,to,amount,linkd\n", Some("may")).contains("linkd"));
         assert!(
-            complaint("from,to,amount,linked\n1,2,5,true\n", Some("may"))
+            error_of("from,to,amount,linked\n1,2,5,true\n", Some("may"))
                 .contains("line 2: the last")
         );
         let twice = format!("id,from,to,amount\n{id},1,2,5\n{id},1,2,5\n");
-        assert!(complaint(&twice, None).contains("line 3: its id is also on line 2"));
+        assert!(error_of(&twice, None).contains("line 3: its id is also on line 2"));
     }
 }

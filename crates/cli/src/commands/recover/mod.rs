@@ -1,7 +1,9 @@
-//! `mendlog recover`: gets a cluster that cannot form a view going again, from its stopped disks.
+//! `mendlog recover`: offline recovery of a cluster that can no longer complete a view change, from
+//! its stopped disks.
 //!
-//! `mendlog_replica::recovery` decides everything. This module finds the disks and surveys, asks
-//! for confirmation and explains errors, and `report` words the plan.
+//! `mendlog_replica::recovery` makes all the decisions. This module opens the disks and their
+//! surveys (saved summaries of disks on other machines), asks for confirmation, and explains
+//! errors. `report` formats the plan.
 
 mod report;
 
@@ -81,6 +83,7 @@ struct Directory {
     survey: Survey,
 }
 
+/// Runs `mendlog recover`.
 pub fn run(args: Args) -> Result {
     if args.save.is_some() && args.data.len() != 1 {
         return Err(Error::new("--save takes one directory at a time").exit(Exit::Usage));
@@ -135,7 +138,8 @@ fn load(path: &Path) -> Result<Survey> {
 
 fn save(directory: &Directory, path: &Path, format: Format) -> Result {
     let write = || {
-        // It may hold entries, and an earlier survey may be part of a plan that is half applied.
+        // Make the file private, because a survey may contain entries. Never overwrite one, because
+        // it may be part of a half-applied plan.
         let mut file = File::options()
             .write(true)
             .create_new(true)
@@ -157,8 +161,8 @@ fn save(directory: &Directory, path: &Path, format: Format) -> Result {
     )
 }
 
-/// Surveys each directory of `--data`. Those with a superblock go first, as they can name the
-/// cluster for the rest.
+/// Surveys each directory of `--data`. Directories with a superblock are read first, because they
+/// identify the cluster for those without one.
 fn survey_directories(args: &Args, saved: &[Survey]) -> Result<Vec<Directory>> {
     if !args.replica.is_empty() && !args.data.is_empty() && args.replica.len() != args.data.len() {
         let error = format!(
@@ -187,7 +191,8 @@ fn survey_directories(args: &Args, saved: &[Survey]) -> Result<Vec<Directory>> {
             Err(SurveyFailure::Unassigned) => None,
             Err(SurveyFailure::Other(error)) => return Err(error),
         };
-        // A wipe changes the directory's time, and a new disk its inode too.
+        // Label the directory by its inode and modification time, so that wiping or replacing it
+        // changes the plan's token.
         let stamp = [
             metadata.ino(),
             metadata.mtime() as u64,
@@ -239,7 +244,8 @@ fn survey_directories(args: &Args, saved: &[Survey]) -> Result<Vec<Directory>> {
     Ok(directories)
 }
 
-/// What a directory is, from the flags where they are given and otherwise from what the disks say.
+/// Decides which replica of which cluster a directory is, from the flags if given and otherwise
+/// from the disks.
 fn assign(
     args: &Args,
     path: &Path,
@@ -295,7 +301,8 @@ fn take_survey(path: &Path, assignment: Option<&Assignment>) -> Result<Survey, S
     })
 }
 
-/// Says what to do next if it is not.
+/// Gets confirmation of the plan, from `--confirm` or at a prompt. If it returns false, it has
+/// printed what to do next.
 fn is_confirmed(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<bool> {
     let token = plan.token().to_string();
     if let Some(given) = &args.confirm {
@@ -337,7 +344,7 @@ fn is_confirmed(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<b
     }
 }
 
-/// Locks and checks every directory before it writes to any.
+/// Applies the plan. Every directory is locked and checked before any is written.
 fn apply(plan: &Plan, directories: &[Directory], format: Format) -> Result {
     let mut disks = Vec::new();
     for Directory { path, survey, .. } in directories {
@@ -397,7 +404,7 @@ fn explain(error: RecoveryError) -> Error {
         ),
         RecoveryError::Unassigned => failure
             .help("check that its disk is mounted")
-            .help("give each directory's number with --replica, and --cluster and --replicas if no disk has a record")
+            .help("give each directory's number with --replica, and --cluster and --replicas if no disk has a superblock")
             .exit(Exit::Usage),
         RecoveryError::MalformedSurvey => failure.help("copy it again, or make another with --save"),
         RecoveryError::Duplicate(_) => {

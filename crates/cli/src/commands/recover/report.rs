@@ -1,4 +1,4 @@
-//! A recovery plan in words and in JSON.
+//! Formats a recovery plan as text and as JSON.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -15,9 +15,11 @@ use crate::output::{table, time};
 /// The directory or survey file that each disk was read from.
 type Sources = BTreeMap<ReplicaId, PathBuf>;
 
-/// Stretches of missing blocks beyond so many are only counted.
+/// The most ranges of missing blocks that are listed. The rest are only counted.
 const MISSING_LISTED: usize = 10;
 
+/// The plan as text: the disks, the log that is kept, whether that is proven complete, and what is
+/// dropped.
 pub fn describe(plan: &Plan, sources: &Sources) -> String {
     let report = plan.report();
     let row = |disk: &DiskReport| {
@@ -39,7 +41,7 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
     let headings = [
         ">REPLICA",
         "FROM",
-        "RECORD",
+        "SUPERBLOCK",
         ">LOG VIEW",
         ">COMMITTED",
         ">LAST ENTRY",
@@ -79,7 +81,7 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
 
 fn verdict(report: &Report) -> String {
     let (count, needed) = (report.witnesses.len(), report.witnesses_needed);
-    let witnesses = "A witness is a disk whose record rules out that its replica acknowledged an entry that is not kept.";
+    let witnesses = "A witness is a disk whose superblock rules out that its replica acknowledged an entry that is not kept.";
     let mut lines = match report.verdict {
         Verdict::Proven { old_disks_tolerated } => vec![
             match old_disks_tolerated {
@@ -140,14 +142,16 @@ fn verdict(report: &Report) -> String {
 fn why_no_witness(superblock: SuperblockStatus) -> &'static str {
     match superblock {
         SuperblockStatus::Intact => {
-            "its record names a later log than the kept one, and no intact copy of that was found"
+            "its superblock names a later log than the kept one, and no intact copy of that was found"
         }
         SuperblockStatus::HeadLost => {
             "it has lost track of where its log ended, which may be after the kept log"
         }
-        SuperblockStatus::Empty => "it lost its disk or its record earlier, and had not caught up",
+        SuperblockStatus::Empty => {
+            "it lost its disk or its superblock earlier, and had not caught up"
+        }
         SuperblockStatus::Unused => "it was formatted, and has not held this ledger since",
-        SuperblockStatus::Missing => "it has no record",
+        SuperblockStatus::Missing => "it has no superblock",
     }
 }
 
@@ -197,7 +201,8 @@ fn dropped(report: &Report) -> String {
             ));
         }
         parts.extend(
-            recorded_end.map(|end| format!("its record says that its log went to position {end}")),
+            recorded_end
+                .map(|end| format!("its superblock says that its log went to position {end}")),
         );
         lines.push(format!("replica {replica}: {}", parts.join("; ")));
     }
@@ -234,6 +239,7 @@ fn missing(report: &Report) -> Option<String> {
     })
 }
 
+/// The plan as JSON.
 pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
     let report = plan.report();
     let numbers = |set: ReplicaSet| set.iter().map(|replica| replica.0).collect::<Vec<_>>();
@@ -291,6 +297,7 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
     })
 }
 
+/// A line that says whether the plan was applied to a directory now or earlier.
 pub fn describe_applied(replica: ReplicaId, path: &Path, applied: Applied) -> String {
     match applied {
         Applied::Now => format!(
@@ -304,6 +311,7 @@ pub fn describe_applied(replica: ReplicaId, path: &Path, applied: Applied) -> St
     }
 }
 
+/// The same as [`describe_applied`], as JSON.
 pub fn applied_json(replica: ReplicaId, path: &Path, applied: Applied) -> Value {
     let applied = if applied == Applied::Now {
         "now"

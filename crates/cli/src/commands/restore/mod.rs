@@ -1,7 +1,8 @@
-//! `mendlog restore`: makes a new cluster's directories from the archive and from surviving disks.
+//! `mendlog restore`: creates a new cluster's directories from the archive and from surviving
+//! disks.
 //!
-//! `mendlog_replica::restore` decides everything. This module finds the plan, asks for
-//! confirmation and explains errors, and `report` words the plan.
+//! `mendlog_replica::restore` makes all the decisions. This module finds or makes the plan, asks
+//! for confirmation, and explains errors. `report` formats the plan.
 
 mod report;
 
@@ -113,9 +114,10 @@ fn parse_time(text: &str) -> Result<Timestamp, String> {
     ))
 }
 
+/// Runs `mendlog restore`.
 pub fn run(args: Args) -> Result {
     let sources = Sources {
-        buckets: args.archive.open_patiently()?,
+        buckets: args.archive.open_with_retries()?,
         disks: args
             .salvage
             .iter()
@@ -198,7 +200,8 @@ fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {
     }
 }
 
-/// The plan that an earlier run began in these directories. It fails if any holds something else.
+/// The plan of an interrupted restore in these directories, if any. Fails if a directory holds
+/// anything else.
 fn find_begun_plan(directories: &[PathBuf]) -> Result<Option<Plan>> {
     let mut begun: Option<Plan> = None;
     for path in directories {
@@ -215,7 +218,8 @@ fn find_begun_plan(directories: &[PathBuf]) -> Result<Option<Plan>> {
         };
         let disk = FileDisk::open_stopped(path).map_err(|error| data::unusable(path, error))?;
         let plan = Plan::on_disk(&disk).context(format!("cannot read {}", path.display()))?;
-        // The core knows whether a lone file of that name is its own marker, cut short.
+        // Allow `recovery-` files here. The restore itself decides whether such a file is its own
+        // partly written marker.
         let is_in_the_way =
             |name: &&String| *name != "lost+found" && !name.starts_with("recovery-");
         match (plan, names.iter().find(is_in_the_way)) {
@@ -251,7 +255,7 @@ impl Args {
         }
     }
 
-    /// Refuses an existing plan if a flag asks for something else.
+    /// Fails if a flag contradicts a plan that already exists.
     fn check_matches(&self, plan: &Plan) -> Result {
         let Settings {
             target,
@@ -334,7 +338,8 @@ impl Args {
             .exit(Exit::Usage))
     }
 
-    /// Says what to do next if it is not.
+    /// Gets confirmation of the plan, from the flags or at a prompt. If it returns false, it has
+    /// printed what to do next.
     fn is_confirmed(&self, plan: &Plan, is_resumed: bool, concerns: &[String]) -> Result<bool> {
         let incarnation = plan.founding.incarnation;
         if let Some(given) = self.confirm.filter(|&given| given != incarnation) {

@@ -1,4 +1,4 @@
-//! A restore's plan and result, in words and in JSON.
+//! Formats a restore's plan and result as text and as JSON.
 
 use std::path::Path;
 
@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use crate::data::GeometryName;
 use crate::output;
 
-/// What a person must read before the plan is carried out.
+/// Warnings that a person must read before the plan is carried out.
 pub fn concerns(plan: &Plan, sources: &Sources) -> Result<Vec<String>, RestoreError> {
     let mut concerns = Vec::new();
     if plan.stranded_blocks > 0 {
@@ -20,8 +20,8 @@ pub fn concerns(plan: &Plan, sources: &Sources) -> Result<Vec<String>, RestoreEr
             plan.kept.position, plan.stranded_blocks
         ));
     }
-    // Otherwise the same command on each of six machines would make six restores, one after
-    // another.
+    // Warn about restoring an unused restore. Otherwise running the same command on six machines
+    // would make six successive restores.
     if let Some(earlier) = Plan::published(sources, plan.parent)?
         && (plan.target, plan.is_rehearsal) == (Target::End, false)
         && earlier.head() == plan.kept
@@ -36,6 +36,7 @@ pub fn concerns(plan: &Plan, sources: &Sources) -> Result<Vec<String>, RestoreEr
     Ok(concerns)
 }
 
+/// The plan as text.
 pub fn describe(plan: &Plan, concerns: &[String]) -> String {
     let kept = match plan.kept.position.0 {
         0 => "none".to_owned(),
@@ -91,6 +92,7 @@ fn losses(plan: &Plan) -> String {
     }
 }
 
+/// The plan as JSON.
 pub fn to_json(plan: &Plan, concerns: &[String]) -> Value {
     json!({
         "ledger": plan.founding.ledger.to_string(),
@@ -107,6 +109,7 @@ pub fn to_json(plan: &Plan, concerns: &[String]) -> Value {
     })
 }
 
+/// What was restored, and what to do next, as text.
 pub fn describe_installed(
     plan: &Plan,
     directories: &[(&Path, ReplicaId)],
@@ -152,6 +155,7 @@ pub fn describe_installed(
     lines.join("\n")
 }
 
+/// What was restored, as JSON.
 pub fn installed_json(
     plan: &Plan,
     directories: &[(&Path, ReplicaId)],
