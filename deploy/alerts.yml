@@ -121,7 +121,7 @@ groups:
           summary: "The log has used half of its positions. Plan the move to a new ledger."
           runbook: docs/sizing.md#the-end-of-the-log
 
-      # The replicas take turns to upload, so the one that sees the least lag is right.
+      # Replicas take turns to upload, so the smallest lag that any of them reports is the true one.
       - alert: MendlogArchiveLagging
         expr: min by (cluster, store) (mendlog_archive_lag_seconds) > 30
         for: 2m

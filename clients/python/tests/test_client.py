@@ -1,4 +1,4 @@
-"""The installed package against real replicas."""
+"""Tests of the installed package against real replicas."""
 
 import itertools
 import unittest

@@ -36,7 +36,7 @@ os.kill(os.getpid(), signal.SIGKILL)
 
 
 def stored_id(number: int) -> str:
-    """In capitals, which the ledger gives back in lower case."""
+    """An ID in upper case, which the ledger returns in lower case."""
     return str(UUID(int=0xABC << 32 | number)).upper()
 
 

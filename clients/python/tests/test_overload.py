@@ -1,4 +1,4 @@
-"""The client waits where it is while it is queued or over a limit, and passes on a replica's reason."""
+"""Tests that the client stays with a replica that queues or rate-limits it, and reports a replica's reason."""
 
 import time
 import unittest
@@ -19,7 +19,7 @@ class OverloadTest(unittest.TestCase):
         self.heard: list[int] = []
 
     def replica(self, index: int, before_answer: Callable[[grpc.ServicerContext], None]) -> str:
-        """The address of a stand-in for a healthy backup, since a real one cannot be overloaded on cue."""
+        """The address of a fake healthy backup, since a real one cannot be overloaded on demand."""
 
         def status(_: bytes, __: grpc.ServicerContext) -> bytes:
             return api.GetStatusResponse(role=api.ROLE_BACKUP).SerializeToString()
@@ -49,7 +49,7 @@ class OverloadTest(unittest.TestCase):
 
     def pay(self, before_first_answers: Callable[[grpc.ServicerContext], None]) -> None:
         addresses = [self.replica(0, before_first_answers), self.replica(1, lambda _: None)]
-        with Client(addresses, in_order=True, patience=0.8) as client:
+        with Client(addresses, in_order=True, attempt_timeout=0.8) as client:
             client.pay(mendlog.transfer(1, 2, 5))
 
     def test_a_write_that_is_queued_at_a_healthy_replica_is_not_sent_again(self) -> None:

@@ -1,4 +1,4 @@
-"""The calls that a user of the ledger makes."""
+"""`Client`, the public interface for writing to and reading from the ledger."""
 
 import random
 import threading
@@ -25,11 +25,11 @@ from mendlog.v1 import ledger_pb2 as api
 
 
 class Client:
-    """A client of one cluster. Threads may share it. Like gRPC beneath it, it does not survive a fork.
+    """A client of one cluster. Threads may share it. Like gRPC itself, it does not survive a fork.
 
-    `addresses` are the replicas' `host:port`. They are tried in a random order, which spreads clients over
-    the cluster, unless `in_order`. A call may take `deadline` seconds with all its retries. A silent replica
-    is left after `patience` seconds, or longer where answers are usually slow.
+    `addresses` are the replicas' `host:port`. Unless `in_order` is set they are shuffled, which spreads clients
+    over the cluster. A call may take `deadline` seconds, including retries. A silent replica is abandoned after
+    `attempt_timeout` seconds, or longer if answers are usually slow.
     """
 
     def __init__(
@@ -38,7 +38,7 @@ class Client:
         *,
         tls: Tls | None = None,
         deadline: float = 10.0,
-        patience: float = 0.2,
+        attempt_timeout: float = 0.2,
         in_order: bool = False,
     ) -> None:
         order = addresses.split(",") if isinstance(addresses, str) else list(addresses)
@@ -46,7 +46,7 @@ class Client:
             raise Invalid("a client needs the address of at least one replica")
         if not in_order:
             random.shuffle(order)
-        self._route = Route(order, tls, deadline, patience)
+        self._route = Route(order, tls, deadline, attempt_timeout)
         self._id = str(uuid4())
         self._number = 0
         self._lock = threading.Lock()
@@ -99,11 +99,11 @@ class Client:
         return self._write(request, sent_before=False)
 
     def resolve(self, unknown: OutcomeUnknown) -> list[Receipt]:
-        """Sends the very same request again. If it ran, this is its original answer; if not, it runs now."""
+        """Resends the identical request. If it ran, this returns its original answer. If not, it runs now."""
         return self._write(unknown.request, sent_before=True)
 
     def accounts(self, ids: Iterable[int]) -> list[api.AccountState]:
-        """Those of the accounts that exist, in the order asked, all as they stood at one moment."""
+        """Reads accounts at one log position. Returns those that exist, in the order requested."""
         request = api.GetAccountsRequest(ids=ids)
         attempts = Attempts(self._route, len(request.ids))
         return list(attempts.call("GetAccounts", request, api.GetAccountsResponse).accounts)
@@ -199,7 +199,7 @@ class Client:
         try:
             answer = attempts.call(method, request, api.WriteResponse)
         except (Unavailable, Denied) as error:
-            # Permission may have been withdrawn since an attempt that ran.
+            # The outcome is unknown even if access was denied, since an earlier attempt may have run.
             if sent_before or attempts.may_have_run:
                 raise OutcomeUnknown(request, error) from error
             raise
@@ -209,7 +209,7 @@ class Client:
             try:
                 owners = self._owners(duplicate_ids(request.transfers, receipts), attempts.due)
             except Error as error:
-                # Whatever the error says of the look-up, the transfer that owns the ID may have moved money.
+                # The look-up failed, but the first transfer with this ID may have moved money.
                 raise OutcomeUnknown(request, error) from error
             return with_first_outcomes(request.transfers, receipts, owners)
         return receipts

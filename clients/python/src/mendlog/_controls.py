@@ -1,4 +1,4 @@
-"""Makers of the operator's controls, for `Client.apply_controls`."""
+"""Constructors of the operator's controls, for `Client.apply_controls`."""
 
 from mendlog.v1 import ledger_pb2 as api
 

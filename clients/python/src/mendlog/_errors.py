@@ -14,9 +14,9 @@ class Error(Exception):
 
 
 class Refused(Error):
-    """The ledger considered it and said no, now or when it was first sent. No money has moved under its ID.
+    """The ledger refused the transfer, now or when it was first sent. No money has moved under its ID.
 
-    This is final, and the ID is used up.
+    This is final, and the ID cannot be used again.
     """
 
     def __init__(self, position: int, outcome: api.Outcome) -> None:
@@ -50,7 +50,7 @@ class TooOld(Error):
 class OutcomeUnknown(Error):
     """The write may have run, and may yet: no answer came, or its ID was used and the look-up failed.
 
-    Do not send it afresh under new IDs. Pass this to `Client.resolve` to find out.
+    Do not send it again with new IDs. Pass this to `Client.resolve` to find out.
     """
 
     def __init__(self, request: Write, cause: Error) -> None:
@@ -59,7 +59,7 @@ class OutcomeUnknown(Error):
 
 
 class Unavailable(Error):
-    """No answer came by the deadline. If it was a write, this call never sent it. Keep its ID."""
+    """No answer came by the deadline. If the call was a write, it was never sent, so retry it with the same ID."""
 
 
 class Invalid(Error):

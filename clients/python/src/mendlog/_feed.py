@@ -1,7 +1,7 @@
-"""The log as a stream that outlives any one replica.
+"""A stream of log entries that survives the failure of any replica.
 
-A quiet log and a frozen replica are both silent. So a silent replica is asked for a linearizable read: one
-that can answer it is in touch with a quorum, and one that is frozen or cut off cannot.
+An idle log and a frozen replica are both silent. So a silent replica is sent a linearizable read, which it can
+answer only if it is up to date and can reach a quorum.
 """
 
 from collections.abc import Callable, Generator
@@ -42,7 +42,7 @@ def read_log(
                             LEDGER + "GetTransfers",
                             probe,
                             api.GetTransfersResponse,
-                            QUIET + attempts.patience(),
+                            QUIET + attempts.timeout(),
                         )
                         attempts.restart()
                     if (message := reading.result()) is None:

@@ -1,8 +1,8 @@
-"""Gives a transfer that is sent again under its ID the outcome that it had the first time.
+"""Makes transfers idempotent across processes: one that is resent with the same ID gets its original outcome.
 
-The client's own retries end with its process. After a crash a payment goes in a new request, and if it ran
-before, the ledger answers only that its ID is a duplicate. That is no refusal: the money may have moved. So
-the client looks up the entry that owns the ID, and this module compares the two.
+The client's own retries end with its process. After a crash a payment goes in a new request, and if it ran before,
+the ledger reports only a duplicate ID. That is not a refusal, because the money may have moved. So the client looks
+up the ID's owner, which is the first transfer that used it, and this module compares the two.
 """
 
 from collections.abc import Sequence
@@ -28,7 +28,7 @@ class Receipt(NamedTuple):
 
 
 def duplicate_ids(transfers: Sequence[api.Transfer], receipts: Sequence[Receipt]) -> set[str]:
-    """The IDs whose owners must be looked up, spelled as the ledger spells them."""
+    """The IDs that the ledger reported as duplicates, in its canonical lower-case form."""
     sent = zip(transfers, receipts)
     return {transfer.id.lower() for transfer, receipt in sent if receipt.outcome == api.OUTCOME_DUPLICATE_ID}
 
@@ -36,10 +36,10 @@ def duplicate_ids(transfers: Sequence[api.Transfer], receipts: Sequence[Receipt]
 def with_first_outcomes(
     transfers: Sequence[api.Transfer], receipts: Sequence[Receipt], owners: dict[str, api.Entry]
 ) -> list[Receipt]:
-    """Replaces the receipt of each duplicate that is the same as the owner of its ID.
+    """Replaces the receipt of each duplicate with the original one, if the two transfers are identical.
 
-    A chain is never reported as accepted in part. That would happen if it shared some transfers with an
-    earlier chain that was accepted, and those stay duplicates.
+    A chain must never appear partly accepted. That could happen if it shared some transfers with an earlier
+    accepted chain, so those remain duplicates.
     """
     settled: list[Receipt] = []
     chain: list[tuple[Receipt, Receipt]] = []
@@ -58,7 +58,7 @@ def with_first_outcomes(
 
 
 def _is_repeat(transfer: api.Transfer, owner: api.Transfer) -> bool:
-    """Whether it is the same payment. Dates are left out, since a repeat may not know the first one."""
+    """Whether two transfers are the same payment. Dates are ignored, since a resend may not know the original one."""
     copy = api.Transfer()
     copy.CopyFrom(transfer)
     copy.id = transfer.id.lower()

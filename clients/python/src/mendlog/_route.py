@@ -1,8 +1,8 @@
-"""Which replica a client talks to, how long it waits there, and when it moves on.
+"""Replica selection and retries: which replica a client uses, how long it waits there, and when it switches.
 
-Any replica takes any call, so a client stays where it is until an error or a silence, and then takes the
-next address. Moving needlessly is safe, since a write that is sent twice runs once. A connection that
-was only slow is kept for the next stay, so that a struggling cluster is not also dialled again and again.
+Any replica accepts any call, so a client stays with one until an error or a timeout, and then tries the next
+address. A needless switch is safe, because a write that is sent twice runs once. A connection that was only slow is
+kept for reuse, so that a struggling cluster is not also flooded with new connections.
 """
 
 import os
@@ -25,18 +25,19 @@ from mendlog.v1 import ledger_pb2 as api
 Answer = TypeVar("Answer", bound=Message)
 
 LEDGER = "/mendlog.v1.LedgerService/"
-# A replica promises an answer or an error within 5 s.
-MAX_PATIENCE = 6.0
-PATIENCE_PER_ITEM = 50e-6
-# Each entry that is looked up may be a read from disk, and leaving a slow replica throws that work away.
+# The longest timeout for one attempt. A replica promises an answer or an error within 5 s.
+MAX_ATTEMPT_TIMEOUT = 6.0
+TIMEOUT_PER_ITEM = 50e-6
+# A looked-up entry counts as this many items in a timeout. Each may need a disk read, and switching replicas
+# would discard that work.
 ITEMS_PER_ENTRY = 10
-# A bank's share and its rate limits are the same at every replica. But one replica may have a poor link or be
-# short of memory, so it is left once it has done nothing but refuse for this long.
+# How long a replica may do nothing but report overload before the client leaves it. Rate limits are the same
+# at every replica, but one replica may have a poor link or be short of memory.
 MAX_OVERLOADED = 3.0
-# A write may wait 750 ms at its replica and as long again at the primary, before it runs or is refused. A copy
-# sent meanwhile would only join the same queues.
+# The longest that a write can be queued: 750 ms at its replica and as long again at the primary, with a
+# margin. Resending it sooner would only add a copy to the same queues.
 MAX_QUEUED = 1.75
-# Every replica would say the same, and nothing ran.
+# The errors that every replica would give, and after which nothing ran. They are not retried.
 FINAL: dict[StatusCode, type[Error]] = {
     StatusCode.INVALID_ARGUMENT: Invalid,
     StatusCode.ALREADY_EXISTS: Invalid,
@@ -56,20 +57,21 @@ class Tls:
 
 
 class Silent(Exception):
-    """A write has had no answer, and the replica does not show that it is only queued."""
+    """A write timed out, and the status of the replica does not suggest that it is merely queued."""
 
 
 class Link:
-    """One stay at one replica. Its connection closes when no link and no call has it."""
+    """One period of using a replica. Its connection closes when no link or call refers to it."""
 
     def __init__(
         self, address: str, credentials: grpc.ChannelCredentials | None, kept: grpc.Channel | None = None
     ) -> None:
         self.address = address
-        self.greeted = False
-        # Why the replica refuses writes, if its last status said that it does.
+        self.has_answered = False
+        # The problem that the replica reported in its last status, if any.
         self.trouble = ""
-        # In gRPC's shared pool, a new channel would inherit an old one's long wait before dialling again.
+        # Use a private pool. In gRPC's shared one, a new channel would inherit an old one's reconnection
+        # back-off.
         options = [("grpc.use_local_subchannel_pool", 1)]
         if kept is not None:
             self.channel = kept
@@ -78,14 +80,14 @@ class Link:
         else:
             self.channel = grpc.secure_channel(address, credentials, options)
 
-    def greet(self, timeout: float) -> None:
-        """Nothing is written to a replica that has not answered, so that "nothing ran" can be known."""
-        if not self.greeted:
+    def check_status(self, timeout: float) -> None:
+        """Checks once that the replica answers. No write is sent before that, so an outage gives "nothing ran"."""
+        if not self.has_answered:
             self.role(timeout)
-            self.greeted = True
+            self.has_answered = True
 
     def role(self, timeout: float) -> int:
-        """Asks for the replica's status, and keeps its trouble."""
+        """Fetches the replica's status, stores its `trouble` text, and returns its role."""
         status = self.call(
             "/mendlog.v1.ReplicaService/GetStatus", api.GetStatusRequest(), api.GetStatusResponse, timeout
         )
@@ -93,27 +95,27 @@ class Link:
         return status.role
 
     def is_serving(self, timeout: float) -> bool:
-        """Whether it leads or follows, and knows of no reason to refuse writes."""
+        """Whether the replica is a primary or a backup, and reports no problem."""
         try:
             return self.role(timeout) in (api.ROLE_PRIMARY, api.ROLE_BACKUP) and not self.trouble
         except grpc.RpcError:
             return False
 
     def write(
-        self, method: str, request: Message, answer: type[Answer], patience: float, due: float
+        self, method: str, request: Message, answer: type[Answer], timeout: float, due: float
     ) -> Answer:
-        """Like `call`, but it waits beyond its patience for as long as the write may be queued."""
+        """Like `call`, but extends the timeout while the replica is healthy and the write may be queued."""
         send: grpc.UnaryUnaryMultiCallable[bytes, bytes] = self.channel.unary_unary(method)
         now = time.monotonic()
-        sent = send.future(request.SerializeToString(), timeout=min(max(patience, MAX_QUEUED), due - now))
-        leave_at = now + patience
+        sent = send.future(request.SerializeToString(), timeout=min(max(timeout, MAX_QUEUED), due - now))
+        leave_at = now + timeout
         try:
             while True:
                 with suppress(grpc.FutureTimeoutError):
-                    return answer.FromString(sent.result(max(0, leave_at - patience / 2 - time.monotonic())))
+                    return answer.FromString(sent.result(max(0, leave_at - timeout / 2 - time.monotonic())))
                 if not self.is_serving(min(leave_at, due) - time.monotonic()):
                     return answer.FromString(sent.result(max(0, leave_at - time.monotonic())))
-                leave_at += patience / 2
+                leave_at += timeout / 2
         except (grpc.FutureTimeoutError, grpc.FutureCancelledError) as error:
             raise Silent from error
         finally:
@@ -125,12 +127,16 @@ class Link:
 
 
 class Route:
-    def __init__(self, addresses: Sequence[str], tls: Tls | None, deadline: float, patience: float) -> None:
+    """The link in use, and the connections that are kept for reuse. All of a client's calls share it."""
+
+    def __init__(
+        self, addresses: Sequence[str], tls: Tls | None, deadline: float, attempt_timeout: float
+    ) -> None:
         self.addresses = addresses
         self.deadline = deadline
-        self.patience = patience
+        self.attempt_timeout = attempt_timeout
         # A moving average of how long answers take.
-        self.pace = 0.0
+        self.latency = 0.0
         self._credentials = None
         if tls is not None:
             pems = (Path(file).read_bytes() for file in (tls.ca, tls.key, tls.cert))
@@ -142,7 +148,7 @@ class Route:
         self.link = Link(addresses[0], self._credentials)
 
     def leave(self, failed: Link, keep: bool) -> None:
-        """Many calls see one link fail, and only the first of them moves the client."""
+        """Switches to the next replica. Many calls may see one link fail, and only the first causes a switch."""
         with self._lock:
             if self.link is failed and not self._closed:
                 self._moves += 1
@@ -159,36 +165,36 @@ class Route:
 
 
 class Attempts:
-    """One call's tries, from now until its deadline."""
+    """The retry state of one call, from now until its deadline."""
 
     def __init__(self, route: Route, items: int = 0) -> None:
         self.route = route
-        self.least_patience = route.patience + PATIENCE_PER_ITEM * items
+        self.least_timeout = route.attempt_timeout + TIMEOUT_PER_ITEM * items
         self.may_have_run = False
         self.restart()
 
     def restart(self) -> None:
         self.due = time.monotonic() + self.route.deadline
-        self.failures = self.silences = self.overloads = self.distrusts_in_a_row = 0
+        self.failures = self.silences = self.overloads = self.untrusted_in_a_row = 0
         self.overloaded_since: float | None = None
-        # A replica's own reason, which says more than a silence or a refused connection does.
+        # The last error that a replica itself reported, which is more informative than a timeout.
         self.reason = ""
 
-    def patience(self) -> float:
-        patience = max(self.least_patience, 4 * self.route.pace) * 1.5 ** min(self.silences, 16)
-        return min(max(min(patience, MAX_PATIENCE), self.least_patience), self.due - time.monotonic())
+    def timeout(self) -> float:
+        timeout = max(self.least_timeout, 4 * self.route.latency) * 1.5 ** min(self.silences, 16)
+        return min(max(min(timeout, MAX_ATTEMPT_TIMEOUT), self.least_timeout), self.due - time.monotonic())
 
     def call(self, method: str, request: Message, answer: type[Answer]) -> Answer:
         while True:
             link, sent = self.route.link, False
             try:
-                link.greet(self.patience())
+                link.check_status(self.timeout())
                 sent, began = True, time.monotonic()
                 if answer is api.WriteResponse:
-                    answered = link.write(LEDGER + method, request, answer, self.patience(), self.due)
+                    answered = link.write(LEDGER + method, request, answer, self.timeout(), self.due)
                 else:
-                    answered = link.call(LEDGER + method, request, answer, self.patience())
-                self.route.pace += (time.monotonic() - began - self.route.pace) / 8
+                    answered = link.call(LEDGER + method, request, answer, self.timeout())
+                self.route.latency += (time.monotonic() - began - self.route.latency) / 8
                 return answered
             except grpc.RpcError as error:
                 code, details = error.code(), error.details()
@@ -200,11 +206,11 @@ class Attempts:
             self.failed(link, code, details)
 
     def failed(self, link: Link, code: StatusCode, details: str | None) -> None:
-        """Moves on and pauses as the failure calls for, or raises if there is no use in trying again."""
+        """Handles a failure by switching replicas or backing off. Raises if retrying is useless."""
         if code in FINAL:
             raise FINAL[code](details)
         replicas = len(self.route.addresses)
-        self.distrusts_in_a_row = self.distrusts_in_a_row + 1 if code == StatusCode.UNAUTHENTICATED else 0
+        self.untrusted_in_a_row = self.untrusted_in_a_row + 1 if code == StatusCode.UNAUTHENTICATED else 0
         if code == StatusCode.RESOURCE_EXHAUSTED:
             self.overloads += 1
             self.overloaded_since = self.overloaded_since or time.monotonic()
@@ -215,14 +221,14 @@ class Attempts:
                 self.reason = f"{link.address}: {details}; its status says: {link.trouble}"
             self.failures += 1
             self.silences += code == StatusCode.DEADLINE_EXCEEDED
-            # Each replica gets its turn at once, and each full round earns a longer pause.
+            # Try each replica without delay, and back off for longer after each full round.
             pauses, move = 0 if self.failures % replicas else self.failures // replicas, True
         if move:
             self.overloaded_since = None
             slow = code in (StatusCode.DEADLINE_EXCEEDED, StatusCode.RESOURCE_EXHAUSTED)
-            self.route.leave(link, keep=slow and link.greeted)
+            self.route.leave(link, keep=slow and link.has_answered)
 
-        if self.distrusts_in_a_row >= replicas:
+        if self.untrusted_in_a_row >= replicas:
             raise Denied(f"{link.address}: {details}")
         if pauses:
             pause = min(0.005 * 2 ** min(pauses, 8), 0.25) * random.uniform(0.5, 1)

@@ -1,4 +1,4 @@
-"""Makers of the four kinds of transfer.
+"""Constructors of the four kinds of transfer.
 
 Each gets a random ID and today's date, unless it is given an ID. If a payment must survive a crash of your own
 process, give it an ID and a `created_at` that you have stored: sent again with the same ID and contents, it runs
@@ -34,9 +34,10 @@ def transfer(
     reference: str = "",
     linked: bool = False,
 ) -> api.Transfer:
-    """Moves `amount`, in minor units, at once. If `linked`, it stands or falls with the next of its call."""
+    """Moves `amount`, in minor units, at once. `linked` chains it to the next transfer of the same call."""
     if created_at is None:
-        # An ID that was made earlier must not get today's date. Whole seconds take the least room in the log.
+        # Date a transfer only if its ID is new, since a stored ID may be older. Whole seconds take the least
+        # log space.
         created_at = int(time.time()) * 10**9 if id is None else 0
     return api.Transfer(
         id=str(uuid4() if id is None else id),

@@ -1,4 +1,5 @@
-//! The API as a stranger's tools see it, with none of our client's checks in the way.
+//! Tests of the API through third-party tools, without the validation that our own client does
+//! first.
 
 use std::process::Command;
 
@@ -9,7 +10,7 @@ use crate::cluster::{Cluster, eventually};
 use crate::curl;
 use crate::load::open_accounts;
 
-/// The answer or the error, as JSON.
+/// Makes a JSON call with `curl`. Returns the response or the error, as JSON.
 fn post(cluster: &Cluster, method: &str, request: &Value) -> Result<Value, String> {
     let mut curl = Command::new("curl");
     curl.args([
@@ -137,7 +138,7 @@ async fn the_log_is_read_from_anywhere_and_up_to_any_limit_across_pages() {
 }
 
 #[tokio::test]
-async fn answers_that_are_left_unread_use_up_their_callers_ration_until_they_are_let_go() {
+async fn answers_that_are_left_unread_use_up_their_callers_quota_until_they_are_dropped() {
     let cluster = Cluster::of(1).await;
     open_accounts(&cluster.client()).await;
     let socket = tokio::net::TcpStream::connect(cluster.address(0))
@@ -167,7 +168,7 @@ async fn answers_that_are_left_unread_use_up_their_callers_ration_until_they_are
         answer.await.unwrap()
     };
 
-    // Each is most of a megabyte, and a caller may hold 64.
+    // Each response is nearly a megabyte, and a caller's quota is 64 MiB.
     let mut unread = vec![ask_for_much().await];
     while unread.last().unwrap().status().is_success() {
         assert!(

@@ -1,4 +1,4 @@
-//! The archive's real stores, `mendlog restore` and `mendlog archive verify`.
+//! Tests of the archive on real stores, of `mendlog restore`, and of `mendlog archive verify`.
 
 use std::fs;
 use std::net::TcpListener;
@@ -24,7 +24,7 @@ impl Cluster {
         cluster
     }
 
-    /// Replica 0's view of the first store.
+    /// The status of the first store, as replica 0 reports it.
     async fn store(&self) -> Result<StoreStatus, String> {
         let status = self
             .replica(0)
@@ -42,12 +42,13 @@ impl Cluster {
         .await;
     }
 
-    /// Pays in bulk until replica 0 has deleted the start of its log.
+    /// Makes payments in bulk until replica 0 has deleted the start of its log.
     async fn until_pruned(&self) {
         let client = self.client();
         let status = async || self.replica(0).status().await.unwrap();
         eventually(async || {
-            // Going on any faster than the archive would only make more for the test to read.
+            // Slow down when ahead of the archive, since extra entries would only give the test
+            // more to read.
             let status = status().await;
             let is_waiting =
                 status.commit_position > 150_000 * u64::from(status.archive.archived_epochs + 2);
@@ -77,7 +78,7 @@ impl Cluster {
         }
     }
 
-    /// Runs a restore that must succeed, and gives its plan.
+    /// Runs a restore that must succeed, and returns its plan.
     fn restore(&self, flags: &str) -> Value {
         let said = self.run(&format!("restore --json {flags}")).assert_ok();
         serde_json::from_str(said.lines().next().unwrap()).unwrap()
@@ -149,8 +150,9 @@ async fn an_entry_destroyed_on_all_six_disks_is_repaired_from_s3() {
     }
 }
 
-/// How much is lost depends on the machine's speed, so the simulator holds that to two seconds.
-/// Here it must be only the end of the log, and none of what the status called archived.
+/// How much is lost depends on the machine's speed, so the two-second bound is tested in the
+/// simulator. Here only the end of the log may be lost, and nothing that the status reported as
+/// archived.
 #[tokio::test]
 async fn six_disks_wiped_under_load_are_restored_from_s3() {
     let s3 = S3Server::start();
@@ -218,7 +220,8 @@ async fn six_disks_wiped_under_load_are_restored_from_s3() {
         );
     }
 
-    // The parent's history is read from the archive, and a cursor from beyond the fork is refused.
+    // History from before the restore is read from the archive, and a feed position beyond the
+    // restored log is refused.
     let mut oldest = client.read_log(13).limit(1);
     assert_eq!(
         oldest.next().await.unwrap().unwrap()[0].transfer(),
@@ -252,13 +255,13 @@ async fn with_three_sound_disks_as_well_as_s3_nothing_is_lost() {
     let mut cluster = Cluster::archiving(6, &url).await;
     let load = Load::start(&cluster).await;
     cluster.until_archived(100).await;
-    // The archive falls behind, so that the disks are certainly needed.
+    // Make the archive fall behind, so that the restore certainly needs the disks.
     s3.set_secret_key("wrong");
     load.assert_goes_on().await;
     cluster.destroy();
     s3.set_secret_key(SECRET_KEY);
 
-    // The first machine has the old disks, and the others only the archive.
+    // The first machine restores with the old disks, and the others with only the archive.
     let old = files_under(&cluster.root().join("old-2"));
     let plan = cluster.restore(&format!(
         "--archive {url} --salvage old-0 old-2 old-5 --yes --data 0 --replica 0"
@@ -275,7 +278,7 @@ async fn with_three_sound_disks_as_well_as_s3_nothing_is_lost() {
         "--archive {url} --confirm {confirm} --data 1 2 3 --replica 1,2,3"
     ));
 
-    // The payers have been retrying all along.
+    // The payers kept retrying during the restore, and must now succeed.
     cluster.start_and_open().await;
     load.assert_goes_on().await;
     load.assert_nothing_lost(&mut cluster).await;
@@ -293,8 +296,8 @@ async fn a_restore_to_a_position_is_closed_at_first_and_stops_the_old_cluster() 
     old.until_archived(end).await;
     let history = read_log(&client, 0).await.unwrap();
 
-    // Neither a plan that is not confirmed, nor a refused directory, nor a rehearsal changes
-    // anything.
+    // An unconfirmed plan, a refused directory and a rehearsal must all leave the archive
+    // unchanged.
     let mut new = Cluster::unformatted(3, &["--geometry=tiny"]);
     new.add_flags([format!("--archive={url}")]);
     let objects = files_under(archive.path());
@@ -448,7 +451,7 @@ async fn a_malformed_url_or_another_ledgers_store_stops_a_start_and_is_left_alon
 async fn a_store_that_hangs_or_refuses_our_key_costs_no_payment_and_shows_no_key() {
     let s3 = S3Server::start();
     s3.set_secret_key("hunter2");
-    // The kernel accepts its connections, and nothing ever reads them.
+    // A store that hangs: the kernel accepts its connections, and nothing reads them.
     let hung = TcpListener::bind((host(), ports())).unwrap();
     let keys = s3.own_url().split_once('&').unwrap().1.to_owned();
     let urls = format!(
@@ -471,7 +474,7 @@ async fn a_store_that_hangs_or_refuses_our_key_costs_no_payment_and_shows_no_key
     );
     load.assert_goes_on().await;
 
-    // The key is put right with no restart, and the hung store does not hold the other up.
+    // Correcting the key needs no restart, and the hung store must not delay the other one.
     s3.set_secret_key(SECRET_KEY);
     load.assert_nothing_lost(&mut cluster).await;
     cluster.until_archived(100).await;

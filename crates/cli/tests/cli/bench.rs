@@ -1,4 +1,5 @@
-//! `bench`: its figures add up, it sees a stall for what it is, and its check can fail.
+//! Tests of `mendlog bench`: its figures are consistent, it measures a stall correctly, and its
+//! checks can fail.
 
 use std::process::{Child, Stdio};
 use std::time::Duration;
@@ -10,13 +11,13 @@ use serde_json::Value;
 use crate::cluster::{Cluster, eventually};
 use crate::payments::json_of;
 
-/// A run of four seconds on accounts 1 to 50, once its transfers have begun.
+/// Starts a four-second run on accounts 1 to 50, and waits until its transfers have begun.
 async fn under_way(cluster: &Cluster) -> Child {
     let line = "bench --rate 500 --duration 4s --clients 6 --accounts 50 --first-account 1 --holds 0.3 --json";
     started(cluster, line).await
 }
 
-/// A run that uses account 1, once its transfers have begun.
+/// Starts a run that uses account 1, and waits until its transfers have begun.
 async fn started(cluster: &Cluster, line: &str) -> Child {
     let bench = cluster
         .command()
@@ -35,7 +36,7 @@ async fn started(cluster: &Cluster, line: &str) -> Child {
     bench.unwrap()
 }
 
-/// Its exit code and its report.
+/// Waits for a run to end. Returns its exit code and its report.
 fn finish(bench: Child) -> (Option<i32>, Value) {
     let output = bench.wait_with_output().unwrap();
     eprintln!("{}", String::from_utf8_lossy(&output.stderr));
@@ -103,7 +104,8 @@ async fn a_stall_is_charged_to_all_that_fell_due_in_it_and_a_fail_over_loses_not
         report["longest_pause_ms"].as_f64() > Some(1000.0),
         "{report}"
     );
-    // A loop that waited for answers would have had six slow requests. This has hundreds.
+    // A closed loop would have had only six slow requests. An open loop has hundreds, so the stall
+    // shows at p90.
     assert!(report["wait_ms"]["p90"].as_f64() > Some(400.0), "{report}");
 }
 
@@ -128,7 +130,8 @@ async fn an_entry_in_a_feed_that_was_never_acknowledged_fails_the_run() {
     let line = "bench --rate 200 --duration 2s --clients 2 --accounts 50 --first-account 1 --followers 5 --json";
     let bench = started(&cluster, line).await;
 
-    // It is refused, so the balances do not show it. Only the feeds of banks 1 and 2 do.
+    // This transfer is refused, so it changes no balance. Only the feeds of banks 1 and 2 reveal
+    // it.
     cluster
         .client()
         .pay(Transfer::new(AccountId(1), AccountId(2), i64::MAX as u64))

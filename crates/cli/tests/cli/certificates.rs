@@ -1,4 +1,5 @@
-//! Certificates among peers, and over time: renewal, expiry, shutting out, and a change of CA.
+//! Tests of certificates between peers and over time: renewal, expiry, the deny list, and replacing
+//! the CA.
 
 use std::fs;
 use std::io::{self, Read, Write};
@@ -15,7 +16,7 @@ use rustls::{
 };
 use serde_json::json;
 
-use crate::cluster::{Cluster, NAME, PATIENCE, Ran, eventually, host};
+use crate::cluster::{Cluster, NAME, Ran, TEST_TIMEOUT, eventually, host};
 use crate::load::{Load, assert_restarts_in_turn};
 
 type Wire = StreamOwned<ClientConnection, TcpStream>;
@@ -33,7 +34,7 @@ fn keys(cluster: &Cluster, holder: &str) -> (Vec<CertificateDer<'static>>, Priva
     )
 }
 
-/// A TLS connection that has made its handshake, and nothing more.
+/// Opens a TLS connection and completes its handshake, without sending anything else.
 fn dial(cluster: &Cluster, holder: &str, address: &str) -> Wire {
     let (mut roots, (chain, key)) = (RootCertStore::empty(), keys(cluster, holder));
     roots.add_parsable_certificates(
@@ -50,7 +51,7 @@ fn dial(cluster: &Cluster, holder: &str, address: &str) -> Wire {
     let connection =
         ClientConnection::new(Arc::new(config), std::net::IpAddr::from(host()).into()).unwrap();
     let mut wire = StreamOwned::new(connection, TcpStream::connect(address).unwrap());
-    wire.sock.set_read_timeout(Some(PATIENCE)).unwrap();
+    wire.sock.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
     wire.conn.complete_io(&mut wire.sock).unwrap();
     wire
 }
@@ -93,7 +94,8 @@ async fn pay(client: &Client, bank: u64) -> Result<u64, Error> {
         .await
 }
 
-/// Dials replica 0 as a peer would, says that it is `claim`, and sends a frame that is no message.
+/// Connects to replica 0's peer port, claims to be replica `claim`, and sends a frame that is not a
+/// valid message.
 fn pose_as_peer(cluster: &Cluster, holder: &str, claim: u8) {
     let id = mendlog_replica::Cluster {
         name: NAME.into(),
@@ -124,13 +126,13 @@ async fn only_a_replicas_own_certificate_lets_anyone_speak_as_it() {
     ];
     let mut cluster = Cluster::certified(3);
     cluster.certs("--dir foreign --replicas 3");
-    // Only the true replica gets as far as having its frame read.
+    // Only the real replica's certificate gets far enough for the frame to be decoded.
     let read = mendlog_replica::Message::decode(mendlog_store::ClusterId(0), &[])
         .unwrap_err()
         .to_string();
     for (holder, logged) in refusals.into_iter().chain([("certs/replica-1", &*read)]) {
         assert!(!cluster.log(0).contains(&read));
-        // A fresh process each time, as one would soon stop logging such things.
+        // Restart the replica each time, because one process would soon rate-limit these log lines.
         cluster.kill([0]).start([0]);
         eventually(async || {
             cluster
@@ -221,7 +223,7 @@ async fn a_connection_does_not_outlive_its_certificate() {
 }
 
 #[tokio::test]
-async fn a_botched_renewal_changes_nothing_and_does_not_delay_shutting_out() {
+async fn a_broken_renewal_changes_nothing_and_does_not_delay_the_deny_list() {
     let cluster = Cluster::secure(1).await;
     fs::copy(
         cluster.root().join("certs/bank-1.key"),

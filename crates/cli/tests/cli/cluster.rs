@@ -1,8 +1,8 @@
-//! Clusters of real processes, for all the tests in this binary.
+//! The test harness: clusters of real `mendlog` processes.
 //!
-//! Each test process has a loopback address of its own, made from its ID, and each cluster a range
-//! of ports on it. So nothing can take a port while its replica is down, even with other copies of
-//! the tests running.
+//! Each test process has its own loopback address, derived from its process ID, and each cluster
+//! has its own range of ports on that. So nothing can take a port while its replica is down, even
+//! if other copies of the tests are running.
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
@@ -20,8 +20,9 @@ use rustix::process::{
 };
 use tempfile::TempDir;
 
-/// Only a failure waits this long, so it can be generous to a small and busy machine.
-pub const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a test waits for something that should happen. Only a failing test waits this long, so
+/// it can be generous to a busy machine.
+pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub const NAME: &str = "test";
 
@@ -29,9 +30,9 @@ pub fn host() -> Ipv4Addr {
     Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id())
 }
 
-/// A port on [`host`] that no other test will use. Nor will any use the nine after it, or those ten
-/// plus 50, 100, 150, 200 or 250. `mendlog dev` takes ports that far apart, so five callers share
-/// each block of 300.
+/// Reserves a port on [`host`] that no other test will use. The nine ports after it are reserved
+/// too, and so are those ten plus 50, 100, 150, 200 and 250. `mendlog dev` spaces its ports that
+/// way, so five callers share each block of 300.
 pub fn ports() -> u16 {
     static CALLS: AtomicU16 = AtomicU16::new(0);
     let call = u32::from(CALLS.fetch_add(1, Ordering::Relaxed));
@@ -43,7 +44,8 @@ pub fn ports() -> u16 {
     (block + call % 5 * 10) as u16
 }
 
-/// The binary, deaf to the developer's own settings, and bound to die with the test's thread.
+/// A command for the `mendlog` binary. It ignores the developer's `MENDLOG_` variables, and is
+/// killed when the test's thread ends.
 pub fn mendlog() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_mendlog"));
     for (name, _) in
@@ -57,7 +59,7 @@ pub fn mendlog() -> Command {
     command
 }
 
-/// A command that has ended.
+/// The exit code and output of a command that has ended.
 #[derive(Debug)]
 pub struct Ran {
     pub code: Option<i32>,
@@ -76,7 +78,7 @@ impl Ran {
         }
     }
 
-    /// Gives its standard output.
+    /// Asserts that the command succeeded, and returns its standard output.
     #[track_caller]
     pub fn assert_ok(self) -> String {
         assert_eq!(self.code, Some(0), "{self:#?}");
@@ -93,13 +95,16 @@ impl Ran {
     }
 }
 
-/// Asks until the answer is `Ok`. The last `Err` says what stood in the way.
+/// Polls `ask` until it returns `Ok`. On a timeout, panics with its last `Err`.
 pub async fn eventually<T>(mut ask: impl AsyncFnMut() -> Result<T, String>) -> T {
     let began = Instant::now();
     loop {
         match ask().await {
             Ok(answer) => return answer,
-            Err(obstacle) => assert!(began.elapsed() < PATIENCE, "gave up waiting: {obstacle}"),
+            Err(obstacle) => assert!(
+                began.elapsed() < TEST_TIMEOUT,
+                "gave up waiting: {obstacle}"
+            ),
         }
         tokio::time::sleep(Duration::from_millis(25)).await;
     }
@@ -114,17 +119,16 @@ pub struct Cluster {
     ports: u16,
     member_flags: &'static [&'static str],
     children: Vec<Option<Child>>,
-    /// What a replica is started with besides its place in the cluster: `--insecure`, unless
-    /// changed.
+    /// Returns the extra flags for starting a replica. The default is `--insecure`.
     pub flags: Box<dyn Fn(usize) -> Vec<String>>,
-    /// What its clients are made with.
+    /// The options for this cluster's clients.
     pub options: Options,
-    /// A limit on the descriptors of the replicas that are started from now on.
+    /// A limit on open files for the replicas that are started from now on.
     pub open_files: Option<u64>,
 }
 
 impl Cluster {
-    /// Formatted, started and whole.
+    /// A cluster that is formatted, started and healthy.
     pub async fn of(replicas: usize) -> Self {
         let mut cluster = Self::formatted(replicas);
         cluster.start(0..replicas).settle().await;
@@ -160,14 +164,14 @@ impl Cluster {
             children: (0..replicas).map(|_| None).collect(),
             flags: Box::new(|_| vec!["--insecure".into()]),
             options: Options {
-                deadline: PATIENCE,
+                deadline: TEST_TIMEOUT,
                 ..Options::default()
             },
             open_files: None,
         }
     }
 
-    /// Gives more flags to the replicas that are started from now on.
+    /// Adds flags for the replicas that are started from now on.
     pub fn add_flags(&mut self, more: impl IntoIterator<Item = String>) -> &mut Self {
         let more: Vec<String> = more.into_iter().collect();
         let earlier = std::mem::replace(&mut self.flags, Box::new(|_| Vec::new()));
@@ -179,7 +183,7 @@ impl Cluster {
         0..self.children.len()
     }
 
-    /// A directory for the test's own files, which goes when the cluster does.
+    /// A temporary directory for the test's own files, which is deleted with the cluster.
     pub fn root(&self) -> &Path {
         self.root.path()
     }
@@ -212,7 +216,7 @@ impl Cluster {
         Client::new(self.addresses(), self.options.clone()).unwrap()
     }
 
-    /// A client that knows of one replica only.
+    /// A client that knows only one replica's address.
     pub fn client_of(&self, replica: usize) -> Client {
         Client::new([self.address(replica)], self.options.clone()).unwrap()
     }
@@ -221,7 +225,7 @@ impl Cluster {
         Replica::new(&self.address(replica), &self.options).unwrap()
     }
 
-    /// The binary, pointed at this cluster.
+    /// A command for the `mendlog` binary, with this cluster's addresses.
     pub fn command(&self) -> Command {
         let mut command = mendlog();
         command
@@ -231,7 +235,8 @@ impl Cluster {
         command
     }
 
-    /// Runs a command line whose arguments have no spaces in them. Replica 2's directory is `2`.
+    /// Runs a command line, split at spaces, in the cluster's root. There, replica 2's data
+    /// directory is `2`.
     pub fn run(&self, line: &str) -> Ran {
         Ran::of(self.command().args(line.split_whitespace()))
     }
@@ -261,7 +266,8 @@ impl Cluster {
                 current: limit,
                 maximum: limit,
             };
-            // SAFETY: as in `mendlog`.
+            // SAFETY: between fork and exec this makes one system call, and neither allocates nor
+            // locks.
             unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
         }
         command
@@ -297,13 +303,13 @@ impl Cluster {
         );
     }
 
-    /// SIGKILL, to all of them at once.
+    /// Sends SIGKILL to all of `replicas` at once.
     pub fn kill(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
         self.end(replicas, Signal::KILL);
         self
     }
 
-    /// SIGTERM, after which each must exit with 0.
+    /// Sends SIGTERM to `replicas`, and asserts that each exits with 0.
     pub fn stop(&mut self, replicas: impl IntoIterator<Item = usize>) -> &mut Self {
         let exits = self.end(replicas, Signal::TERM);
         assert!(exits.iter().all(ExitStatus::success), "{exits:?}");
@@ -323,7 +329,7 @@ impl Cluster {
             .collect()
     }
 
-    /// Waits for a replica to end by itself.
+    /// Waits for a replica to exit by itself.
     pub async fn wait_for_exit(&mut self, replica: usize) -> ExitStatus {
         let child = self.children[replica].as_mut().expect("it is running");
         let exit =
@@ -346,7 +352,7 @@ impl Cluster {
             .collect()
     }
 
-    /// Waits until all that are running are whole and follow one primary, and gives that one.
+    /// Waits until all running replicas are healthy and in one view. Returns the primary's number.
     pub async fn settle(&mut self) -> usize {
         let replicas = self.running();
         eventually(async || {
@@ -373,8 +379,8 @@ impl Cluster {
         .await
     }
 
-    /// With no writes under way: all that are running reach one position, and have one state hash
-    /// there.
+    /// Asserts that all running replicas reach the same position and state hash. No writes may be
+    /// in flight.
     pub async fn assert_converges(&mut self) {
         self.settle().await;
         let replicas = self.running();

@@ -1,11 +1,11 @@
-//! Calls as JSON from `curl`, whose HTTP and TLS owe nothing to ours.
+//! Makes JSON calls with `curl`, whose HTTP and TLS implementations are independent of ours.
 
 use std::io::Write;
 use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
-/// The status and the body, or what `curl` said instead.
+/// Runs `curl`. Returns the HTTP status and the body, or `curl`'s error message.
 pub fn fetch(command: &mut Command, input: &[u8]) -> Result<(u16, Vec<u8>), String> {
     command.args([
         "--silent",
@@ -39,8 +39,8 @@ pub fn get(url: &str) -> Result<(u16, String), String> {
         .map(|(status, body)| (status, String::from_utf8(body).unwrap()))
 }
 
-/// Makes one call, with one request. It gives the first answer, or the error's code, or what `curl`
-/// said.
+/// Makes a call with one request. Returns the first response, or else the error's code or `curl`'s
+/// error message.
 pub fn call(mut curl: Command, url: &str, request: &Value) -> Result<Value, String> {
     let (streams, request) = (
         url.ends_with("StreamTransfers") || url.ends_with("ReadLog"),

@@ -1,5 +1,5 @@
-//! Real processes start on directories that cannot be read, or whose record has sectors from
-//! elsewhere.
+//! Tests of starting on data directories that cannot be read, or whose superblock has sectors from
+//! another directory.
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
@@ -24,7 +24,8 @@ async fn pay(cluster: &Cluster) -> Transfer {
     payment
 }
 
-/// A file that cannot be opened for now, even by root: a symbolic link has its name.
+/// A file that is temporarily impossible to open, even for root, because a symbolic link has
+/// replaced it.
 struct Hidden {
     path: PathBuf,
     aside: PathBuf,
@@ -39,7 +40,7 @@ impl Hidden {
         Self { path, aside }
     }
 
-    /// The link leads to itself.
+    /// Hides a file behind a link that points to itself.
     fn new(cluster: &Cluster, replica: usize, file: &str) -> Self {
         Self::behind_link(cluster, replica, file, Path::new(file))
     }
@@ -145,7 +146,7 @@ fn copy_first_sector(from: &Path, to: &Path) {
 }
 
 #[tokio::test]
-async fn a_stray_sector_of_a_peers_record_is_mended_but_a_peers_directory_is_refused() {
+async fn a_stray_sector_of_a_peers_superblock_is_repaired_but_a_peers_directory_is_refused() {
     let mut cluster = Cluster::of(3).await;
     open_accounts(&cluster.client()).await;
     cluster.kill([2]);
@@ -159,7 +160,7 @@ async fn a_stray_sector_of_a_peers_record_is_mended_but_a_peers_directory_is_ref
         cluster.root().join("aside"),
     );
 
-    // The peer's directory, with one sector of ours in it.
+    // The peer's directory with one sector of our superblock in it must be refused.
     fs::rename(&own, &aside).unwrap();
     fs::rename(&peers, &own).unwrap();
     let intact = fs::read(own.join("superblock")).unwrap();
@@ -171,7 +172,8 @@ async fn a_stray_sector_of_a_peers_record_is_mended_but_a_peers_directory_is_ref
     fs::rename(&own, &peers).unwrap();
     fs::rename(&aside, &own).unwrap();
 
-    // Ours, with one sector of the peer's, which has a higher number.
+    // Our directory with one sector of the peer's superblock, which has a higher sequence number,
+    // must be repaired.
     copy_first_sector(&peers, &own);
     cluster.run("verify --data 2").assert_fails(1, "is damaged");
     cluster.start([1, 2]).assert_converges().await;

@@ -1,8 +1,8 @@
-//! Real processes are killed, frozen, wiped and damaged under load, and nothing acknowledged is
-//! lost.
+//! Fault tests: real processes are killed, frozen, wiped and corrupted under load, and nothing
+//! acknowledged may be lost.
 //!
-//! The simulator searches the protocol far more widely. These show that the real sockets, files and
-//! signals give it the world that it expects.
+//! The simulator explores the protocol far more widely. These tests check that real sockets, files
+//! and signals behave as the simulator assumes.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -15,7 +15,7 @@ use std::time::Duration;
 use mendlog_client::{AccountId, Client, Options, Transfer};
 use rustix::process::Signal;
 
-use crate::cluster::{Cluster, PATIENCE, eventually};
+use crate::cluster::{Cluster, TEST_TIMEOUT, eventually};
 use crate::load::{Load, assert_restarts_in_turn, open_accounts};
 
 #[tokio::test]
@@ -77,21 +77,22 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
 
     assert!(reader.account(AccountId(99)).await.unwrap().is_some());
 
-    // That primary found news of the next view in its sockets when it woke. This one must wake to
-    // the read alone.
+    // In that case the old primary found messages from the new view in its sockets when it woke. In
+    // this one, the read must be its only input.
     let primary = cluster.settle().await;
     let backups: Vec<_> = cluster
         .all()
         .filter(|&replica| replica != primary)
         .collect();
     let patient = Options {
-        attempt_timeout: PATIENCE,
+        attempt_timeout: TEST_TIMEOUT,
         ..cluster.options.clone()
     };
     let reader = Client::new([cluster.address(primary)], patient).unwrap();
     assert_eq!(reader.account(AccountId(100)).await.unwrap(), None);
 
-    // Restarted backups can send it nothing, because a new link needs its answer to their hello.
+    // Restart the backups, so that they cannot send to the frozen primary: a new link needs its
+    // answer to their hello.
     cluster.signal(primary, Signal::STOP);
     cluster.kill(backups.clone()).start(backups.clone());
     let newcomer = mendlog_client::Account::new(AccountId(100), 1, "GBP");
@@ -122,8 +123,9 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
     load.assert_nothing_lost(&mut cluster).await;
 }
 
-/// Replies name the boot that asked. If an ID came twice, a replica could take a reply to its
-/// earlier self for a reply to its present one, which is how an old disk comes to count.
+/// Replies carry the boot ID of the process that asked. If an ID were repeated, a replica could
+/// accept a reply meant for an earlier process, and a rolled-back disk could then count in a
+/// quorum.
 #[tokio::test]
 async fn every_start_has_a_new_boot_id_even_from_the_same_copy_of_the_disk() {
     let mut cluster = Cluster::of(1).await;
@@ -182,7 +184,7 @@ fn locate(cluster: &Cluster, replica: usize, position: u64) -> (PathBuf, u64) {
     )
 }
 
-/// Doing it twice undoes it.
+/// Flips one bit of a file. A second call undoes it.
 fn flip_bit((path, offset): &(PathBuf, u64)) {
     let (file, mut byte) = (
         File::options().read(true).write(true).open(path).unwrap(),
@@ -192,7 +194,8 @@ fn flip_bit((path, offset): &(PathBuf, u64)) {
     file.write_all_at(&[byte[0] ^ 1], *offset).unwrap();
 }
 
-/// A stopped cluster of three, and where each holds one payment from the middle of its log.
+/// A stopped cluster of three, and the location on each replica of one payment from the middle of
+/// the log.
 async fn stopped_with_history() -> (Cluster, Vec<(PathBuf, u64)>) {
     let mut cluster = Cluster::of(3).await;
     Load::start(&cluster)
@@ -208,7 +211,7 @@ async fn stopped_with_history() -> (Cluster, Vec<(PathBuf, u64)>) {
 }
 
 #[tokio::test]
-async fn a_scrub_mends_an_entry_from_the_one_intact_copy_and_fetches_little_else() {
+async fn a_scrub_repairs_an_entry_from_the_one_intact_copy_and_fetches_little_else() {
     let (mut cluster, places) = stopped_with_history().await;
     cluster.start(cluster.all()).assert_converges().await;
 
@@ -317,7 +320,7 @@ async fn garbage_and_silence_on_every_port_keep_neither_banks_nor_peers_out() {
 }
 
 #[tokio::test]
-async fn senseless_frames_after_a_good_hello_harm_nobody() {
+async fn invalid_frames_after_a_good_hello_harm_nobody() {
     const HELLO_SIZE: usize = 19;
     let mut cluster = Cluster::formatted(3);
     cluster.start(cluster.all()).settle().await;
@@ -335,16 +338,18 @@ async fn senseless_frames_after_a_good_hello_harm_nobody() {
     };
     let (_, answer) = greet(&[0; 8]);
 
-    // Frames of every kind, with every body, and then one that is too long and must end the link.
+    // Send frames of every kind with every body, and then an oversized one that must close the
+    // link.
     let most = u64::MAX;
-    let vitals =
-        format!(r#"{{"lag":{most},"scrub_progress":-1e308,"waits":[[{most},{most}],[0,{most}]]}}"#);
+    let sample = format!(
+        r#"{{"lag":{most},"scrub_progress":-1e308,"latencies":[[{most},{most}],[0,{most}]]}}"#
+    );
     let bodies = [
         &b""[..],
         &[0; 9],
         &[0xff; 5000],
         &[b'['; 5000],
-        vitals.as_bytes(),
+        sample.as_bytes(),
     ];
     let frames = (0..4)
         .flat_map(|kind| bodies.map(|body| [&[kind], body].concat()))
@@ -357,7 +362,7 @@ async fn senseless_frames_after_a_good_hello_harm_nobody() {
             .unwrap();
         socket.read_to_end(&mut Vec::new()).ok();
     }
-    // Vitals are added up once a second.
+    // Wait until the samples have been combined, which happens once a second.
     tokio::time::sleep(Duration::from_millis(1200)).await;
 
     open_accounts(&cluster.client_of(0)).await;

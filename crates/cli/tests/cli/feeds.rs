@@ -1,5 +1,5 @@
-//! Following a feed on real replicas: progress, another bank's feed, stalled consumers and cut-off
-//! replicas.
+//! Tests of following feeds on real replicas: progress reports, other banks' feeds, stalled
+//! consumers and partitioned replicas.
 
 use std::time::Duration;
 
@@ -9,14 +9,14 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
-use crate::cluster::{Cluster, PATIENCE, eventually};
+use crate::cluster::{Cluster, TEST_TIMEOUT, eventually};
 use crate::operating::{get, sample};
 
 fn payment(debit: u64, credit: u64) -> Transfer {
     Transfer::new(AccountId(debit), AccountId(credit), 1)
 }
 
-/// The positions of a feed's entries, until it has been read through `end`.
+/// Reads a feed through position `end`, and returns the positions of its entries.
 async fn read_through(feed: &mut Feed, end: u64) -> Vec<u64> {
     let mut positions = Vec::new();
     let read = async {
@@ -29,7 +29,9 @@ async fn read_through(feed: &mut Feed, end: u64) -> Vec<u64> {
             positions.extend(entries.iter().map(|entry| entry.position));
         }
     };
-    timeout(PATIENCE, read).await.expect("the feed stood still");
+    timeout(TEST_TIMEOUT, read)
+        .await
+        .expect("the feed stood still");
     positions
 }
 
@@ -37,7 +39,7 @@ fn metric(cluster: &Cluster, name: &str, label: &str) -> f64 {
     sample(&get(cluster, "/metrics").unwrap().1, name, label)
 }
 
-/// Runs a command line with a holder's certificate, and gives each line of its JSON.
+/// Runs a command line with a holder's certificate, and returns each line of its JSON output.
 fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Vec<Value> {
     let tls =
         format!("--tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key");
@@ -106,8 +108,8 @@ async fn a_stalled_follower_falls_back_to_history_and_rejoins_while_another_goes
     let start = stalled.position();
     read_through(&mut prompt, start).await;
 
-    // More than the tail and HTTP/2's window hold together: 131,072 entries, and 4 MiB at over 100
-    // bytes each.
+    // Write more than the in-memory tail (131,072 entries) and the HTTP/2 window (4 MiB, at over
+    // 100 bytes an entry) hold together.
     let long_payment = |_| payment(1, 2).with_reference("x".repeat(35));
     for _ in 0..20 {
         let _ = operator
@@ -141,7 +143,7 @@ async fn a_replica_that_loses_its_quorum_ends_its_feeds_and_they_resume_when_it_
     let mut feed = client.read_log(0).follow();
     read_through(&mut feed, 3).await;
 
-    // The feed is not being read, so only the replica itself can notice.
+    // The client is not reading the feed, so the replica must notice the lost quorum itself.
     [1, 2]
         .into_iter()
         .for_each(|replica| cluster.signal(replica, Signal::STOP));
@@ -165,7 +167,7 @@ async fn a_replica_that_loses_its_quorum_ends_its_feeds_and_they_resume_when_it_
 }
 
 #[tokio::test]
-async fn a_bank_may_follow_only_so_many_times_and_that_shuts_out_nobody_else() {
+async fn a_bank_may_follow_only_so_many_times_and_that_affects_no_other_bank() {
     let cluster = Cluster::secure(1).await;
     let greedy = cluster.client_as("certs/bank-1");
     let mut feeds: Vec<Feed> = (0..32).map(|_| greedy.read_log(0).follow()).collect();

@@ -1,4 +1,5 @@
-//! Disks from an earlier founding under the same name, and disks that are formatted by mistake.
+//! Tests of disks from an earlier cluster with the same name, and of disks that are formatted by
+//! mistake.
 
 use std::fs;
 
@@ -6,7 +7,7 @@ use crate::cluster::{Cluster, NAME, Ran, eventually};
 use crate::load::open_accounts;
 use crate::mistakes::contents;
 
-/// A cluster with the same name, which has taken some payments and been stopped.
+/// Runs a separate cluster with the same name, makes some payments on it, and stops it.
 async fn rehearse() -> Cluster {
     let mut rehearsal = Cluster::of(3).await;
     open_accounts(&rehearsal.client()).await;

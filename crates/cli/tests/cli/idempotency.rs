@@ -1,4 +1,4 @@
-//! Payments that are sent again under their stored IDs, by a new process, after the first one was
+//! Tests of payments that a new process resends with their stored IDs, after the first process was
 //! killed.
 
 use std::process::{Command, Stdio};
@@ -7,13 +7,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use mendlog_client::{AccountId, Client, Error, Options, Outcome, Receipt, Transfer, Uuid};
 
-use crate::cluster::{Cluster, PATIENCE, eventually};
+use crate::cluster::{Cluster, TEST_TIMEOUT, eventually};
 use crate::payments::{balance, with_accounts};
 
-/// Set to the replicas' addresses when this binary is run again as the client that is to be killed.
-const DOOMED_CLIENT: &str = "DOOMED_CLIENT_OF";
-/// How many jobs the doomed client gets as far as sending, before it waits to be killed.
-const JOBS_BEFORE_DEATH: u128 = 100;
+/// An environment variable with the replicas' addresses. It is set when this test binary is rerun
+/// as the client that will be killed.
+const VICTIM_CLIENT: &str = "DOOMED_CLIENT_OF";
+/// How many jobs that client sends before it waits to be killed.
+const JOBS_BEFORE_KILL: u128 = 100;
 const JOBS: u128 = 150;
 /// What one job moves from account 1 to account 2.
 const PAID_PER_JOB: i64 = 100 + 20 + 1 + 2;
@@ -22,8 +23,8 @@ fn stored(id: u128, amount: u64) -> Transfer {
     Transfer::new(AccountId(1), AccountId(2), amount).with_id(Uuid::from_u128(id))
 }
 
-/// A payment, a hold that is posted, one that is voided, a refusal and a chain, with IDs that any
-/// process can remake.
+/// The transfers of one job: a payment, a posted hold, a voided hold, a refused payment and a
+/// chain. Their IDs are derived from `number`, so any process can recreate them.
 fn job(number: u128) -> Vec<Transfer> {
     let id = |nth: u128| number * 10 + nth;
     let hold = |nth, amount| {
@@ -44,26 +45,26 @@ fn job(number: u128) -> Vec<Transfer> {
 
 #[tokio::test]
 async fn after_a_client_is_killed_each_stored_payment_runs_once_and_gets_its_first_outcome() {
-    if let Ok(addresses) = std::env::var(DOOMED_CLIENT) {
+    if let Ok(addresses) = std::env::var(VICTIM_CLIENT) {
         let client = Client::new(
             addresses.split(','),
             Options {
-                deadline: PATIENCE,
+                deadline: TEST_TIMEOUT,
                 ..Options::default()
             },
         )
         .unwrap();
-        for number in 0..JOBS_BEFORE_DEATH {
+        for number in 0..JOBS_BEFORE_KILL {
             drop(client.submit(job(number)).await);
         }
-        return tokio::time::sleep(PATIENCE).await;
+        return tokio::time::sleep(TEST_TIMEOUT).await;
     }
 
     let cluster = with_accounts(3).await;
     let client = cluster.client();
     let mut doomed = Command::new(std::env::current_exe().unwrap())
         .args(["--exact", std::thread::current().name().unwrap()])
-        .env(DOOMED_CLIENT, cluster.addresses().join(","))
+        .env(VICTIM_CLIENT, cluster.addresses().join(","))
         .stdout(Stdio::null())
         .spawn()
         .unwrap();
@@ -92,7 +93,7 @@ async fn after_a_client_is_killed_each_stored_payment_runs_once_and_gets_its_fir
                 .map(|receipt| (receipt.position, receipt.outcome))),
             "{receipts:?}"
         );
-        if number == 0 || number >= JOBS_BEFORE_DEATH {
+        if number == 0 || number >= JOBS_BEFORE_KILL {
             assert!(
                 receipts
                     .iter()
@@ -212,7 +213,8 @@ async fn a_bank_gets_its_own_first_outcome_whoever_else_used_the_id() {
     let [payer, stranger] = [1, 3].map(|bank| cluster.client_as(&format!("certs/bank-{bank}")));
     let position = payer.pay(stored(1, 100)).await.unwrap();
 
-    // Its entry names none of its own accounts, and it must still be able to look it up.
+    // The refused entry involves none of the sender's accounts, but the sender must still be able
+    // to look it up.
     for earlier in [false, true] {
         let refused = stranger.pay(stored(1, 100)).await;
         let first = stranger
@@ -229,7 +231,8 @@ async fn a_bank_gets_its_own_first_outcome_whoever_else_used_the_id() {
     }
     assert_eq!(payer.pay(stored(1, 100)).await.unwrap(), position);
 
-    // A payment made to it is not its own, however alike the two are.
+    // An identical payment that the bank received is not one that it sent, so it does not count as
+    // a repeat.
     let payee = cluster.client_as("certs/bank-2");
     assert_eq!(
         payee.resubmit(&[stored(1, 100)]).await.unwrap()[0].outcome,

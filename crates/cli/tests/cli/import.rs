@@ -1,4 +1,4 @@
-//! `import`: each line runs once, however the import is interrupted.
+//! Tests of `mendlog import`: each line runs once, however the import is interrupted.
 
 use std::fmt::Write;
 use std::fs;
@@ -17,8 +17,8 @@ async fn an_import_that_is_killed_with_the_primary_is_finished_by_running_it_aga
     const LINES: i64 = 100_000;
     let mut cluster = with_accounts(3).await;
     let mut file = "from,to,amount,linked\n".to_owned();
-    // Chains of three, so that they straddle the steps; and lines that repeat, each of which must
-    // be paid.
+    // Use chains of three, so that they cross the boundaries between requests, and repeated lines,
+    // each of which must be paid.
     for line in 1..=LINES {
         writeln!(
             file,
@@ -114,7 +114,7 @@ async fn malformed_lines_stop_everything_and_refused_lines_only_themselves() {
         );
     }
 
-    // Mending the refused lines pays those alone.
+    // After the refused lines are corrected, a second import pays only those.
     write(
         &cluster,
         "pay.csv",

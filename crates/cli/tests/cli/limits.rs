@@ -1,4 +1,5 @@
-//! Limits on banks, as the operator sets them and as a bank meets them, over TLS.
+//! Tests of the per-bank limits over TLS: how the operator sets them, and what a bank sees when it
+//! reaches one.
 
 use std::time::Duration;
 
@@ -28,7 +29,7 @@ async fn set_limit(operator: &Client, bank: u32, limit: Limit, value: Option<u64
         .unwrap();
 }
 
-/// Waits until replica 0 has a sample of a metric with all these parts.
+/// Waits until a line of replica 0's metrics contains all of `parts`.
 async fn assert_metric(cluster: &Cluster, parts: &[&str]) {
     eventually(async || {
         let (_, page) = curl::get(&format!("http://{}/metrics", cluster.http_address(0)))?;

@@ -1,4 +1,5 @@
-//! Payers that keep going while a test breaks things, and the check of all that they were told.
+//! A background load of payments that continues while a test injects faults, and the check of
+//! everything that it had acknowledged.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use crate::cluster::{Cluster, eventually};
 
 const PAYERS: u64 = 12;
 
-/// Every payer's payee.
+/// The account that every payer pays.
 const SHOP: AccountId = AccountId(PAYERS + 1);
 
 /// Acknowledged transfers, by position.
@@ -53,7 +54,8 @@ impl Load {
         load
     }
 
-    /// Waits for more acknowledgments than can have been on their way already.
+    /// Waits for more acknowledgments than can already have been in flight, which shows that the
+    /// cluster is still committing.
     pub async fn assert_goes_on(&self) {
         let goal = self.progress.acknowledged.load(Relaxed) + 10 * PAYERS as usize;
         eventually(async || match self.progress.acknowledged.load(Relaxed) {
@@ -63,8 +65,8 @@ impl Load {
         .await;
     }
 
-    /// Ends the load. The log must then hold exactly what was acknowledged, and the replicas must
-    /// agree.
+    /// Stops the load. Asserts that the log holds exactly the acknowledged payments, and that the
+    /// replicas agree.
     pub async fn assert_nothing_lost(self, cluster: &mut Cluster) {
         self.progress.ending.store(true, Relaxed);
         let mut paid = Paid::new();
@@ -103,7 +105,8 @@ impl Load {
     }
 }
 
-/// Stops and starts each replica in turn, under a load that must go on throughout and lose nothing.
+/// Stops and starts each replica in turn, under a load that must continue throughout and lose
+/// nothing.
 pub async fn assert_restarts_in_turn(cluster: &mut Cluster) {
     let load = Load::start(cluster).await;
     for replica in cluster.all() {
@@ -117,7 +120,7 @@ pub async fn assert_restarts_in_turn(cluster: &mut Cluster) {
 async fn pay(client: Client, payer: u64, progress: Arc<Progress>) -> Paid {
     let mut paid = Paid::new();
     while !progress.ending.load(Relaxed) {
-        // One payer's requests span several blocks.
+        // Make one payer's requests large enough to span several blocks.
         let count = if payer == 1 { 200 } else { 1 };
         let transfers: Vec<_> = (1..=count)
             .map(|n| Transfer::new(AccountId(payer), SHOP, payer * n))

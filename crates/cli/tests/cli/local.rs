@@ -1,4 +1,4 @@
-//! `dev` and `demo`, as a new user meets them.
+//! Tests of `mendlog dev` and `mendlog demo`, as a new user would run them.
 
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::cluster::{Ran, eventually, host, mendlog, ports, signal};
 
-/// Starts `dev`, and gives what it printed on the way to being ready.
+/// Starts `mendlog dev`, and returns the process and its output up to when it was ready.
 pub fn dev(directory: &Path, flags: &[&str]) -> (Child, String) {
     let mut child = mendlog()
         .current_dir(directory)
@@ -70,7 +70,7 @@ async fn what_dev_suggests_works_and_its_data_outlasts_it() {
         Ran::of(mendlog().args(["account", "show", "2", "--addresses", &listen])).assert_ok();
     assert!(account.contains("2500"), "{account}");
 
-    // Even with no chance to stop them, it leaves no replicas behind.
+    // Even when `dev` is killed with no chance to clean up, its replicas must exit.
     second.kill().unwrap();
     second.wait().unwrap();
     eventually(async || {
@@ -99,7 +99,7 @@ async fn what_dev_suggests_works_and_its_data_outlasts_it() {
 }
 
 #[test]
-fn the_demo_mends_all_that_it_breaks_and_leaves_nothing_behind() {
+fn the_demo_repairs_all_that_it_breaks_and_leaves_nothing_behind() {
     let directory = TempDir::new().unwrap();
     let said = Ran::of(mendlog().arg("demo").env("TMPDIR", directory.path())).assert_ok();
 

@@ -1,5 +1,5 @@
-//! The metrics of disks, queues, links and memory move when they should, and a refusal reaches the
-//! caller with its reason.
+//! Tests that the metrics of disks, queues, links and memory change when they should, and that a
+//! rejection's reason reaches the caller.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ fn scrape(cluster: &Cluster, replica: usize) -> String {
         .1
 }
 
-/// Waits until each of the metrics, given by name and label, has been seen above its floor.
+/// Repeats `work` until each metric, given by name and label, has been seen above its floor.
 async fn until_above(
     cluster: &Cluster,
     replica: usize,

@@ -1,4 +1,4 @@
-//! An operator's mistakes get a clear error, and cost nothing.
+//! Tests that an operator's mistakes get a clear error, and change no data.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -22,7 +22,7 @@ pub fn contents(directory: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
         .collect()
 }
 
-/// `start`, on ports that the cluster does not use.
+/// Runs `mendlog start` on ports that the cluster does not use.
 fn start(cluster: &Cluster, flags: &str, replicas: usize) -> Ran {
     let peers: Vec<_> = (0..replicas)
         .map(|replica| cluster.peer_address(50 + replica))
@@ -103,7 +103,7 @@ fn a_directory_of_other_things_is_not_taken_for_an_empty_disk() {
 }
 
 #[test]
-fn a_directory_with_only_spent_files_left_is_not_formatted_again() {
+fn a_directory_with_only_recycled_files_left_is_not_formatted_again() {
     let cluster = Cluster::formatted(1);
     fs::create_dir(cluster.root().join("used")).unwrap();
     fs::write(
@@ -125,7 +125,8 @@ fn a_directory_of_another_format_version_is_refused_and_left_as_it_was() {
     ] {
         let cluster = Cluster::formatted(1);
         for (file, mut bytes) in contents(&cluster.data(0)) {
-            // Each sector of the record is a hash of the rest, a magic word, and the version.
+            // Each sector of the superblock starts with a hash of the rest, a magic word, and the
+            // format version.
             for sector in bytes
                 .chunks_mut(512)
                 .filter(|sector| sector[Hash::SIZE..].starts_with(b"mendlog"))

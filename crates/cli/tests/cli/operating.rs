@@ -1,4 +1,4 @@
-//! What an operator relies on: probes, metrics, logs, and settings from a file.
+//! Tests of what an operator relies on: probes, metrics, logs, and settings from a file.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -13,7 +13,7 @@ pub fn get(cluster: &Cluster, path: &str) -> Result<(u16, String), String> {
     curl::get(&format!("http://{}{path}", cluster.http_address(0)))
 }
 
-/// The value of the first line that is of a metric and has a label.
+/// The value of the first sample of `metric` that contains `label`.
 pub fn sample(page: &str, metric: &str, label: &str) -> f64 {
     let mut lines = page
         .lines()
@@ -105,7 +105,7 @@ async fn the_metrics_count_what_happened_and_have_all_that_the_alerts_ask_for() 
         1.0
     );
 
-    // The forecast is there once the log has been seen to grow.
+    // The forecast of disk space appears only after the log has been seen to grow.
     let words = include_str!("../../../../deploy/alerts.yml")
         .split(|c: char| !c.is_alphanumeric() && c != '_');
     let wanted: BTreeSet<_> = words.filter(|word| word.starts_with("mendlog_")).collect();

@@ -1,5 +1,5 @@
-//! The everyday commands: what they print, how they exit, and that running one again never pays
-//! twice.
+//! Tests of the everyday commands: their output, their exit codes, and that rerunning one never
+//! pays twice.
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -10,7 +10,8 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ran, mendlog};
 
-/// Account 1 may be overdrawn by a thousand million, and accounts 2 and 3 not at all.
+/// A cluster in which account 1 has an overdraft limit of a billion, and accounts 2 and 3 have
+/// none.
 pub async fn with_accounts(replicas: usize) -> Cluster {
     let cluster = Cluster::of(replicas).await;
     cluster

@@ -1,4 +1,5 @@
-//! Every call, as each identity, and with every kind of bad certificate.
+//! Tests of authorization: every call, made with each identity and with every kind of bad
+//! certificate.
 
 use std::process::Command;
 use std::time::Duration;
@@ -16,7 +17,7 @@ const OPERATORS_ALONE: [&str; 4] = [
     "ReplicaService/Scrub",
 ];
 
-/// Taken from the proto, so that a new call cannot go untried.
+/// The names of all calls, read from the proto file so that a new call cannot be left untested.
 fn every_call() -> Vec<String> {
     let (mut service, mut calls) = ("", Vec::new());
     for line in include_str!("../../../../proto/mendlog/v1/ledger.proto").lines() {
@@ -35,7 +36,7 @@ fn payment(client: Uuid, from: u64, to: u64) -> Value {
     json!({"clientId": client, "requestNumber": 1, "transfers": [transfer]})
 }
 
-/// A sound request, about bank 1's account where it is about any.
+/// A valid request for `call`. If it concerns an account, that is bank 1's.
 fn request(call: &str) -> Value {
     match call.split_once('/').unwrap().1 {
         "CreateAccounts" => {
@@ -150,8 +151,8 @@ async fn without_a_good_certificate_no_call_gets_through() {
             let said = cluster
                 .curl(holder, &call, &request(&call))
                 .expect_err(&format!("{holder} made {call}"));
-            // A TLS 1.3 client may be writing when it is refused, and then says only that it
-            // failed.
+            // With TLS 1.3 the client may still be writing when it is refused, and then reports a
+            // write error instead of the alert.
             assert!(
                 said.starts_with("curl: (") && (said.contains(alert) || !said.contains("alert")),
                 "{said}"
@@ -259,7 +260,8 @@ async fn a_bank_moves_and_sees_only_what_is_its_own() {
     assert_eq!(senders.collect::<Vec<_>>(), [0, 0, 0, 1, 2, 3, 3, 2]);
 }
 
-/// The server decodes a large message on another thread, which must be told who the caller is.
+/// The server decodes a large message on the offload thread, which must use the same caller's
+/// permissions.
 #[tokio::test]
 async fn a_large_request_has_no_more_rights_than_a_small_one() {
     let cluster = Cluster::secure(1).await;

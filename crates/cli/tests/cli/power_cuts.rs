@@ -1,8 +1,8 @@
-//! The real disk layer, alone and under real replicas, on storage that loses whatever was not
-//! flushed.
+//! Tests of the real disk layer, alone and under real replicas, on storage that loses whatever was
+//! not flushed.
 //!
-//! The simulator replaces the disk layer with its own, and killing a process loses no writes. So
-//! these are the only tests that fail if a flush is missing, or if its error is ignored.
+//! The simulator replaces the disk layer, and killing a process loses no writes. So these are the
+//! only tests that fail if a flush is missing, or if its error is ignored.
 
 use std::path::{Path, PathBuf};
 
@@ -15,7 +15,7 @@ use crate::cluster::{Cluster, Ran, eventually};
 use crate::load::Load;
 use crate::volatile_storage::VolatileStorage;
 
-/// One of each kind that the disk layer writes in its own way.
+/// One file for each of the disk layer's write paths.
 const FILES: [FileName; 4] = [
     FileName::LogFile(0),
     FileName::Superblock,
@@ -35,8 +35,8 @@ fn block(byte: u8) -> Bytes {
     vec![byte; BLOCK_SIZE].into()
 }
 
-/// The first byte of each of a file's first blocks, as the disk layer reads them. It is 0 where
-/// there is none.
+/// The first byte of each of a file's first blocks, read through the disk layer. It is 0 for a
+/// block that does not exist.
 fn first_bytes<const BLOCKS: usize>(disk: &FileDisk, file: FileName) -> [u8; BLOCKS] {
     let contents = disk.read(file, 0, BLOCKS).unwrap();
     std::array::from_fn(|index| contents.get(index * BLOCK_SIZE).copied().unwrap_or(0))
@@ -85,7 +85,8 @@ fn a_flush_makes_a_files_name_durable() {
             assert!(disk.list().unwrap().contains(&file), "{file} is gone");
         }
 
-        // A process that made a file may have been killed before it flushed the directory.
+        // The process that created a file may have been killed before it flushed the directory, so
+        // a later process must flush it.
         disk.write(FileName::LogFile(1), 0, &[block(2)]).unwrap();
         drop(disk);
         disk = FileDisk::open(&path).unwrap();
@@ -93,7 +94,8 @@ fn a_flush_makes_a_files_name_durable() {
         disk = after_power_cut(storage, disk, &path);
         assert_eq!(first_bytes(&disk, FileName::LogFile(1)), [2]);
 
-        // A new table gets its name by renaming the file of one that was removed.
+        // A new table that reuses a recycled file gets its name by a rename, which must be made
+        // durable too.
         disk.remove(run(0)).unwrap();
         disk.write(run(1), 0, &[block(3)]).unwrap();
         disk.flush(run(1)).unwrap();
@@ -131,7 +133,7 @@ fn a_flush_that_loses_its_writes_is_reported_and_they_can_be_made_again() {
     });
 }
 
-/// Otherwise a scrub would check the page cache, and pass a disk that has gone bad under it.
+/// If reads came from the page cache, a scrub would miss corruption on the device.
 #[test]
 fn a_read_comes_from_the_medium_and_not_from_the_page_cache() {
     VolatileStorage::run(|storage| {
@@ -149,10 +151,10 @@ fn a_read_comes_from_the_medium_and_not_from_the_page_cache() {
     });
 }
 
-/// How the replicas of a test write their logs and records.
+/// How a test's replicas write their logs and superblocks.
 #[derive(Clone, Copy, PartialEq)]
 enum Io {
-    /// As they choose, which is with io_uring if this machine allows it.
+    /// By their own choice, which is io_uring if this machine allows it.
     Uring,
     /// On a thread, because the kernel refuses them io_uring.
     Fallback,
@@ -178,9 +180,10 @@ fn with_replicas(io: Io, test: impl AsyncFnOnce(&VolatileStorage) + Send) {
     });
 }
 
-/// A kernel that allows io_uring gets as far as finding that the call has no parameters.
+/// Whether the kernel allows io_uring. If it does, a setup call with a null pointer fails with
+/// `EFAULT` rather than being forbidden.
 fn machine_has_io_uring() -> bool {
-    // SAFETY: the kernel checks the pointer.
+    // SAFETY: the kernel validates the null pointer, and returns an error.
     unsafe {
         libc::syscall(
             libc::SYS_io_uring_setup,
@@ -240,8 +243,8 @@ fn failing_flushes_and_then_a_power_cut_lose_no_acknowledged_payment_on_io_uring
 }
 
 fn fail_flushes_and_cut_power(io: Io) {
-    /// Seldom enough for payments to get through. It is odd, so that it strikes the log and the
-    /// record in turn.
+    /// One flush in this many fails, which is rare enough for payments to commit. It is odd, so
+    /// that failures alternate between the log and the superblock.
     const FAILURE_PERIOD: u32 = 23;
     const FAILURES: u32 = 10;
 

@@ -1,4 +1,4 @@
-//! The README's first payment: its very lines are run, and must print what it shows.
+//! Runs the commands of the README's first payment, and checks that they print what it shows.
 
 use std::path::Path;
 use std::process::Command;
@@ -11,7 +11,8 @@ use crate::local::dev;
 
 const README: &str = include_str!("../../../../README.md");
 
-/// Times differ from run to run, and so may positions, since a retry can take one.
+/// The words of `text`, with times and positions masked. Times differ between runs, and so may
+/// positions, because a retry can occupy one.
 fn steady(text: &str) -> Vec<String> {
     let words: Vec<_> = text.split_whitespace().collect();
     let varies = |at: usize| words[at].ends_with('Z') || (at > 0 && words[at - 1] == "position");
@@ -34,8 +35,7 @@ fn a_first_payment_goes_as_the_readme_shows() {
     let lines = session.lines().filter_map(|line| line.strip_prefix("$ "));
     let shown = session.lines().filter(|line| !line.starts_with("$ "));
 
-    // Only the address differs from the reader's, so that this can run beside a developer's own
-    // cluster.
+    // Change only the address, so that this test can run alongside a developer's own cluster.
     let (directory, listen) = (TempDir::new().unwrap(), format!("{}:{}", host(), ports()));
     let (mut cluster, _) = dev(directory.path(), &["--listen", &listen]);
     let mut shell = Command::new("/bin/sh");

@@ -1,4 +1,4 @@
-//! `mendlog recover`, on the directories of real replicas.
+//! Tests of `mendlog recover` on the data directories of real replicas.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -55,13 +55,13 @@ fn wipe(cluster: &Cluster, replica: usize) {
     fs::create_dir(cluster.data(replica)).unwrap();
 }
 
-fn lose_record(cluster: &Cluster, replica: usize) {
+fn lose_superblock(cluster: &Cluster, replica: usize) {
     for file in ["superblock", "superblock-spare"] {
         fs::remove_file(cluster.data(replica).join(file)).unwrap();
     }
 }
 
-/// The hash of every file of these replicas.
+/// The hash of every file in these replicas' data directories.
 fn files(
     cluster: &Cluster,
     replicas: impl IntoIterator<Item = usize>,
@@ -76,13 +76,13 @@ fn files(
 }
 
 #[tokio::test]
-async fn a_cluster_that_lost_three_records_says_what_to_do_and_is_recovered_with_proof() {
+async fn a_cluster_that_lost_three_superblocks_says_what_to_do_and_is_recovered_with_proof() {
     let mut cluster = Cluster::of(6).await;
     open_accounts(&cluster).await;
     pay(&cluster, 5000).await;
     cluster.assert_converges().await;
     cluster.kill(0..6);
-    (0..3).for_each(|replica| lose_record(&cluster, replica));
+    (0..3).for_each(|replica| lose_superblock(&cluster, replica));
     let replica = cluster.start(0..6).replica(4);
     eventually(async || {
         match replica
@@ -197,14 +197,15 @@ async fn one_disk_is_recovered_machine_by_machine_and_a_longer_log_that_was_left
         "the disk that was left out has been written to"
     );
 
-    // With the saved surveys, the operator can still learn what that disk would have added.
+    // With the saved surveys, the operator can still see what the disk that was left out would have
+    // added.
     let fuller = first_line(
         &cluster
             .run(&format!("recover --data 5 {surveys} --json"))
             .assert_ok(),
     );
     assert_eq!(fuller["kept"]["position"], 112);
-    // The old token must not make a witness of a disk that has been wiped again.
+    // The old token must be refused for a disk that has been wiped since it was surveyed.
     wipe(cluster.kill([3]), 3);
     cluster
         .run(&confirm(3))
@@ -230,7 +231,7 @@ async fn mistaken_directories_and_surveys_are_refused() {
         &fs::read(cluster.root().join("0.survey")).unwrap()[..99],
     )
     .unwrap();
-    // Unlike permissions, this stops the superuser too.
+    // Use a symbolic link loop to make the files unreadable, since permissions would not stop root.
     for file in ["superblock", "superblock-spare"] {
         fs::remove_file(cluster.data(2).join(file)).unwrap();
         std::os::unix::fs::symlink(file, cluster.data(2).join(file)).unwrap();

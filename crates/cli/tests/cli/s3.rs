@@ -15,7 +15,7 @@ use crate::cluster::{host, ports};
 pub const ACCESS_KEY: &str = "AKIATESTACCESSKEY";
 pub const SECRET_KEY: &str = "test-secret-key";
 
-/// A server with one bucket. It has threads of its own, so it answers while a test waits for a
+/// A server with one bucket. It runs on its own threads, so it answers while a test is blocked on a
 /// command.
 pub struct S3Server {
     root: TempDir,
@@ -59,8 +59,8 @@ impl S3Server {
         server
     }
 
-    /// What to give to `--archive`. `TEST_S3_URL` names another server's bucket to use instead,
-    /// such as Ceph's, with `%` where a fresh prefix should go.
+    /// The URL to give to `--archive`. `TEST_S3_URL` can name another server's bucket instead, such
+    /// as Ceph's, with `%` where a unique prefix should go.
     pub fn url(&self) -> String {
         match std::env::var("TEST_S3_URL") {
             Ok(url) => url.replace(
@@ -81,7 +81,7 @@ impl S3Server {
         )
     }
 
-    /// Changes the key that clients send, and not the one that the server expects.
+    /// Changes the secret key that clients send. The server still expects the original.
     pub fn set_secret_key(&self, secret: &str) {
         let next = self.keys().with_extension("next");
         fs::write(
@@ -99,7 +99,7 @@ impl S3Server {
 
 impl Drop for S3Server {
     fn drop(&mut self) {
-        // A plain drop would block, which is not allowed inside the test's own runtime.
+        // Dropping a runtime blocks, which is not allowed inside the test's own runtime.
         self.runtime
             .take()
             .into_iter()

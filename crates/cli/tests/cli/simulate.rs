@@ -1,4 +1,4 @@
-//! `mendlog simulate`, as a person and a script use it.
+//! Tests of the output of `mendlog simulate`, as text and as JSON.
 
 use std::process::Command;
 
@@ -36,7 +36,7 @@ fn the_digest_follows_the_seeds_and_not_the_number_of_threads() {
 }
 
 #[test]
-fn a_trace_tells_the_story_of_the_same_run() {
+fn a_trace_shows_the_events_of_the_same_run() {
     let flags = "--clusters 1 --seed 1 --replicas 3";
     let (digest, told) = (
         report(flags)["digest"].clone(),

@@ -1,4 +1,4 @@
-//! Clusters with certificates, and the ways in which tests present them.
+//! Harness extensions for clusters with TLS certificates.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -10,11 +10,11 @@ use serde_json::Value;
 use crate::cluster::{Cluster, NAME, host};
 use crate::curl;
 
-/// A holder is a certificate's path under the cluster's root, without its extension:
+/// A *holder* is a certificate's path under the cluster's root, without its extension, such as
 /// `certs/bank-1`.
 impl Cluster {
-    /// With certificates for banks 1 to 3 in `certs`, and an empty list in `deny-list`. It is not
-    /// started.
+    /// A formatted cluster with certificates for banks 1 to 3 in `certs`, and an empty `deny-list`.
+    /// It is not started.
     pub fn certified(replicas: usize) -> Self {
         let mut cluster = Self::formatted(replicas);
         cluster.certs(&format!("--dir certs --replicas {replicas} --banks 1,2-3"));
@@ -38,7 +38,7 @@ impl Cluster {
         cluster
     }
 
-    /// Certified, started and whole, with an account N for each bank N.
+    /// A healthy cluster with TLS, and an account N for each bank N.
     pub async fn secure(replicas: usize) -> Self {
         Self::certified(replicas).start_with_banks().await
     }
@@ -81,7 +81,8 @@ impl Cluster {
         .map(|file| self.root().join(file))
     }
 
-    /// Copies a holder's files, as one does who keeps an old certificate or installs a new one.
+    /// Copies one holder's certificate and key over another's, to keep an old certificate or
+    /// install a new one.
     pub fn copy(&self, from: &str, to: &str) {
         for (from, to) in self.files_of(from).iter().zip(self.files_of(to)).skip(1) {
             fs::create_dir_all(Path::parent(&to).unwrap()).unwrap();
@@ -101,7 +102,7 @@ impl Cluster {
         Client::new(self.addresses(), self.options_of(holder)).unwrap()
     }
 
-    /// Makes a call such as `LedgerService/GetAccounts` on replica 0. A holder of "" shows no
+    /// Makes a call such as `LedgerService/GetAccounts` on replica 0. An empty `holder` presents no
     /// certificate.
     pub fn curl(&self, holder: &str, call: &str, request: &Value) -> Result<Value, String> {
         let ([ca, cert, key], mut curl) = (self.files_of(holder), Command::new("curl"));

@@ -1,5 +1,5 @@
-//! A hostile bank against another bank's transfer IDs, balances and request counter, on a real
-//! cluster.
+//! Tests that a hostile bank cannot use or learn another bank's transfer IDs, balances or request
+//! numbers, on a real cluster.
 //!
 //! Bank N owns account N. Bank 1 pays bank 2, and bank 3 is hostile.
 
@@ -190,7 +190,7 @@ async fn overflow_tells_a_bank_nothing_about_the_payees_balance() {
         .unwrap();
     operator.pay(pay(10, 20, 1000)).await.unwrap();
 
-    // The second transfer always fails, so the probe costs nothing.
+    // The second transfer of the chain always fails, so the probe moves no money.
     let probe = async |client: &Client, amount| {
         client
             .submit(vec![pay(30, 20, amount).linked(), pay(30, 99, 1)])

@@ -1,24 +1,24 @@
-//! A model of storage that loses whatever was not flushed, placed below our code at the system
-//! call.
+//! A model of storage that loses whatever was not flushed, implemented by intercepting system
+//! calls.
 //!
 //! Killing a process loses nothing, because the kernel still has its writes. To test the real disk
 //! layer against a power cut, [`VolatileStorage::run`] puts a thread under a seccomp filter that
-//! hands its writes and flushes to a supervisor. Threads and processes that it starts inherit the
-//! filter. No privilege is needed, and unlike `LD_PRELOAD` this also sees system calls that do not
-//! go through the C library.
+//! passes its writes and flushes to a supervisor. Threads and processes that it starts inherit the
+//! filter. This needs no privilege, and unlike `LD_PRELOAD` it also sees system calls that bypass
+//! the C library.
 //!
-//! The real files play the part of the page cache. The supervisor keeps what is on the medium:
+//! The real files act as the page cache. The supervisor tracks what is on the *medium*, which is
+//! what would survive a power cut:
 //!
 //! - A file's writes reach the medium when the file is flushed, or at once with `O_DSYNC` or
 //!   `RWF_DSYNC`. `O_DIRECT` alone is not enough, because a device has a cache too.
 //! - A directory's entries reach the medium when the directory is flushed.
-//! - A flush that fails drops the writes that it covered, and the next flush succeeds, as on Linux.
+//! - A failed flush drops the writes that it covered, and the next flush succeeds, as on Linux.
 //!
-//! Writes on an io_uring follow the same rules, and count from when they are submitted: see
-//! [`uring`].
+//! Writes on an io_uring follow the same rules from when they are submitted: see [`uring`].
 //!
-//! A way of writing that is not modelled here, such as `mmap`, never reaches the medium. So code
-//! that starts to use one fails the tests until the model has been taught about it.
+//! A way of writing that is not modeled here, such as `mmap`, never reaches the medium. Code that
+//! starts to use one therefore fails the tests until the model supports it.
 
 mod uring;
 
@@ -58,7 +58,7 @@ const IDLE_MILLISECONDS: libc::c_int = 20;
 pub struct VolatileStorage(Mutex<Model>);
 
 impl VolatileStorage {
-    /// Runs a test on a thread of its own, since a seccomp filter can never be taken off again.
+    /// Runs a test on its own thread, because a seccomp filter cannot be removed.
     pub fn run(test: impl FnOnce(&Self) + Send) {
         let storage = Self::default();
         let ended = AtomicBool::new(false);
@@ -82,7 +82,8 @@ impl VolatileStorage {
         });
     }
 
-    /// Leaves a directory of files exactly as it is on the medium. Nothing may be using it.
+    /// Simulates a power cut: resets a directory's files to what is on the medium. Nothing may be
+    /// using the directory.
     pub fn cut_power(&self, directory: &Path) {
         self.0.lock().cut_power(directory).unwrap();
     }
@@ -100,7 +101,7 @@ impl VolatileStorage {
         self.0.lock().flushes_before_failure = None;
     }
 
-    /// Has the kernel refuse io_uring from now on, as it does in many containers.
+    /// Makes the kernel refuse io_uring from now on, as it does in many containers.
     pub fn forbid_io_uring(&self) {
         self.0.lock().forbids_io_uring = true;
     }
@@ -138,8 +139,8 @@ impl VolatileStorage {
     }
 }
 
-/// Identifies a file or directory, whatever its name. The model keeps each open, so that no number
-/// is reused.
+/// Identifies a file or directory regardless of its name. The model keeps each one open, so that
+/// inode numbers are not reused.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Inode {
     device: u64,
@@ -170,13 +171,13 @@ struct Model {
 }
 
 struct FileState {
-    /// The real file.
+    /// The real file, which acts as the page cache.
     cache: File,
     /// What would survive a power cut.
     medium: Vec<u8>,
     /// The writes since the last flush, in order.
     unflushed: Vec<Write>,
-    /// The offsets at which the medium has been corrupted under the cache.
+    /// The offsets at which the medium is corrupt while the cache still has the good byte.
     hidden_by_cache: Vec<usize>,
 }
 
@@ -185,11 +186,11 @@ struct Write {
     bytes: Vec<u8>,
 }
 
-/// What becomes of an intercepted call, unless it fails.
+/// How an intercepted call is completed, unless it fails.
 enum Handled {
-    /// The supervisor has carried it out, and it returns this.
+    /// The supervisor has performed the call, and it returns this value.
     Returns(usize),
-    /// The kernel carries it out.
+    /// The kernel performs the call.
     ByKernel,
 }
 
@@ -230,7 +231,7 @@ impl Model {
         }
     }
 
-    /// The supervisor makes the write itself, so that it cannot overlap a flush.
+    /// Handles a write. The supervisor performs it itself, so that it cannot overlap a flush.
     fn write(&mut self, call: &SystemCall) -> io::Result<Handled> {
         let Some(write) = call.to_write()? else {
             return Ok(Handled::ByKernel);
@@ -240,7 +241,7 @@ impl Model {
         Ok(Handled::Returns(length))
     }
 
-    /// Makes the writes that are waiting in an io_uring's queue. The kernel then repeats those that
+    /// Performs the writes in an io_uring's submission queue. The kernel then repeats those that
     /// succeeded.
     fn submit(&mut self, call: &SystemCall) -> io::Result<Handled> {
         uring::Queue::of(call)?.for_each_write(|write| {
@@ -262,8 +263,8 @@ impl Model {
         if is_synchronous {
             write.apply_to(&mut file.medium);
         }
-        // Even a synchronous write is kept here, so that a flush does not put an earlier write over
-        // it.
+        // Record a synchronous write here too, so that a later flush does not replay an earlier
+        // write over it.
         file.unflushed.push(write);
         Ok(())
     }
@@ -300,7 +301,7 @@ impl Model {
                 .read(true)
                 .custom_flags(libc::O_PATH | libc::O_NOFOLLOW)
                 .open(entry.path());
-            // Another thread may have removed or renamed it meanwhile.
+            // Skip an entry that another thread has removed or renamed meanwhile.
             if let Ok(handle) = open {
                 entries.insert(entry.file_name(), (Inode::of(&handle.metadata()?), handle));
             }
@@ -333,8 +334,8 @@ impl Model {
                 .remove(&inode)
                 .map(|file| file.medium)
                 .unwrap_or_default();
-            // This is a plain `write`, which is not intercepted, so the caller does not wait for
-            // its own lock.
+            // This uses plain `write`, which is not intercepted, so it cannot deadlock on the
+            // model's lock.
             fs::write(directory.join(&name), &medium)?;
             self.file(&directory.join(&name))?.medium = medium;
         }
@@ -382,8 +383,8 @@ impl Write {
     }
 }
 
-/// A call that is waiting for the supervisor. Its first argument is a descriptor, unless it sets up
-/// a ring.
+/// An intercepted call that is waiting for the supervisor. Its first argument is a descriptor,
+/// except for `io_uring_setup`.
 struct SystemCall(libc::seccomp_notif);
 
 impl SystemCall {
@@ -466,7 +467,8 @@ impl SystemCall {
     }
 }
 
-/// Filters the calling thread, and returns the descriptor on which its intercepted calls arrive.
+/// Installs the filter on the calling thread. Returns the descriptor on which its intercepted calls
+/// arrive.
 fn install_filter() -> io::Result<OwnedFd> {
     let instruction = |code: u32, skip_if_true: usize, k: u32| libc::sock_filter {
         code: code as u16,
@@ -474,7 +476,7 @@ fn install_filter() -> io::Result<OwnedFd> {
         jf: 0,
         k,
     };
-    // Load the call's number, and jump to the last instruction if it is one of ours.
+    // Load the system call's number, and jump to the last instruction if it is in `INTERCEPTED`.
     let mut program = vec![instruction(
         libc::BPF_LD | libc::BPF_W | libc::BPF_ABS,
         0,

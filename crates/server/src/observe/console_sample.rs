@@ -30,7 +30,7 @@ pub struct ConsoleSample {
     /// Blocks found damaged since the replica started.
     pub found_blocks: u64,
     /// Damaged blocks repaired since the replica started.
-    pub mended_blocks: u64,
+    pub repaired_blocks: u64,
     /// Blocks that the replica has yet to fetch in order to catch up.
     pub missing_blocks: u64,
     /// The fraction of a catch-up that is done. `None` if none is running.
@@ -70,7 +70,7 @@ impl ConsoleSample {
             trouble: status.trouble.clone(),
             damaged_blocks: status.damaged_blocks,
             found_blocks: status.counters.found_damaged_blocks,
-            mended_blocks: status.counters.repaired_blocks,
+            repaired_blocks: status.counters.repaired_blocks,
             missing_blocks: status.missing_blocks,
             catch_up_progress: status.catch_up.map(|it| it.progress),
             catch_up_seconds_left: status

@@ -296,7 +296,7 @@ mod tests {
     }
 
     #[test]
-    fn bodies_that_are_held_use_up_the_quota_until_they_are_let_go() {
+    fn bodies_that_are_held_use_up_the_quota_until_they_are_dropped() {
         let caller_context = CallerContext::alone(Caller::Operator);
         let large = Bytes::from(vec![0; MAX_MESSAGE - CHUNK_OVERHEAD]);
         let upload = |body: Bytes| {

@@ -1,5 +1,5 @@
-// The console in a real browser, watching a real cluster while things happen to it.
-// Run it with scripts/test-console.sh. The steps are one story, and share one cluster and one page.
+// Tests the console in a real browser, against a real cluster that suffers faults.
+// Run it with scripts/test-console.sh. The steps run in order, and share one cluster and one page.
 
 const assert = require("node:assert/strict");
 const { execFileSync, spawn } = require("node:child_process");
@@ -14,7 +14,7 @@ const { MENDLOG, BROWSER, OUT } = process.env;
 const ACCOUNT = "770012345";
 const REFERENCE = "Secret invoice";
 
-// A loopback address of our own, so that no other cluster on this machine is in the way.
+// A loopback address for this process alone, so that other clusters on this machine cannot conflict.
 const host = `127.${128 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
 const env = { MENDLOG_ADDRESSES: [0, 1, 2, 3, 4, 5].map((at) => `${host}:${7400 + at}`).join(), MENDLOG_DEADLINE: "60s" };
 const mendlog = (...args) => execFileSync(MENDLOG, args, { env, encoding: "utf8" });
@@ -48,7 +48,7 @@ before(async () => {
 
 after(async () => {
   await browser?.close();
-  // The replicas die with it.
+  // The replicas exit when `mendlog dev` does.
   [load, dev].forEach((child) => child?.kill("SIGKILL"));
   fs.rmSync(data, { recursive: true, force: true, maxRetries: 10 });
 });
@@ -76,7 +76,7 @@ test("it plots traffic that goes to another replica, and forecasts the disk from
   }
 });
 
-test("it shows damage that a peer found and mended", async () => {
+test("it shows damage that a peer found and repaired", async () => {
   const directory = path.join(data, "replica-4");
   const { file, offset } = JSON.parse(mendlog("inspect", "--data", directory, "--position", "3", "--json"));
   const log = fs.openSync(path.join(directory, file), "r+");
@@ -84,7 +84,7 @@ test("it shows damage that a peer found and mended", async () => {
   fs.fsyncSync(log);
   mendlog("scrub");
 
-  await sees(card(4), "1 found, 1 mended");
+  await sees(card(4), "1 found, 1 repaired");
   await sees(page.locator("#damage strong"), /^1$/);
   await page.screenshot({ path: path.join(OUT, "console.png") });
 });

@@ -1,12 +1,11 @@
-//! Measures each attack on six replicas with TLS. `make attacks` runs it.
+//! Measures the effect of each attack on six replicas with TLS. `make attacks` runs it.
 //!
-//! The attackers aim at the primary, where an honest bank also pays, places holds, and opens new
-//! connections. These variables change the run:
+//! The attackers target the primary, where an honest bank also pays, places holds, and opens new
+//! connections. These environment variables change the run:
 //!
-//! - `ATTACKS`: names, with commas between. The default is `none`, which attacks nothing, and then
-//!   all.
+//! - `ATTACKS`: comma-separated names. The default is `none`, a baseline, and then all attacks.
 //! - `ATTACK_BANKS`: how many banks attack at once. The default is 8.
-//! - `ATTACK_SECONDS`: how long the honest bank is measured under each. The default is 10.
+//! - `ATTACK_SECONDS`: how long the honest bank is measured under each attack. The default is 10.
 //! - `TEST_CLUSTERS_DIR`: where the replicas keep their data.
 
 use std::collections::HashMap;
@@ -37,7 +36,7 @@ const NO_ATTACK: Attack = Attack {
     run: |_| Box::pin(async {}),
 };
 
-/// The waits of one kind of call, each counted from when it was due.
+/// The latencies of one kind of call, each measured from when the call was due.
 struct Waits {
     sorted: Vec<Duration>,
     /// The 99th percentile of the calls that were due in each second.
@@ -82,7 +81,8 @@ impl Waits {
     }
 }
 
-/// Single payments, with a hold in every twenty and a batch of 300 in every fifty.
+/// The honest bank's call `number`: usually a single payment, but one in twenty is a hold and one
+/// in fifty is a batch of 300.
 async fn pay(client: Client, number: u32) -> bool {
     let (from, to) = (AccountId(1), AccountId(2));
     let transfers = match number % 100 {
@@ -96,7 +96,8 @@ async fn pay(client: Client, number: u32) -> bool {
         .is_ok_and(|receipts| receipts.all_accepted().is_ok())
 }
 
-/// By the log's own times, how late the honest bank's latest hold expired. `None` if one has not.
+/// The longest delay in expiring one of the honest bank's holds, by the log's timestamps. `None` if
+/// a hold has not expired.
 async fn worst_lateness(client: &Client) -> Option<Duration> {
     let (mut feed, mut open, mut worst) = (client.read_log(0), HashMap::new(), Duration::ZERO);
     while let Some(page) = feed.next().await.ok()? {
@@ -118,7 +119,7 @@ async fn worst_lateness(client: &Client) -> Option<Duration> {
     open.is_empty().then_some(worst)
 }
 
-/// One attack's line of the table, and whether all was within its limit.
+/// One attack's row of the results table, and whether it met every limit.
 struct Row {
     text: String,
     passed: bool,
@@ -249,7 +250,8 @@ async fn all_attacks() {
         flood_rows.push(row_of(attack, 1, ledger_floods::SECONDS).await);
     }
 
-    // The table comes last and in one piece, so that no panic or replica's log is printed into it.
+    // Print the table last and all at once, so that panics and replicas' logs do not interleave
+    // with it.
     println!(
         "\n{banks} hostile banks, {seconds} s each. Memory is the largest replica's peak, and times are in ms."
     );
@@ -280,7 +282,7 @@ async fn all_attacks() {
     assert_eq!(failures, 0, "some rows failed");
 }
 
-/// The limits must not be felt by honest banks, even if all of them come to one replica at the same
+/// Honest banks must not hit the limits, even if all of them connect to one replica at the same
 /// moment.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "it needs 10,000 descriptors: run it with `make attacks`"]
@@ -303,7 +305,8 @@ async fn nine_hundred_honest_banks_fit_on_one_replica() {
                     .await
                     .unwrap();
             }
-            // Its account, its own payments, and those of the bank before it.
+            // Wait for the bank's account, its own payments, and those that it receives from the
+            // previous bank.
             let mut seen = 0;
             while seen < 1 + 2 * clients.len() {
                 seen += feed.next().await.unwrap().unwrap().len();

@@ -1,8 +1,8 @@
-//! The attacks. Each entry becomes a test, and a row of the benchmark.
+//! The catalog of attacks. Each entry becomes a test, and a row of the benchmark.
 //!
-//! An entry names who attacks, a `bank` or a `stranger` with no certificate, and the reasons of
-//! which `mendlog_refusals_total` must show one. A bank that breaks no limit must stand out by its
-//! busy time instead.
+//! An entry says who attacks (a `bank`, or a `stranger` without a certificate), and lists refusal
+//! reasons, one of which `mendlog_refusals_total` must show. A bank that breaks no limit must be
+//! identifiable by its busy time instead.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -21,7 +21,7 @@ pub struct Attack {
     pub name: &'static str,
     pub has_certificate: bool,
     pub reasons: &'static [&'static str],
-    /// Goes on until it is dropped.
+    /// Runs the attack until the future is dropped.
     pub run: fn(Attacker) -> BoxFuture<'static, ()>,
 }
 
@@ -62,20 +62,21 @@ const JSON: &str = "application/json";
 const ENDLESS: u32 = u32::MAX;
 const FOUR_MIB: usize = (4 << 20) - 100;
 
-/// Thirty bytes that ask for the API's whole description.
+/// A thirty-byte reflection request whose response is the API's whole descriptor.
 fn reflection_request() -> Vec<u8> {
     prefixed(b"\x22\x18mendlog.v1.LedgerService")
 }
 
-/// Sends `bytes`, and waits for the first byte of an answer or for the end.
-async fn knock(source: Ipv4Addr, port: SocketAddr, bytes: &[u8]) -> io::Result<()> {
+/// Connects, sends `bytes`, and waits for the first byte of a response or for the connection to
+/// close.
+async fn send_and_wait(source: Ipv4Addr, port: SocketAddr, bytes: &[u8]) -> io::Result<()> {
     let mut socket = dial(source, port).await?;
     socket.write_all(bytes).await?;
     socket.read(&mut [0]).await.map(drop)
 }
 
 attacks! {
-    /// 4 KiB on the wire are 4 MiB once decompressed.
+    /// Sends compressed messages of 4 KiB that expand to 4 MiB.
     bank gzip_bombs ["unimplemented"] |attacker| {
         let bomb = gzip(&[&b"\x08\x01\x7a\x80\x80\xff\x01"[..], &vec![0; 0x3f_c000]].concat());
         let message = [&[1], &prefixed(&bomb)[1..]].concat();
@@ -88,12 +89,12 @@ attacks! {
         attacker.http2(60, 1024, Read, |id| head(id, CREATE_TRANSFERS, GRPC, &[])).await
     }
 
-    /// Each byte is a whole header, taken from HPACK's static table.
+    /// Sends many one-byte headers, each a reference to HPACK's static table.
     bank header_references ["headers_too_large"] |attacker| {
         attacker.http2(60, 1024, Read, |id| head(id, CREATE_TRANSFERS, GRPC, &[0x80 | 19; 400])).await
     }
 
-    /// The same, but each call is just within the limit on headers.
+    /// Like `header_references`, but each call is just within the limit on header size.
     bank header_references_within_the_limit ["header_rate", "memory_quota", "memory_pool"] |attacker| {
         attacker.http2(60, 1024, Read, |id| head(id, CREATE_TRANSFERS, GRPC, &[0x80 | 19; 200])).await
     }
@@ -104,7 +105,7 @@ attacks! {
         attacker.http2(60, 1, Read, |id| [frame(HEADERS, 0, id, &huge_value), more(id)].concat()).await
     }
 
-    /// Each `:path` that goes into HPACK's table keeps alive the buffer that it arrived in.
+    /// Fills HPACK's table with `:path` entries, each of which keeps a whole read buffer allocated.
     bank header_table_pinning ["memory_overdraft", "memory_quota", "memory_pool"] |attacker| {
         let block = [&b"\x83\x87\x44\x01/"[..], &field(":authority", "x"), &[0x80 | 19; 10]].concat();
         let junk = frame(UNKNOWN, 0, 0, &[0; MAX_FRAME]);
@@ -122,59 +123,61 @@ attacks! {
         attacker.http1(60, &post(CREATE_TRANSFERS, JSON, FOUR_MIB, &vec![b' '; FOUR_MIB - 1])).await
     }
 
-    /// The streams cannot answer, so they stop reading, and the windows fill.
+    /// Gives responses no window, so that the replica stops reading the streams and their receive
+    /// windows fill.
     bank full_windows ["memory_quota", "memory_pool", "memory_overdraft"] |attacker| {
         let requests = reflection_request().repeat(60_000);
         attacker.http2(60, 4, NoWindow, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
     }
 
-    /// Each byte of the body shares a buffer with a large frame that means nothing.
+    /// Sends each byte of a body next to a large meaningless frame, to keep a whole read buffer
+    /// allocated per byte.
     bank buffer_pinning [] |attacker| {
         let pair = [frame(DATA, 0, 1, b" "), frame(UNKNOWN, 0, 0, &[0; MAX_FRAME - 100])].concat();
         let frames = |id| if id == 1 { head(1, CREATE_TRANSFERS, JSON, &[]) } else { pair.repeat(10) };
         attacker.http2(16, 400, Read, frames).await
     }
 
-    /// 20 KB of request have most of a megabyte of answer.
+    /// Sends 20 KB requests whose responses are nearly a megabyte, and gives those no window.
     bank unread_answers ["memory_quota", "memory_overdraft", "memory_pool"] |attacker| {
         let request = serde_json::json!({"ids": vec![attacker.bank; 10_000]}).to_string();
         attacker.http2(30, 200, NoWindow, |id| call(id, GET_ACCOUNTS, JSON, request.as_bytes())).await
     }
 
-    /// It never reads its sockets. Either its answers overdraw its quota, or the quota refuses its
+    /// Never reads its sockets. Either its responses overdraw its quota, or the quota refuses its
     /// calls first and the stalled connections are then closed.
     bank stalled_connections ["memory_overdraft", "memory_reclaimed"] |attacker| {
         let requests = reflection_request().repeat(100);
         attacker.http2(60, 256, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
     }
 
-    /// The same with too few calls to overdraw its quota, so only the write timeout can free the
-    /// memory.
+    /// Like `stalled_connections`, with too few calls to overdraw the quota, so only the write
+    /// timeout can free the memory.
     bank stalled_connections_within_the_quota ["memory_reclaimed"] |attacker| {
         let requests = reflection_request().repeat(1000);
         attacker.http2(60, 2, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
     }
 
-    /// Three bytes decode to a whole transfer.
+    /// Sends JSON in which every three bytes decode to a whole transfer.
     bank json_of_empty_objects ["invalid_argument"] |attacker| {
         let body = format!(r#"{{"transfers": [{}{{}}]}}"#, "{},".repeat(FOUR_MIB / 3 - 10));
         attacker.http1(4, &post(CREATE_TRANSFERS, JSON, body.len(), body.as_bytes())).await
     }
 
-    /// Two bytes do.
+    /// Sends protobuf in which every two bytes decode to a whole transfer.
     bank protobuf_of_empty_messages ["invalid_argument"] |attacker| {
         let body = b"\x1a\x00".repeat(FOUR_MIB / 2);
         attacker.http1(2, &post(CREATE_TRANSFERS, "application/proto", body.len(), &body)).await
     }
 
-    /// Each connection opens as many streams as the replica's settings allow, so only the bank's
-    /// limit can stop it.
+    /// Opens health watches. Each connection stays within the replica's limit on streams, so only
+    /// the bank's limit on open calls can stop it.
     bank health_watches ["open_calls"] |attacker| {
         attacker.http2(60, 256, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }
 
-    /// Four times the streams that the replica's settings allow. The HTTP/2 library closes such a
-    /// connection, which may happen before or after the bank reaches its limit on open calls.
+    /// Opens four times the streams that a connection may have. The HTTP/2 library closes such a
+    /// connection, either before or after the bank reaches its limit on open calls.
     bank health_watches_beyond_the_stream_limit ["open_calls", "http2_abuse"] |attacker| {
         attacker.http2(60, 1024, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }
@@ -187,7 +190,7 @@ attacks! {
         attacker.http1(60, &post(GET_STATUS, JSON, 2, b"{}")).await
     }
 
-    /// Ordinary reads, as fast as they are answered.
+    /// Makes ordinary reads as fast as they are answered.
     bank read_flood [] |attacker| {
         let read = |_| async { attacker.client.account(AccountId(attacker.bank.into())).await.map(drop).map_err(io::Error::other) };
         keep_up(200, read).await
@@ -214,44 +217,46 @@ attacks! {
         keep_up(16, |_| async { attacker.connect().await?.shutdown().await }).await
     }
 
-    /// As fast as the peer port and the client port take them.
+    /// Sends TLS ClientHellos to the peer port and the client port, as fast as they are accepted.
     stranger hello_flood [] |attacker| {
         let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
-        keep_up(400, |number| knock(SOURCE, ports[number % 2], &hello)).await
+        keep_up(400, |number| send_and_wait(SOURCE, ports[number % 2], &hello)).await
     }
 
     stranger hello_flood_from_the_honest_address [] |attacker| {
         let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
-        keep_up(64, |number| knock(Ipv4Addr::LOCALHOST, ports[number % 2], &hello)).await
+        keep_up(64, |number| send_and_wait(Ipv4Addr::LOCALHOST, ports[number % 2], &hello)).await
     }
 
     stranger hello_flood_from_many_addresses ["handshake_queue_full"] |attacker| {
         let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
         let next = AtomicU16::new(0);
         let source = || Ipv4Addr::from_bits(0x7f01_0000 + u32::from(next.fetch_add(1, Relaxed)));
-        keep_up(4400, |number| knock(source(), ports[number % 2], &hello)).await
+        keep_up(4400, |number| send_and_wait(source(), ports[number % 2], &hello)).await
     }
 
-    /// From the honest address, at all three ports, and opened again as soon as they are closed.
+    /// Opens sockets to all three ports from the honest bank's address, sends nothing, and reopens
+    /// each one that is closed.
     stranger silent_sockets ["handshake_queue_full"] |attacker| {
         let ports = [attacker.peer_port, attacker.http_port, attacker.client_port, attacker.client_port];
-        keep_up(4400, |number| knock(Ipv4Addr::LOCALHOST, ports[number % 4], b"")).await
+        keep_up(4400, |number| send_and_wait(Ipv4Addr::LOCALHOST, ports[number % 4], b"")).await
     }
 
     stranger unfinished_handshakes ["handshake_queue_full"] |attacker| {
-        // Four records of a hello that claims to be 64 KiB long.
+        // Four TLS records of a ClientHello that claims to be 64 KiB long.
         let record = |start: &[u8]| [&[0x16, 3, 1, 0x3e, 0x80], start, &vec![0; 16_000 - start.len()]].concat();
         let start = [record(&[1, 0, 0xff, 0xff]), record(&[]).repeat(3)].concat();
         let ports = [attacker.peer_port, attacker.client_port];
-        keep_up(1200, |number| knock(SOURCE, ports[number % 2], &start)).await
+        keep_up(1200, |number| send_and_wait(SOURCE, ports[number % 2], &start)).await
     }
 
-    /// Most of them never finish their requests, and the rest read nothing.
+    /// Opens connections to the `--http` port. Most never finish their request, and the rest never
+    /// read the response.
     stranger slow_scrapers ["handshake_queue_full"] |attacker| {
         keep_up(1500, |number| async move {
             let request = b"GET /metrics HTTP/1.1\r\nhost: x\r\n\r\n";
             if number % 4 != 0 {
-                return knock(SOURCE, attacker.http_port, &request[..20]).await;
+                return send_and_wait(SOURCE, attacker.http_port, &request[..20]).await;
             }
             let mut socket = dial(SOURCE, attacker.http_port).await?;
             socket.write_all(request).await?;

@@ -1,7 +1,7 @@
-//! Attacks made of well-formed requests, which only a bank's limits stop.
+//! Attacks made of valid requests, which only the ledger's per-bank limits stop.
 //!
 //! They take seconds to reach the built-in limits, so only the benchmark runs them, with one
-//! hostile bank. `tests/cli/limits.rs` has the quick tests, with low limits.
+//! hostile bank. `tests/cli/limits.rs` has quick tests with lowered limits.
 
 use std::time::Duration;
 
@@ -13,11 +13,11 @@ use tokio::time::Instant;
 use super::catalog::Attack;
 use super::wire::{Attacker, keep_up, post};
 
-/// How long each runs. It leaves time to reach a limit, and for what was opened to expire.
+/// How long each attack runs. This leaves time to reach a limit, and for its holds to expire.
 pub const SECONDS: u32 = 40;
-/// How long after its start a flood of holds falls due.
+/// How long after an expiry flood starts its holds all expire.
 const FALLS_DUE: Duration = Duration::from_secs(25);
-/// Full requests that an attacker has in flight.
+/// How many full requests an attacker keeps in flight.
 const IN_FLIGHT: usize = 4;
 
 /// The hostile bank is bank 2. It pays bank 3, so that the honest bank's feed stays short.
@@ -25,7 +25,7 @@ const FROM: AccountId = AccountId(2);
 const TO: AccountId = AccountId(3);
 
 pub const ALL: &[Attack] = &[
-    // Holds of 1p for 30 days, as fast as they are taken.
+    // Places 30-day holds of one minor unit, as fast as they are accepted.
     Attack {
         name: "hold_flood",
         has_certificate: true,
@@ -35,28 +35,28 @@ pub const ALL: &[Attack] = &[
             Box::pin(async move { flood(&attacker.client, usize::MAX, hold).await })
         },
     },
-    // A few more holds than the bank may have, all of which fall due in the same second.
+    // Places slightly more holds than the bank's limit, all of which expire in the same second.
     Attack {
         name: "expiry_flood",
         has_certificate: true,
         reasons: &["open_hold_limit"],
         run: |attacker| Box::pin(expiry_flood(attacker.client, 2_080_000)),
     },
-    // The operator has no limit.
+    // The same flood from the operator, who has no limit on holds.
     Attack {
         name: "expiry_flood_by_the_operator",
         has_certificate: false,
         reasons: &[],
         run: |attacker| Box::pin(expiry_flood(attacker.operator, 3_000_000)),
     },
-    // Full requests of payments, from a bank whose rate the operator has lowered.
+    // Sends full requests of payments, from a bank whose rate limit the operator has lowered.
     Attack {
         name: "transfer_flood",
         has_certificate: true,
         reasons: &["transfer_rate_limit"],
         run: |attacker| Box::pin(transfer_flood(attacker)),
     },
-    // Every request under a new client ID.
+    // Sends every request with a new client ID.
     Attack {
         name: "client_id_flood",
         has_certificate: true,

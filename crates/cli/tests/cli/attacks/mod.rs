@@ -1,8 +1,8 @@
-//! Hostile banks and strangers against real replicas.
+//! Tests of real replicas under attack from hostile banks and from callers without a certificate.
 //!
-//! [`catalog`] has the attacks. Each is a quick test here, which shows that the replica refuses the
-//! attacker by name, stays small, and goes on serving. [`benchmark`] runs the same attacks for
-//! longer, and measures them.
+//! [`catalog`] lists the attacks. Each runs here as a quick test, which checks that the metrics
+//! identify the attacker, and that the replica's memory stays bounded while it keeps serving.
+//! [`benchmark`] runs the same attacks for longer, and measures them.
 
 mod benchmark;
 mod catalog;
@@ -25,10 +25,11 @@ use crate::curl;
 use catalog::Attack;
 use wire::Attacker;
 
-/// Bank 1 is honest, and the attackers follow it. Bank N owns account N.
+/// The honest bank's certificate. Attackers are banks 2 and up, and bank N owns account N.
 const HONEST: &str = "certs/bank-1";
 
-/// The quota lets a bank hold 96 MiB at most. The rest is for the allocator, and for decoding.
+/// How much a replica's memory may grow under attack. The quota allows a bank 96 MiB, and the rest
+/// is for decoding and the allocator.
 const MOST_GROWTH_MIB: u64 = 200;
 
 /// A started cluster with TLS, and certificates and accounts for banks 1 to `banks`.
@@ -63,7 +64,7 @@ async fn cluster_of(replicas: usize, banks: u32) -> Cluster {
     cluster
 }
 
-/// An attack under way, on threads of its own. It ends when this is dropped.
+/// A running attack, on its own threads. Dropping this stops it.
 struct Running(Option<Runtime>);
 
 impl Running {
@@ -80,7 +81,7 @@ impl Running {
             .build()
             .unwrap();
         let _inside = runtime.enter();
-        // Strangers are not counted in banks.
+        // An attack without a certificate runs once, however many banks were requested.
         for bank in banks.take(if attack.has_certificate {
             usize::MAX
         } else {
@@ -117,7 +118,8 @@ async fn get(address: &str, path: &str) -> Result<String, String> {
     body.map(|(_, body)| body.to_owned()).ok_or(answer.clone())
 }
 
-/// One metric's values for a bank, by `reason`. That is empty for a metric with no such label.
+/// One metric's values for a bank, by their `reason` label. The key is empty for a metric without
+/// that label.
 fn samples(page: &str, metric: &str, bank: &str) -> BTreeMap<String, f64> {
     let (name, label) = (format!("mendlog_{metric}{{"), format!("bank=\"{bank}\""));
     let sample = |line: &str| {
@@ -135,7 +137,7 @@ fn samples(page: &str, metric: &str, bank: &str) -> BTreeMap<String, f64> {
         .collect()
 }
 
-/// What the metrics show of an attack by `bank`, if they show what they should.
+/// Checks that the metrics identify `bank` as the attacker, and returns the evidence.
 fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
     let label = if attack.has_certificate {
         bank.to_string()
@@ -163,7 +165,7 @@ fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
     }
 }
 
-/// The most memory that a process has had resident, in MiB.
+/// The peak resident memory of a process, in MiB.
 fn peak_memory(pid: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status
@@ -173,8 +175,8 @@ fn peak_memory(pid: u32) -> u64 {
     line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
 }
 
-/// One bank attacks one replica, which must name it, stay small, and serve a bank that connects
-/// meanwhile.
+/// Has one bank attack one replica. The replica must identify the bank, keep its memory bounded,
+/// and serve another bank that connects meanwhile.
 async fn assert_withstands(attack: &Attack) {
     let cluster = cluster_of(1, 2).await;
     let (http, before) = (cluster.http_address(0), peak_memory(cluster.pid(0)));
@@ -219,9 +221,9 @@ async fn assert_withstands(attack: &Attack) {
     }
 }
 
-/// Keeps an attack up until the metrics show that it `has_run_its_course`, and the replica must
-/// stay small throughout. [`assert_withstands`] ends at the first evidence, which for a slow attack
-/// comes before it could hold much memory.
+/// Runs an attack until the metrics page satisfies `has_run_its_course`, and checks throughout that
+/// the replica's memory stays bounded. [`assert_withstands`] stops at the first evidence, which for
+/// a slow attack comes before it could hold much memory.
 async fn assert_stays_small(attack: &Attack, has_run_its_course: impl Fn(&str) -> bool) {
     let cluster = cluster_of(1, 2).await;
     let before = peak_memory(cluster.pid(0));
@@ -380,7 +382,8 @@ async fn a_probe_is_answered_though_silent_sockets_arrive_while_it_is_being_sent
     let _silent: Vec<_> = (0..300)
         .map(|_| std::net::TcpStream::connect(&address).unwrap())
         .collect();
-    // Connections are accepted in order, so this shows that all of those have been.
+    // Connections are accepted in order, so an answer here shows that all the silent ones have been
+    // accepted.
     get(&address, "/livez").await.unwrap();
 
     let mut answer = String::new();

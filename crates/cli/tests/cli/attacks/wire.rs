@@ -1,4 +1,5 @@
-//! An attacker's tools: connections, and HTTP/2 frames that no well-behaved library would send.
+//! Tools for the attacks: raw connections, and HTTP/2 frames that no well-behaved library would
+//! send.
 
 use std::convert::Infallible;
 use std::io::{self, Write};
@@ -35,10 +36,10 @@ pub const END_HEADERS: u8 = 4;
 
 pub const MAX_FRAME: usize = 16 << 10;
 
-/// Honest callers come from 127.0.0.1.
+/// The attackers' source address. Honest callers use 127.0.0.1.
 pub const SOURCE: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 
-/// One hostile bank, and the replica that it aims at.
+/// One hostile bank, and the addresses of the replica that it attacks.
 pub struct Attacker {
     pub bank: u32,
     pub client_port: SocketAddr,
@@ -46,19 +47,18 @@ pub struct Attacker {
     pub http_port: SocketAddr,
     /// An ordinary client of that replica, with this bank's certificate.
     pub client: Client,
-    /// The same with the operator's certificate, for attacks that need a limit changed, or none at
-    /// all.
+    /// A client with the operator's certificate, for attacks that change a limit or must have none.
     pub operator: Client,
     tls: Arc<ClientConfig>,
 }
 
-/// What a connection does about the replica's answers.
+/// How an attacking connection treats the replica's responses.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Answers {
     Read,
-    /// It reads frames, but gives answers no window.
+    /// Reads its socket, but gives responses no flow control window.
     NoWindow,
-    /// It never reads its socket.
+    /// Never reads its socket.
     Stalled,
 }
 
@@ -95,8 +95,7 @@ impl Attacker {
         }
     }
 
-    /// The first message of a TLS handshake. It needs no certificate, and can be sent again and
-    /// again.
+    /// A TLS ClientHello. It needs no certificate, and can be replayed any number of times.
     pub fn hello(&self) -> Vec<u8> {
         let mut hello = Vec::new();
         ClientConnection::new(self.tls.clone(), host().into())
@@ -113,8 +112,8 @@ impl Attacker {
             .await
     }
 
-    /// Keeps so many HTTP/2 connections. Each sends `frames(stream)` for so many new streams, and
-    /// then waits to be closed.
+    /// Keeps `connections` HTTP/2 connections open. Each sends `frames(stream)` for `streams` new
+    /// streams, and then waits to be closed.
     pub async fn http2(
         &self,
         connections: usize,
@@ -142,7 +141,7 @@ impl Attacker {
             let mut wire = self.connect().await?;
             wire.write_all(&preface).await?;
             wire.flush().await?;
-            // The replica's windows count once its settings have been acknowledged.
+            // Acknowledge the replica's settings, after which its larger windows apply.
             wire.read_u8().await?;
             wire.write_all(&frame(SETTINGS, ACK, 0, &[])).await?;
             let (mut reader, mut writer) = tokio::io::split(wire);
@@ -151,7 +150,7 @@ impl Attacker {
                     writer.write_all(&frames(2 * stream + 1)).await?;
                     writer.flush().await?;
                 }
-                // Even without reading, this notices when the connection is closed.
+                // Keep writing, which detects a closed connection even without reading.
                 loop {
                     sleep(Duration::from_millis(100)).await;
                     writer.write_all(&frame(UNKNOWN, 0, 0, &[])).await?;
@@ -167,8 +166,7 @@ impl Attacker {
         .await
     }
 
-    /// Keeps so many HTTP/1 connections, each of which sends `request` again whenever it is
-    /// answered.
+    /// Keeps `connections` HTTP/1 connections open. Each resends `request` whenever it is answered.
     pub async fn http1(&self, connections: usize, request: &[u8]) {
         keep_up(connections, |_| async {
             let mut wire = self.connect().await?;
@@ -184,19 +182,20 @@ impl Attacker {
     }
 }
 
-/// A connection that leaves no port waiting when it is closed.
+/// Connects from `source`. Closing the socket resets it, so that it leaves no port in TIME_WAIT.
 pub async fn dial(source: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
     let socket = TcpSocket::new_v4()?;
     socket.set_zero_linger()?;
-    // Without this, thousands of these would take ports that other tests are about to listen on.
+    // Without `SO_REUSEADDR`, thousands of these sockets would block ports that other tests are
+    // about to listen on.
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
     socket.bind((source, 0).into())?;
     socket.connect(address).await
 }
 
-/// Runs so many copies of `connection` for ever, each with its number, and starts each again when
-/// it ends.
+/// Runs `copies` copies of `connection` for ever, passing each its number and restarting it when it
+/// ends.
 pub async fn keep_up<F: Future<Output = io::Result<()>>>(
     copies: usize,
     connection: impl Fn(usize) -> F,
@@ -229,7 +228,7 @@ pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     .concat()
 }
 
-/// A header in HPACK's plainest form, which leaves the table alone.
+/// Encodes a header as an HPACK literal that is not added to the table.
 pub fn field(name: &str, value: &str) -> Vec<u8> {
     [
         &[0, name.len() as u8],
@@ -240,7 +239,7 @@ pub fn field(name: &str, value: &str) -> Vec<u8> {
     .concat()
 }
 
-/// The headers of a call, followed by `more` of HPACK.
+/// The HEADERS frame of a call, with the extra HPACK bytes `more` appended.
 pub fn head(stream: u32, method: &str, content_type: &str, more: &[u8]) -> Vec<u8> {
     let path = format!("/{method}");
     let fields = [
@@ -261,7 +260,7 @@ pub fn head(stream: u32, method: &str, content_type: &str, more: &[u8]) -> Vec<u
     )
 }
 
-/// Part of a call's body.
+/// DATA frames for part of a call's body.
 pub fn data(stream: u32, bytes: &[u8]) -> Vec<u8> {
     bytes
         .chunks(MAX_FRAME)
@@ -270,7 +269,7 @@ pub fn data(stream: u32, bytes: &[u8]) -> Vec<u8> {
         .concat()
 }
 
-/// A whole call.
+/// All the frames of one call.
 pub fn call(stream: u32, method: &str, content_type: &str, body: &[u8]) -> Vec<u8> {
     [
         head(stream, method, content_type, &[]),
@@ -280,12 +279,12 @@ pub fn call(stream: u32, method: &str, content_type: &str, body: &[u8]) -> Vec<u
     .concat()
 }
 
-/// A message as gRPC frames it.
+/// Adds gRPC's length prefix to a message.
 pub fn prefixed(message: &[u8]) -> Vec<u8> {
     [&[0], &(message.len() as u32).to_be_bytes()[..], message].concat()
 }
 
-/// An HTTP/1 request that announces `length` bytes, and has `body` of them.
+/// An HTTP/1 request that announces `length` bytes of body, and contains `body`.
 pub fn post(method: &str, content_type: &str, length: usize, body: &[u8]) -> Vec<u8> {
     let head = format!("POST /{method} HTTP/1.1\r\nhost: x\r\ncontent-type: {content_type}\r\n");
     [

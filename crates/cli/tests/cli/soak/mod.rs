@@ -25,18 +25,18 @@ use tokio::time::sleep;
 
 use self::payers::Payers;
 use self::report::Window;
-use crate::cluster::{Cluster, NAME, PATIENCE, eventually};
+use crate::cluster::{Cluster, NAME, TEST_TIMEOUT, eventually};
 use crate::curl;
 use crate::operating::sample;
 
 const REPLICAS: usize = 6;
-/// The replica that runs from start to end.
+/// The replica that is never restarted.
 const STEADY: usize = 0;
-/// Each is timed, and the window's figure is their median.
+/// How many restarts are timed in each ID window. The window's figure is their median.
 const RESTARTS_PER_WINDOW: usize = 5;
 /// How long a pause or an outage lasts.
 const FAULT_TIME: Duration = Duration::from_secs(2);
-/// The least number of windows in which the second five and the last five are well apart.
+/// The fewest ID windows in a run, so that the second five and the last five are well apart.
 const MIN_WINDOWS: u64 = 20;
 
 fn setting(name: &str, default: u64) -> u64 {
@@ -74,7 +74,7 @@ async fn disk_memory_and_restart_time_stay_flat_through_many_id_windows() {
     report::assert_flat(&windows);
 }
 
-/// A cluster with two buckets and short epochs, which keeps nothing that it need not.
+/// A cluster with two archive stores and short epochs, which deletes history as early as it may.
 async fn archived_cluster(window: Duration) -> Cluster {
     let mut cluster = Cluster::unformatted(REPLICAS, &["--geometry=tiny"]);
     for replica in cluster.all() {
@@ -122,7 +122,7 @@ async fn pass_window(cluster: &mut Cluster, number: usize, span: Duration) -> Wi
         cluster.all().map(|it| cluster.data(it)).collect::<Vec<_>>(),
     );
     let measuring = tokio::task::spawn_blocking(move || measure(pid, &disks, span));
-    let fault = deal_fault(cluster, number).await;
+    let fault = inject_fault(cluster, number).await;
     cluster.settle().await;
     let mut restarts = Vec::new();
     for nth in 0..RESTARTS_PER_WINDOW {
@@ -178,14 +178,14 @@ fn measure(pid: u32, disks: &[PathBuf], span: Duration) -> (f64, f64) {
     )
 }
 
-/// The files of a directory, but for any that vanish meanwhile.
+/// The files of a directory, skipping any that are deleted meanwhile.
 fn files(directory: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
     let entries = fs::read_dir(directory).into_iter().flatten().flatten();
     entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?)))
 }
 
-/// Kills a replica, and times it from its new start until it has applied all that it had and takes
-/// part again.
+/// Kills and restarts a replica. Returns the time from its start until it has reapplied its log and
+/// rejoined the view.
 async fn time_restart(cluster: &mut Cluster, replica: usize) -> Duration {
     let applied = cluster
         .replica(replica)
@@ -204,16 +204,16 @@ async fn time_restart(cluster: &mut Cluster, replica: usize) -> Duration {
             return began.elapsed();
         }
         assert!(
-            began.elapsed() < PATIENCE,
+            began.elapsed() < TEST_TIMEOUT,
             "replica {replica} did not come back"
         );
         sleep(Duration::from_millis(2)).await;
     }
 }
 
-/// Deals one of five faults, so that any five windows in a row have the same ones, and returns its
-/// name.
-async fn deal_fault(cluster: &mut Cluster, number: usize) -> &'static str {
+/// Injects one of five faults in rotation, so that any five consecutive windows have the same ones.
+/// Returns the fault's name.
+async fn inject_fault(cluster: &mut Cluster, number: usize) -> &'static str {
     let primary = cluster.settle().await;
     let victim = 1 + number / 5 % (REPLICAS - 1);
     match number % 5 {

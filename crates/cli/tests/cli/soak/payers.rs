@@ -1,8 +1,8 @@
-//! The soak test's steady load, and the check of all that it was told.
+//! The soak test's steady load, and the check of everything that it had acknowledged.
 //!
-//! There are too many transfers to remember, so each side keeps a count and a sum of hashes. Those
-//! agree only if the log holds exactly the acknowledged transfers, each at its acknowledged
-//! position.
+//! There are too many transfers to remember, so the payers and the log are each summarized as a
+//! count and a sum of hashes. Those agree only if the log holds exactly the acknowledged transfers,
+//! each at its acknowledged position.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
@@ -22,8 +22,8 @@ const SHOP: AccountId = AccountId(1);
 const PAYERS: u64 = 50;
 const BATCH: u64 = 40;
 const PERIOD: Duration = Duration::from_millis(100);
-/// Each payer's client ID is replaced after so many requests, so that idle clients pile up as in
-/// real life.
+/// Each payer replaces its client ID after this many requests, so that idle clients accumulate as
+/// they would in production.
 const REQUESTS_PER_CLIENT: u64 = 300;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -64,7 +64,7 @@ impl Digest {
 pub struct Payers {
     tasks: JoinSet<Digest>,
     ending: Arc<AtomicBool>,
-    /// Open from start to end, long after its ID has left the window.
+    /// A hold that stays open for the whole run, long after its ID has left the ID window.
     hold: (u64, Transfer),
     /// The shop's first payments, oldest first.
     first_takings: Vec<u64>,
@@ -162,8 +162,8 @@ async fn pay(connect: impl Fn() -> Client, payer: u64, ending: Arc<AtomicBool>) 
     let mut client = connect();
     tokio::time::sleep(PERIOD * payer as u32 / PAYERS as u32).await;
     let mut ticks = interval(PERIOD);
-    // What a fault held up is sent afterwards, so that every window has the same number of
-    // transfers.
+    // Send the requests that a fault delayed afterwards, so that every window has the same number
+    // of transfers.
     ticks.set_missed_tick_behavior(MissedTickBehavior::Burst);
     for request in payer * REQUESTS_PER_CLIENT / PAYERS.. {
         ticks.tick().await;

@@ -1,4 +1,4 @@
-//! The soak test's measurements: judging them, and writing them out as a table and a plot.
+//! The soak test's measurements: checks that they stay flat, and writes them as a table and a plot.
 
 use std::fmt::{self, Write};
 use std::fs;
@@ -6,24 +6,24 @@ use std::path::Path;
 use std::time::Duration;
 
 const MIB: f64 = (1 << 20) as f64;
-/// How much more the last five windows may take than the second five.
+/// The factor by which a figure in the last five windows may exceed that in the second five.
 const TOLERANCE: f64 = 1.1;
 
 /// What was measured in one ID window.
 pub struct Window {
     pub number: usize,
     pub fault: &'static str,
-    /// These three are as of its end.
+    /// The length of the log at the end of the window. The next two fields are also taken then.
     pub entries: u64,
     pub pruned_epochs: u64,
     pub horizon: u64,
-    /// These two are means.
+    /// The mean size of a data directory during the window. `memory_bytes` is a mean too.
     pub disk_bytes: f64,
     pub memory_bytes: f64,
     pub restarts: Vec<Duration>,
 }
 
-/// Something that must stay flat: its title, and its value over some windows.
+/// A figure that must stay flat: its title, and a function that computes it over some windows.
 type Figure = (&'static str, fn(&[Window]) -> f64);
 
 const FIGURES: [Figure; 3] = [
@@ -84,7 +84,7 @@ pub fn assert_flat(windows: &[Window]) {
             "{title} has grown by more than a tenth"
         );
     }
-    // The horizon trails by a window, and by the time that it takes to archive an epoch.
+    // The start of the ID window trails the log by one window, plus the time to archive an epoch.
     for [then, _, _, now] in windows.array_windows() {
         assert!(
             now.horizon >= then.entries,

@@ -1,8 +1,9 @@
 //! Reads the writes that a process is about to submit on an io_uring.
 //!
-//! The caller is stopped in `io_uring_enter`, so its submission queue holds still. The supervisor
-//! borrows the ring's descriptor and maps the same entries. It makes a write fail by spoiling the
-//! entry's descriptor, so that the kernel itself posts an error and writes nothing.
+//! The process is stopped in `io_uring_enter`, so its submission queue cannot change. The
+//! supervisor borrows the ring's descriptor and maps the same entries. To make a write fail, it
+//! replaces the entry's descriptor with an invalid one, so that the kernel posts an error and
+//! writes nothing.
 
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::{fs, io, ptr};
@@ -79,12 +80,12 @@ impl<'a> Queue<'a> {
         })
     }
 
-    /// Shows `make` each write, with its arguments placed as those of `pwrite64` and its flags as
-    /// those of `pwritev2`. A write fails if `make` does. Entries are taken to be used in order, as
-    /// every library uses them.
+    /// Calls `make` with each queued write, whose arguments are arranged as for `pwrite64` and
+    /// flags as for `pwritev2`. The write fails if `make` does. Entries are assumed to be used in
+    /// order, as every library does.
     pub(super) fn for_each_write(self, mut make: impl FnMut(&SystemCall) -> io::Result<()>) {
         for index in (self.head..).take(self.enter.argument(1) as usize) {
-            // SAFETY: it is within the mapping, and its owner is stopped.
+            // SAFETY: the entry is within the mapping, and the process that owns it is stopped.
             let entry = unsafe { &mut *self.entries.add(index % self.capacity) };
             if entry.opcode == IORING_OP_WRITE {
                 let mut write = SystemCall(self.enter.0);
@@ -119,8 +120,8 @@ impl Drop for Queue<'_> {
     }
 }
 
-/// The number on a line of a file in `/proc`. The kernel leaves out a ring's lines while it is busy
-/// with the ring.
+/// Reads a labeled number from a file in `/proc`. It retries, because the kernel omits a ring's
+/// lines while the ring is busy.
 fn field(path: &str, label: &str) -> io::Result<usize> {
     loop {
         if let Some(text) = fs::read_to_string(path)?

@@ -1,4 +1,4 @@
-// Fetches console.json once a second and draws it. All text goes in as text, never as markup.
+// The web console: fetches console.json once a second and draws it. Values are always inserted as text, never as markup.
 
 const SILENT_SECONDS = 3;
 const DAY = 86400;
@@ -37,12 +37,12 @@ const isArchiveLate = (it) => Boolean(it.archive_trouble) || it.archive_lag_seco
 const diskTone = (seconds) => (seconds === null || seconds > 3 * DAY ? "" : seconds > DAY ? "note" : "bad");
 
 function put(element, text, tone = "") {
-  // A screen reader announces each change, and a selection does not survive one.
+  // Change the text only if it differs: a screen reader announces each change, and a change clears the selection.
   if (element.textContent !== text) element.textContent = text;
   element.dataset.tone = tone;
 }
 
-// The worst thing that is true of the replicas that are in touch.
+// Summarizes the cluster by the most serious problem among the replicas that are reporting.
 function verdict(live, replicas) {
   if (live.some((it) => it.trouble.startsWith("writes are refused"))) return ["Writes are refused", "bad"];
   if (!live.some((it) => it.role === "primary")) return ["No primary", "bad"];
@@ -62,9 +62,9 @@ function drawTotals(live, last = { entries: 0 }) {
   tile("rate", whole(last.entries), `committed to position ${whole(Math.max(0, ...live.map((it) => it.commit)))}`);
   tile("wait", last.entries ? wait(last.p99) : "–", last.entries ? `median ${wait(last.p50)}` : "no writes just now");
 
-  const [found, mended, left] = ["found", "mended", "damaged"].map((what) => sum(live, (it) => it[`${what}_blocks`]));
+  const [found, repaired, left] = ["found", "repaired", "damaged"].map((what) => sum(live, (it) => it[`${what}_blocks`]));
   const caption = `${whole(found)} found, ${left ? whole(left) : "none"} waiting`;
-  tile("damage", whole(mended), caption, left ? "bad" : mended ? "note" : "");
+  tile("damage", whole(repaired), caption, left ? "bad" : repaired ? "note" : "");
 
   const [first] = live.filter((it) => it.disk_seconds_left !== null).sort((a, b) => a.disk_seconds_left - b.disk_seconds_left);
   if (!first) return tile("disk", "–", "the log is not growing");
@@ -87,11 +87,11 @@ function drawReplica(card, replica, number) {
   const it = replica.sample;
   card.className = it.role;
   field("role", ...(ROLES[it.role] ?? [it.role]));
-  field("rate", `${whole(sum(it.waits, ([, count]) => count))} /s`);
+  field("rate", `${whole(sum(it.latencies, ([, count]) => count))} /s`);
   field("lag", it.lag ? counted(it.lag, "entry", "entries") : "none");
 
-  if (it.damaged_blocks) field("damage", `${whole(it.damaged_blocks)} to mend`, "bad");
-  else if (it.found_blocks) field("damage", `${whole(it.found_blocks)} found, ${whole(it.mended_blocks)} mended`, "note");
+  if (it.damaged_blocks) field("damage", `${whole(it.damaged_blocks)} to repair`, "bad");
+  else if (it.found_blocks) field("damage", `${whole(it.found_blocks)} found, ${whole(it.repaired_blocks)} repaired`, "note");
   else field("damage", "none");
 
   const [progress, left] = [it.catch_up_progress, it.catch_up_seconds_left];
@@ -113,13 +113,14 @@ function drawReplica(card, replica, number) {
   bar("disk", it.stored_bytes / (it.stored_bytes + it.free_bytes || 1), diskTone(seconds));
 }
 
-// The least of 1, 2, 2.5, 5, 10, 20… that is no less than a number.
+// Rounds a number up to the next of 1, 2, 2.5, 5, 10, 20 and so on, for a chart axis.
 function roundUp(number) {
   const power = 10 ** Math.floor(Math.log10(number));
   return [1, 2, 2.5, 5, 10].find((step) => step * power >= number) * power;
 }
 
-// Each series is a name, and a point's value in it or null for a gap. `least` is the smallest step of the axis.
+// Draws a chart. Each series is a name and a function from a point to its value, or null for a gap.
+// `least` is the smallest step of the axis.
 function drawChart(svg, history, series, label, least) {
   const [left, right, top, bottom] = [52, svg.clientWidth - 4, 10, svg.clientHeight - 22];
   const end = history.at(-1)?.time ?? 0;
