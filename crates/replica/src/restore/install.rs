@@ -147,6 +147,10 @@ impl Plan {
             }
             .write(&**disk, self.marker_file())?;
         }
+        // An earlier run may have been killed between writing a marker and flushing it.
+        for destination in destinations {
+            destination.disk.flush(self.marker_file())?;
+        }
         Ok(())
     }
 

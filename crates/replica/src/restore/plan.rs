@@ -55,7 +55,7 @@ pub struct Plan {
     pub kept: Head,
     /// How much of that the parent's objects in the archive hold. The rest is uploaded anew.
     pub fork: Head,
-    /// How many blocks the archive lists beyond a hole in its log. They cannot be restored.
+    /// How many blocks the sources have beyond a hole in the log. They cannot be restored.
     pub stranded_blocks: u64,
     /// `None` if no disks were given, or the archive alone reaches the target.
     pub salvage: Option<SalvageReport>,
@@ -82,6 +82,11 @@ impl Plan {
         host: &dyn Host,
     ) -> Result<Self, RestoreError> {
         let parent = Parent::find(sources, settings.from)?;
+        let has_archive = !sources.buckets.is_empty();
+        let sources = &sources.without_unused_stores()?;
+        if has_archive && sources.buckets.is_empty() {
+            return Err(RestoreError::EmptyArchive);
+        }
         let Founding {
             ledger,
             incarnation,
@@ -89,7 +94,6 @@ impl Plan {
         let geometry = parent.cluster.geometry;
         let source = Source::new(sources, ledger, geometry, &[incarnation])?;
         let target = settings.target;
-        let has_archive = !sources.buckets.is_empty();
 
         let checkpoints = match &parent.disks {
             Some(report) if !has_archive => salvage::checkpoints(&source, report)?,
@@ -124,7 +128,8 @@ impl Plan {
         };
         let end = chain.end();
         let stranded_blocks = if target.keeps(end) {
-            listed_end.saturating_sub(end.blocks)
+            let on_disks = salvage.map_or(0, |it| it.stranded_blocks);
+            listed_end.saturating_sub(end.blocks).max(on_disks)
         } else {
             0
         };

@@ -3,12 +3,13 @@
 //! The choice of log and the proof that it is complete are those of [`recovery`](crate::recovery).
 //! The difference is that the disks are only read, and their blocks go to a new cluster.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, ReplicaId};
+use mendlog_base::{Hash, Head, ReplicaId};
 use mendlog_state::Checkpoint;
-use mendlog_store::{Disk, LogBlock};
+use mendlog_store::{Address, Disk, LogBlock, Store};
 
 use super::chain::Chain;
 use super::extent::parts;
@@ -28,6 +29,8 @@ pub struct SalvageReport {
     /// Whether every acknowledged entry is in that log, provided that no witness is an old copy of
     /// its disk. It is false if the archive shows that they are old.
     pub is_complete: bool,
+    /// How many blocks of that log are cut off by one that has no intact copy.
+    pub(super) stranded_blocks: u64,
 }
 
 /// Surveys the disks, and chooses the log to keep. `cluster` is assumed for disks that have lost
@@ -89,13 +92,36 @@ pub(super) fn checkpoints(
     Ok(found)
 }
 
-/// Extends the chain to the end of the disks' log, if that continues it.
+/// Extends the chain to the end of the disks' log, if that continues it, or else as far as the
+/// first block that has no intact copy.
 pub(super) fn extend(
     chain: &mut Chain,
     source: &Source,
     host: &dyn Host,
     report: &Report,
 ) -> Result<SalvageReport, RestoreError> {
+    let (continues, stranded_blocks) = match extend_to_end(chain, source, host, report) {
+        Err(RestoreError::Missing(Address::Log(lost))) => {
+            extend_to_hole(chain, source, lost);
+            (false, report.kept.blocks - chain.end().blocks)
+        }
+        result => (result?, 0),
+    };
+    Ok(SalvageReport {
+        witnesses: report.witnesses.len() as u8,
+        witnesses_needed: report.witnesses_needed as u8,
+        is_complete: continues && report.verdict != Verdict::NotProven,
+        stranded_blocks,
+    })
+}
+
+/// Reads the disks' log backward from its end, and returns whether it continues the chain.
+fn extend_to_end(
+    chain: &mut Chain,
+    source: &Source,
+    host: &dyn Host,
+    report: &Report,
+) -> Result<bool, RestoreError> {
     let start = chain.end();
     let mut waypoints = Vec::new();
     let mut end = report.kept;
@@ -124,9 +150,32 @@ pub(super) fn extend(
     } else if report.committed.blocks >= start.blocks {
         return Err(RestoreError::Forked(start.position));
     }
-    Ok(SalvageReport {
-        witnesses: report.witnesses.len() as u8,
-        witnesses_needed: report.witnesses_needed as u8,
-        is_complete: continues && report.verdict != Verdict::NotProven,
-    })
+    Ok(continues)
+}
+
+/// No hash from the end reaches back past a lost block. So this goes forward instead, for as long as
+/// the disks have just one block that continues the chain.
+fn extend_to_hole(chain: &mut Chain, source: &Source, lost: u64) {
+    for part in parts(chain.end().blocks..lost, source.part_blocks()) {
+        let read =
+            |disk: &Store| disk.survey(Address::Log(part.start), (part.end - part.start) as usize);
+        let copies = source.disks().iter().flat_map(read).flatten();
+        let mut successors = BTreeMap::<Hash, Vec<Head>>::new();
+        for block in copies.filter_map(LogBlock::parse) {
+            successors
+                .entry(block.block().parent())
+                .or_default()
+                .push(block.head());
+        }
+        let mut head = chain.end();
+        while let Some(next) = successors.get(&head.hash)
+            && next.iter().all(|it| *it == next[0])
+        {
+            head = next[0];
+        }
+        chain.push(head);
+        if head.blocks < part.end {
+            return;
+        }
+    }
 }

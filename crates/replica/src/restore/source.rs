@@ -38,6 +38,24 @@ pub struct Sources {
     pub disks: Vec<Arc<dyn Disk>>,
 }
 
+impl Sources {
+    /// Leaves out any store that holds nothing. A [`Reader`] takes such a store to be unmounted,
+    /// and so would never say that a block is missing.
+    pub fn without_unused_stores(&self) -> Result<Self, RestoreError> {
+        let mut buckets = Vec::new();
+        for bucket in &self.buckets {
+            let has_identity = !matches!(Identity::read(&**bucket), Err(MetadataError::Absent));
+            if has_identity || !incarnations(&**bucket)?.is_empty() {
+                buckets.push(bucket.clone());
+            }
+        }
+        Ok(Self {
+            buckets,
+            disks: self.disks.clone(),
+        })
+    }
+}
+
 /// The ledger in the archive, and its incarnations.
 pub(super) struct Contents {
     pub identity: Identity,

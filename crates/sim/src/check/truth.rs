@@ -89,6 +89,12 @@ impl GroundTruth {
         self.pruned
     }
 
+    /// Replaces the floors of the old disks by the highest that a restore has written.
+    pub(crate) fn observe_restored_floor(&mut self, blocks: u64) {
+        let below = self.committed[..blocks as usize].last();
+        self.pruned = below.map_or(Position(0), LogBlock::last);
+    }
+
     pub(crate) fn observe_pruned(&mut self, through: Position) {
         self.pruned = self.pruned.max(through);
     }

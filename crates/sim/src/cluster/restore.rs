@@ -226,6 +226,9 @@ impl World {
         self.real_time.forget_from(unchanged + 1);
         self.history.observe_restore(plan.head().position);
         self.restart_archive_checker();
+        let floor = self.highest_floor(members);
+        self.check_floor(OPERATOR, floor.epochs(self.setup.geometry));
+        self.truth.observe_restored_floor(floor.blocks);
         for replica in self.setup.everyone().iter() {
             let machine = self.machine(replica);
             machine.condition.old = false;

@@ -122,7 +122,7 @@ impl Nemesis {
         }
     }
 
-    fn stop_all(&mut self, cluster: &mut Cluster) {
+    pub(super) fn stop_all(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         for replica in everyone.iter() {
             cluster.world.end(

@@ -12,6 +12,7 @@ mod disaster;
 mod foundings;
 mod nemesis;
 mod quorum_stress;
+mod restore;
 mod special_scenarios;
 mod startup;
 mod targeted_faults;
@@ -138,7 +139,15 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     if rng.one_in(4) {
         nemesis.split_clocks(&mut cluster);
     }
-    nemesis.finish(&mut cluster);
+    // Drawn last, so that the seeds without an archive are not affected.
+    let restores = if setup.buckets > 0 {
+        rng.of(&[0, 0, 0, 1, 1, 2])
+    } else {
+        0
+    };
+    if (0..restores).all(|_| nemesis.destroy_and_restore(&mut cluster)) {
+        nemesis.finish(&mut cluster);
+    }
     let world = &cluster.world;
     let digest = world.digest();
     let coverage = world.coverage.clone();

@@ -296,6 +296,13 @@ impl Nemesis {
         images.push(image);
     }
 
+    /// Forgets the disks that a restore has replaced, and the faults that were meant for them.
+    pub(super) fn forget_old_disks(&mut self) {
+        self.images.iter_mut().for_each(Vec::clear);
+        self.given_foreign_blocks = ReplicaSet::NONE;
+        self.scheduled.clear();
+    }
+
     /// If the `nth` replica event marks a risky step, sometimes schedules a fault on that replica
     /// right after it.
     fn maybe_target_event(&mut self, world: &World, nth: usize) {

@@ -163,9 +163,15 @@ impl World {
             .seals(epochs * geometry.epoch_segments())
             .expect("the objects are in memory");
         let readers = usize::from(self.setup.replicas).min(2);
+        // After a restore, an epoch may have one reader in each of two incarnations.
+        let readers_of = |root| {
+            let same = seals.iter().filter(|seal| seal.root == root);
+            same.flat_map(|seal| seal.readers.iter())
+                .collect::<BTreeSet<_>>()
+        };
         let listed = seals
             .iter()
-            .rfind(|seal| seal.readers.len() >= readers)
+            .rfind(|seal| readers_of(seal.root).len() >= readers)
             .ok_or("they have not been read back")?;
         let seal = archive
             .read_seal(listed)

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use mendlog_base::ReplicaId;
+use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::RecordedLog;
 use mendlog_store::{FileName, Floor, TableKind};
 
@@ -26,8 +26,16 @@ impl PruningChecker {
 }
 
 impl World {
+    /// The highest floor that any of these replicas has flushed.
+    pub(crate) fn highest_floor(&self, among: ReplicaSet) -> Floor {
+        let floors = among
+            .iter()
+            .filter_map(|it| self.pruning_checker.flushed.get(&it));
+        floors.copied().max().unwrap_or_default()
+    }
+
     /// A floor may pass only epochs that the committed log calls archived.
-    pub(super) fn check_floor(&self, replica: ReplicaId, epochs: u32) {
+    pub(crate) fn check_floor(&self, replica: ReplicaId, epochs: u32) {
         let archived = self.archive_checker.archived;
         ensure!(
             epochs <= archived,

@@ -584,3 +584,59 @@ fn a_replay_finds_an_outcome_that_the_log_does_not_give() {
         Err(RestoreError::Diverged(_))
     ));
 }
+
+#[test]
+fn salvage_keeps_the_entries_before_one_that_is_lost_everywhere() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let paid = pay(&mut cluster, 5);
+    cluster.assert_converges().stop(ALL).bucket(0).heal();
+    let old = cluster.damage(ALL, paid[3].position).destroy_all_disks();
+
+    let plan = cluster.restore(&Settings::default(), &old);
+    assert_eq!(
+        (plan.kept.position, plan.stranded_blocks),
+        (paid[2].position, 2)
+    );
+    assert!(!plan.salvage.unwrap().is_complete);
+    assert_goes_on(&mut cluster, &plan);
+}
+
+#[test]
+fn an_empty_store_does_not_keep_a_restore_from_passing_over_a_damaged_checkpoint() {
+    let mut cluster = with_epochs(2);
+    pay(&mut cluster, 30);
+    cluster.assert_archived().destroy_all_disks();
+    let whole = plan(&cluster, &Settings::default()).unwrap();
+    let segments = whole.base.unwrap().manifest.name.end;
+    cluster.bucket(0).remove("");
+    cluster
+        .bucket(1)
+        .corrupt(&format!("snapshot-00000000-{segments:08}"));
+
+    assert_eq!(cluster.restore(&Settings::default(), &[]).kept, whole.kept);
+}
+
+/// The second run finds the marker that the first wrote, which a power cut could still undo.
+#[test]
+fn a_restore_that_is_killed_and_then_loses_power_can_be_run_again() {
+    let mut cluster = with_epochs(1);
+    pay(&mut cluster, 6);
+    cluster.assert_archived().destroy_all_disks();
+    let (plan, sources) = (
+        plan(&cluster, &Settings::default()).unwrap(),
+        cluster.restore_sources([]),
+    );
+    for (first, second) in (0..4).flat_map(|first| (0..12).map(move |second| (first, second))) {
+        cluster.wipe([A]);
+        for (writes, crash_kind) in [(first, CrashKind::Kill), (second, CrashKind::PowerCut)] {
+            cluster.world.drive(ReplicaId(A)).crash_after_ops = Some(writes);
+            _ = cluster.carry_out_restore(&plan, &sources, [A], History::Recent);
+            cluster.world.end(ReplicaId(A), crash_kind);
+        }
+        cluster
+            .carry_out_restore(&plan, &sources, [A], History::Recent)
+            .unwrap();
+        cluster.assert_verifies(A);
+    }
+}

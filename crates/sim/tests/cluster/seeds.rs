@@ -60,6 +60,12 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         Mark::RepairedFromArchive,
         Mark::HistoryPruned,
         Mark::OldReadAnswered,
+        Mark::RestoreProven,
+        Mark::RestoredToPoint,
+        Mark::RestoredFromCheckpoint,
+        Mark::RestoreSalvagedEntries,
+        Mark::RestoreInterrupted,
+        Mark::RestoredAgain,
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }

@@ -15,10 +15,13 @@ pub fn concerns(plan: &Plan, sources: &Sources) -> Result<Vec<String>, RestoreEr
     let mut concerns = Vec::new();
     if plan.stranded_blocks > 0 {
         concerns.push(format!(
-            "the archive's log has a hole after position {}, and up to {} blocks after it cannot be restored; give \
-             the other store, or disks with --salvage, if you have them",
+            "the log has a hole after position {}, and up to {} blocks after it cannot be restored; give \
+             the other store, or more disks with --salvage, if you have them",
             plan.kept.position, plan.stranded_blocks
         ));
+    }
+    if sources.without_unused_stores()?.buckets.len() < sources.buckets.len() {
+        concerns.push("one of the stores is empty; if it should not be, check its URL, and that it is mounted".to_owned());
     }
     // Warn about restoring an unused restore. Otherwise running the same command on six machines
     // would make six successive restores.

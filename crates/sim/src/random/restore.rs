@@ -1,0 +1,138 @@
+//! Restores in random runs. Every disk is lost in the midst of other faults, and an operator
+//! restores the cluster from buckets that may still be misbehaving, perhaps with some of the old
+//! disks. [`Cluster::accept_restore`] checks the plan, and the run then goes on as usual.
+
+use mendlog_base::{Position, ReplicaId, ReplicaSet};
+use mendlog_replica::restore::{
+    History, Plan, RestoreError, Sequential, Settings, Sources, Target,
+};
+
+use super::archive::heal_buckets;
+use super::nemesis::Nemesis;
+use crate::check::Guarantee;
+use crate::{Cluster, CrashKind, Image, Mark, World, millis, numbers, seconds};
+
+/// How often the operator tries a step before the buckets stop misbehaving.
+const TRIES: usize = 3;
+
+impl Nemesis {
+    /// Destroys every disk, restores the cluster and opens it. Returns whether the run can go on,
+    /// which it cannot if part of the restored history has no copy left.
+    pub(super) fn destroy_and_restore(&mut self, cluster: &mut Cluster) -> bool {
+        let everyone = cluster.world.setup.everyone();
+        let span = self.rng.span(millis(50), seconds(1));
+        self.random_faults(cluster, span);
+        cluster.world.trace(format_args!("== every disk is lost"));
+        self.stop_all(cluster);
+        self.replace_foreign_disks(&mut cluster.world, everyone);
+
+        let some = self.rng.below(everyone.len()) + 1;
+        let count = self.rng.of(&[0, some]);
+        let survivors = self.rng.several(count, cluster.all());
+        let mut salvaged: Vec<Image> = survivors.iter().map(|&it| cluster.disk_image(it)).collect();
+        let Some(plan) = self.plan_restore(cluster, &mut salvaged) else {
+            // The disks turn out not to be lost after all.
+            return true;
+        };
+        cluster.wipe(cluster.all());
+        self.forget_old_disks();
+
+        let count = self
+            .rng
+            .within(cluster.world.setup.quorum() as u64..=everyone.len() as u64);
+        let members = self.rng.several(count as usize, everyone.iter());
+        let mut is_whole = true;
+        for (nth, &member) in members.iter().enumerate() {
+            // Only the first machine has the old disks.
+            let sources = cluster.restore_sources(salvaged.iter().filter(|_| nth == 0));
+            is_whole &= self.install(cluster, &plan, &sources, member);
+        }
+        let members: ReplicaSet = members.into_iter().collect();
+        cluster.accept_restore(&plan, members, &salvaged);
+        if is_whole {
+            cluster
+                .start(numbers(members))
+                .run_for(self.rng.span(millis(5), seconds(1)));
+            cluster.start(cluster.all()).open(&plan);
+        }
+        is_whole
+    }
+
+    /// Returns `None` if there is no ledger to restore. Old disks that are refused are left out.
+    fn plan_restore(&mut self, cluster: &mut Cluster, salvaged: &mut Vec<Image>) -> Option<Plan> {
+        let mut settings = Settings {
+            target: self.draw_target(&cluster.world),
+            ..Settings::default()
+        };
+        for tries in 0.. {
+            if tries == TRIES {
+                heal_buckets(&mut cluster.world);
+            }
+            let result = Plan::new(&cluster.restore_sources(&*salvaged), &settings, &Sequential);
+            cluster.world.ignore_operators_calls();
+            cluster.world.trace(format_args!(
+                "planning {settings:?} gives {:?}",
+                result.as_ref().err()
+            ));
+            match result {
+                Ok(plan) => return Some(plan),
+                Err(_) if tries < TRIES => {}
+                Err(RestoreError::EmptyArchive) => break,
+                Err(RestoreError::BeyondEnd(_)) => settings.target = Target::End,
+                Err(RestoreError::Salvage(..)) => salvaged.clear(),
+                Err(error) => Guarantee::Live.broken(format_args!("no plan: {error}")),
+            }
+        }
+        None
+    }
+
+    fn draw_target(&mut self, world: &World) -> Target {
+        let log = world.truth.committed();
+        let back = self.rng.scale(1..=200) as usize;
+        let Some(block) = log.get(log.len().saturating_sub(back)) else {
+            return Target::End;
+        };
+        let position = Position(self.rng.within(block.stamp().first.0..=block.last().0));
+        self.rng.of(&[
+            Target::End,
+            Target::End,
+            Target::Position(position),
+            Target::Time(block.stamp().time),
+        ])
+    }
+
+    /// Carries out the plan on one disk, starting again after each interruption. Returns whether
+    /// all of its log was found.
+    fn install(
+        &mut self,
+        cluster: &mut Cluster,
+        plan: &Plan,
+        sources: &Sources,
+        member: ReplicaId,
+    ) -> bool {
+        let history = self
+            .rng
+            .of(&[History::Recent, History::Recent, History::All]);
+        for tries in 0.. {
+            if tries == TRIES {
+                heal_buckets(&mut cluster.world);
+            }
+            cluster.world.drive(member).crash_after_ops =
+                self.rng.one_in(6).then(|| self.rng.scale(1..=100) as u32);
+            let result = cluster.carry_out_restore(plan, sources, [member.0], history);
+            let was_interrupted = cluster.world.drive(member).dead;
+            cluster
+                .world
+                .end(member, self.rng.of(&[CrashKind::Kill, CrashKind::PowerCut]));
+            match result {
+                Ok(installed) => return installed.lost_blocks.is_empty(),
+                Err(_) if was_interrupted => cluster.world.coverage.reach(Mark::RestoreInterrupted),
+                Err(_) if tries < TRIES => {}
+                Err(error) => {
+                    Guarantee::Live.broken(format_args!("the restore failed on {member}: {error}"))
+                }
+            }
+        }
+        unreachable!()
+    }
+}
