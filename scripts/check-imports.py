@@ -18,7 +18,7 @@ from pathlib import Path
 CRATES = Path(__file__).resolve().parent.parent / "crates"
 
 # Crates that still have cycles. Remove a name when its crate is clean.
-EXEMPT = {"replica", "sim", "vsr"}
+EXEMPT = {"sim"}
 
 COMMENT_OR_LITERAL = re.compile(r"""//[^\n]*|r(#*)".*?"\1|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])'""", re.S)
 UNIT_TESTS = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod \w+ \{.*?^\}", re.S | re.M)

@@ -12,9 +12,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 /// How many reports the median is taken over.
-const REPORTS: usize = 5;
+const MEDIAN_REPORTS: usize = 5;
 /// The factor by which the limit is multiplied after each report of high latency.
-const CUT: f64 = 0.75;
+const DECREASE_FACTOR: f64 = 0.75;
 
 /// The controller's settings.
 #[derive(Clone, Copy)]
@@ -31,21 +31,21 @@ pub(crate) struct AimdConfig {
 
 /// The controller's state.
 pub(crate) struct Aimd {
-    critical: AimdConfig,
+    config: AimdConfig,
     limit: f64,
     reports: VecDeque<Duration>,
     /// The baseline: the latency at the present load without background work.
-    usual: Option<Duration>,
+    baseline: Option<Duration>,
 }
 
 impl Aimd {
     /// A controller whose limit starts at the floor.
-    pub fn new(critical: AimdConfig) -> Self {
+    pub fn new(config: AimdConfig) -> Self {
         Self {
-            critical,
-            limit: critical.floor,
+            config,
+            limit: config.floor,
             reports: VecDeque::new(),
-            usual: None,
+            baseline: None,
         }
     }
 
@@ -57,19 +57,19 @@ impl Aimd {
             ceiling,
             step,
             headroom,
-        } = self.critical;
-        let Some(felt) = self.felt(latency) else {
+        } = self.config;
+        let Some(median) = self.median(latency) else {
             return self.limit;
         };
-        let usual = self.usual.get_or_insert(felt);
-        let strained = felt > *usual + headroom.max(*usual / 2);
-        if felt < *usual {
-            *usual -= (*usual - felt) / 16;
+        let baseline = self.baseline.get_or_insert(median);
+        let is_congested = median > *baseline + headroom.max(*baseline / 2);
+        if median < *baseline {
+            *baseline -= (*baseline - median) / 16;
         } else if used.min(self.limit) <= floor {
-            *usual += (felt - *usual).min(*usual) / 32;
+            *baseline += (median - *baseline).min(*baseline) / 32;
         }
-        self.limit = (if strained {
-            self.limit * CUT
+        self.limit = (if is_congested {
+            self.limit * DECREASE_FACTOR
         } else {
             self.limit + step
         })
@@ -78,11 +78,12 @@ impl Aimd {
     }
 
     /// Adds a report and returns the median, or `None` until there are enough reports.
-    fn felt(&mut self, latency: Duration) -> Option<Duration> {
-        self.reports.truncate(REPORTS - 1);
+    fn median(&mut self, latency: Duration) -> Option<Duration> {
+        self.reports.truncate(MEDIAN_REPORTS - 1);
         self.reports.push_front(latency);
-        let mut sorted: [Duration; REPORTS] = (*self.reports.make_contiguous()).try_into().ok()?;
-        Some(*sorted.select_nth_unstable(REPORTS / 2).1)
+        let mut sorted: [Duration; MEDIAN_REPORTS] =
+            (*self.reports.make_contiguous()).try_into().ok()?;
+        Some(*sorted.select_nth_unstable(MEDIAN_REPORTS / 2).1)
     }
 }
 
@@ -100,7 +101,8 @@ mod tests {
     /// Simulates ten minutes of work that uses its whole limit, and returns the mean limit in the
     /// last minute. `millis` computes each report's latency from its number and the limit.
     fn settles_at(millis: impl Fn(u32, f64) -> f64) -> f64 {
-        let (mut aimd, mut limit) = (Aimd::new(AIMD_CONFIG), 0.0);
+        let mut aimd = Aimd::new(AIMD_CONFIG);
+        let mut limit = 0.0;
         let limits = (0..6000).map(|nth| {
             limit = aimd.adjust(Duration::from_secs_f64(millis(nth, limit) / 1e3), limit);
             limit
@@ -109,7 +111,7 @@ mod tests {
     }
 
     #[test]
-    fn stray_slow_commits_cost_nothing() {
+    fn occasional_slow_commits_do_not_lower_the_limit() {
         assert_eq!(
             settles_at(|nth, _| if nth % 3 == 2 { 40.0 } else { 4.0 }),
             AIMD_CONFIG.ceiling
@@ -117,7 +119,7 @@ mod tests {
     }
 
     #[test]
-    fn the_harm_that_the_work_does_never_comes_to_be_usual() {
+    fn latency_caused_by_the_work_never_enters_the_baseline() {
         // The work adds 2 ms, which is the headroom, at a limit of 50.
         let limit = settles_at(|_, limit| 4.0 + (limit - 30.0).max(0.0) / 10.0);
         assert!((30.0..=50.0).contains(&limit), "{limit}");
@@ -141,7 +143,7 @@ mod tests {
     }
 
     #[test]
-    fn a_busier_cluster_does_come_to_be_usual() {
+    fn the_baseline_follows_a_lasting_rise_in_load() {
         assert_eq!(
             settles_at(|nth, _| if nth < 100 { 4.0 } else { 30.0 }),
             AIMD_CONFIG.ceiling

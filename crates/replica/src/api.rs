@@ -288,7 +288,7 @@ pub enum Event {
     Damaged(Damage),
     /// A damaged block was replaced with an intact copy.
     #[error("repaired {0} from a peer")]
-    Mended(Address),
+    Repaired(Address),
     /// A block was rebuilt from the intact entries of several damaged copies.
     #[error("repaired {0} by splicing entries from damaged copies")]
     Spliced(Address),

@@ -13,9 +13,13 @@ use std::time::Duration;
 use mendlog_base::{Instant, Position};
 
 use crate::aimd::{Aimd, AimdConfig};
+use crate::config::{
+    ARCHIVE_BYTES_PER_ENTRY, COMPACTION_BYTES_PER_ENTRY, HEAVY_LOAD_RATE, MAX_SCAN_JOBS,
+    MAX_SWEEP_RATE, MIN_ARCHIVE_RATE, MIN_MAINTENANCE_RATE, MIN_SNAPSHOT_RATE, MIN_SWEEP_RATE,
+    SEGMENT_BYTES_PER_ENTRY, SNAPSHOT_BYTES_PER_ENTRY,
+};
 use crate::context::Context;
 
-const MB: f64 = 1e6;
 /// The controller's settings. Commits may become a few milliseconds slower, since a replica that is
 /// slow to catch up is a risk too.
 const SHARE: AimdConfig = AimdConfig {
@@ -24,41 +28,10 @@ const SHARE: AimdConfig = AimdConfig {
     step: 0.05,
     headroom: Duration::from_millis(3),
 };
-/// The speeds of state transfer and scrubbing at the lowest and highest share, in bytes a second.
-/// The lowest still outruns the log at usual loads, and the highest rebuilds 2 TB in under two
-/// hours.
-const SLOWEST_SWEEP: f64 = 64.0 * MB;
-const FASTEST_SWEEP: f64 = 320.0 * MB;
-/// How many scan jobs may run at once at the highest share.
-const MOST_SCAN_JOBS: usize = 8;
-
-/// The bytes of I/O allowed for segment indexes, for each entry applied. It is one and a half times
-/// what they need.
-const SEGMENT_BYTES: f64 = 90.0;
-/// The lowest rate for those and for compactions, in bytes a second.
-const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
-/// The bytes allowed for each compaction, for each entry applied. A compaction then ends after two
-/// thirds of the time available.
-const MERGE_BYTES: f64 = 60.0;
-/// At this many entries a second, those two allowances are doubled. Latency matters less under such
-/// a load, and a backlog would use scarce memory.
-const FLAT_OUT: f64 = 1e6;
-/// The bytes allowed for a snapshot, for each entry committed. A step is charged 26 bytes for each
-/// account that it visits. At this pace, 6 million entries arrive during a snapshot of 40 million
-/// accounts, and must be replayed after a crash.
-const SNAPSHOT_BYTES: f64 = 180.0;
-/// The lowest rate for a snapshot, in bytes a second.
-const SNAPSHOT_FLOOR: f64 = 24.0 * MB;
-
-/// The bytes that archiving may move to or from each bucket, for each entry applied. An entry's log
-/// and tables come to about 100 bytes, and a replica may have to both upload them and read them
-/// back.
-const ARCHIVE_BYTES: f64 = 400.0;
-const ARCHIVE_FLOOR: f64 = 48.0 * MB;
 
 /// Paces work to a rate in bytes a second. The default has no limit.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct TokenBudget {
+pub(crate) struct RateLimit {
     bytes_per_second: Option<f64>,
     /// When the next step may start.
     next: Instant,
@@ -66,7 +39,7 @@ pub(crate) struct TokenBudget {
     spent: u64,
 }
 
-impl TokenBudget {
+impl RateLimit {
     /// A limit of this rate.
     pub fn of(bytes_per_second: f64) -> Self {
         Self {
@@ -101,13 +74,13 @@ impl TokenBudget {
 /// The rate limits for all background work.
 pub(crate) struct Budget {
     /// For state transfer and scrubbing.
-    pub sweeps: TokenBudget,
+    pub sweeps: RateLimit,
     /// For writing segment indexes and account tables.
-    pub segments: TokenBudget,
+    pub segments: RateLimit,
     /// The rate for one compaction. Each of several that run at once gets this much.
-    pub merges: TokenBudget,
+    pub merges: RateLimit,
     /// For writing checkpoints.
-    pub snapshots: TokenBudget,
+    pub snapshots: RateLimit,
     /// Bytes a second for each of the archive's buckets. `None` for no limit.
     pub archive_rate: Option<f64>,
     aimd: Aimd,
@@ -148,10 +121,10 @@ impl Budget {
     /// A budget with no limits, until traffic is observed.
     pub fn new() -> Self {
         Self {
-            sweeps: TokenBudget::default(),
-            segments: TokenBudget::default(),
-            merges: TokenBudget::default(),
-            snapshots: TokenBudget::default(),
+            sweeps: RateLimit::default(),
+            segments: RateLimit::default(),
+            merges: RateLimit::default(),
+            snapshots: RateLimit::default(),
             archive_rate: None,
             aimd: Aimd::new(SHARE),
             share: None,
@@ -168,7 +141,7 @@ impl Budget {
 
     /// How many scan jobs may run at once. It is at least one.
     pub fn scan_jobs(&self) -> usize {
-        (self.share() * MOST_SCAN_JOBS as f64).ceil() as usize
+        (self.share() * MAX_SCAN_JOBS as f64).ceil() as usize
     }
 
     /// Records how many scan jobs are running.
@@ -186,21 +159,23 @@ impl Budget {
         commit: Position,
     ) {
         let entries = self.applied.observe(cx, applied);
-        let maintenance =
-            |bytes: f64| MIN_MAINTENANCE_RATE.max(bytes * entries * (1.0 + entries / FLAT_OUT));
+        let maintenance = |bytes: f64| {
+            MIN_MAINTENANCE_RATE.max(bytes * entries * (1.0 + entries / HEAVY_LOAD_RATE))
+        };
         // Snapshots are paced by commits and not by what is applied. A snapshot takes turns with
         // applying, so it would otherwise slow a replay down.
-        let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES;
+        let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES_PER_ENTRY;
         let used = self.take_used_share(cx);
         let limited = cx.tuning.budget && !latency.is_zero();
         self.share = limited.then(|| self.aimd.adjust(latency, used));
         self.sweeps.bytes_per_second = self
             .share
-            .map(|share| SLOWEST_SWEEP.max(share * FASTEST_SWEEP));
-        self.segments.bytes_per_second = limited.then_some(maintenance(SEGMENT_BYTES));
-        self.merges.bytes_per_second = limited.then_some(maintenance(MERGE_BYTES));
-        self.snapshots.bytes_per_second = limited.then_some(SNAPSHOT_FLOOR.max(snapshots));
-        self.archive_rate = limited.then_some(ARCHIVE_FLOOR.max(ARCHIVE_BYTES * entries));
+            .map(|share| MIN_SWEEP_RATE.max(share * MAX_SWEEP_RATE));
+        self.segments.bytes_per_second = limited.then_some(maintenance(SEGMENT_BYTES_PER_ENTRY));
+        self.merges.bytes_per_second = limited.then_some(maintenance(COMPACTION_BYTES_PER_ENTRY));
+        self.snapshots.bytes_per_second = limited.then_some(MIN_SNAPSHOT_RATE.max(snapshots));
+        self.archive_rate =
+            limited.then_some(MIN_ARCHIVE_RATE.max(ARCHIVE_BYTES_PER_ENTRY * entries));
     }
 
     /// The share that the background work of the last gossip period actually needed, or zero if the
@@ -208,13 +183,13 @@ impl Budget {
     fn take_used_share(&mut self, cx: &Context) -> f64 {
         let swept =
             std::mem::take(&mut self.sweeps.spent) as f64 / cx.tuning.gossip_period().as_secs_f64();
-        let sweeps = if swept > SLOWEST_SWEEP {
-            swept / FASTEST_SWEEP
+        let sweeps = if swept > MIN_SWEEP_RATE {
+            swept / MAX_SWEEP_RATE
         } else {
             0.0
         };
         let scans =
-            std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MOST_SCAN_JOBS as f64;
+            std::mem::take(&mut self.scans_used).saturating_sub(1) as f64 / MAX_SCAN_JOBS as f64;
         sweeps.max(scans)
     }
 }

@@ -93,7 +93,7 @@ pub struct Tuning {
     /// it.
     pub far_after_timeouts: u32,
     /// How long a call may wait before it is rejected.
-    pub patience: Duration,
+    pub call_timeout: Duration,
     /// A batch is sealed as soon as the disk is free, but batches are spaced so that at most one
     /// block is wasted on padding in this time. At 60,000 transfers a second, the default wastes 46
     /// bytes for each.
@@ -122,7 +122,7 @@ pub struct Tuning {
     /// stops writing.
     pub reserve_bytes: u64,
     /// The monotonic clock gains or loses at most one part in this many.
-    pub steadiness: u64,
+    pub clock_accuracy: u64,
     /// Writes are refused once the log has reached this position. The format ends at 2^45, and the
     /// difference is far more than can be in flight.
     pub last_position: Position,
@@ -135,7 +135,7 @@ impl Default for Tuning {
             timeout: Duration::from_millis(130),
             grace: Duration::from_millis(500),
             far_after_timeouts: 4,
-            patience: Duration::from_secs(4),
+            call_timeout: Duration::from_secs(4),
             linger: Duration::from_micros(1500),
             relay_blocks: 16,
             window_blocks: 4096,
@@ -146,7 +146,7 @@ impl Default for Tuning {
             scrub_period: Duration::from_secs(24 * 3600),
             budget: true,
             reserve_bytes: 512 << 20,
-            steadiness: 1000,
+            clock_accuracy: 1000,
             last_position: Position((1 << 45) - (1 << 32)),
         }
     }
@@ -195,12 +195,12 @@ impl Tuning {
         )?;
         require(self.grace <= HOUR, "grace", "at most an hour")?;
         require(
-            !self.patience.is_zero() && self.patience <= HOUR,
-            "patience",
+            !self.call_timeout.is_zero() && self.call_timeout <= HOUR,
+            "call_timeout",
             "positive, and at most an hour",
         )?;
         require(
-            self.linger <= self.patience / 8,
+            self.linger <= self.call_timeout / 8,
             "linger",
             "at most an eighth of a call's deadline, which is normally 4s",
         )?;
@@ -220,7 +220,7 @@ impl Tuning {
             "positive",
         )?;
         require(self.stride_blocks > 0, "stride_blocks", "positive")?;
-        require(self.steadiness > 0, "steadiness", "positive")
+        require(self.clock_accuracy > 0, "steadiness", "positive")
     }
 
     /// The settings of the protocol in `mendlog_vsr`.
@@ -235,7 +235,7 @@ impl Tuning {
             // between sites.
             far: self.heartbeat / 8,
             far_after_timeouts: self.far_after_timeouts,
-            reach: self.window_blocks,
+            max_lag_blocks: self.window_blocks,
         }
     }
 }
@@ -362,23 +362,28 @@ impl Tuning {
     /// A batch that takes longer than this to be answered has used too much of its callers'
     /// deadline, and counts as slow.
     pub(crate) fn slow_batch_latency(&self) -> Duration {
-        self.patience / 3
+        self.call_timeout / 3
     }
 
     /// The most that one slow batch adds to a primary's score. The primary is unfit once its score
     /// exceeds a call's deadline, so that takes three batches.
     pub(crate) fn max_slow_batch_penalty(&self) -> Duration {
-        self.patience / 2
+        self.call_timeout / 2
     }
 
     /// The cap on that score, so that it falls again soon after the slowness ends.
     pub(crate) fn max_slow_batch_score(&self) -> Duration {
-        self.patience * 2
+        self.call_timeout * 2
     }
 
     /// How often free space is measured.
     pub(crate) fn free_space_probe_period(&self) -> Duration {
         self.gossip_period() * 2
+    }
+
+    /// How long after files are deleted a measurement of free space is sure to show it.
+    pub(crate) fn free_space_settle(&self) -> Duration {
+        self.free_space_probe_period() + self.gossip_period()
     }
 
     /// Free space is also measured after this many bytes have been written, so that a burst cannot
@@ -450,7 +455,7 @@ impl Tuning {
     /// queue has served or shed it. The cap leaves time for two more tries before the call's
     /// deadline, however long the timeout is.
     pub(crate) fn resend_after(&self) -> Duration {
-        (self.max_queue_delay + self.timeout).min(self.patience / 3)
+        (self.max_queue_delay + self.timeout).min(self.call_timeout / 3)
     }
 
     /// The replication window holds at most this much time's worth of transfers. Heartbeats queue
@@ -468,7 +473,7 @@ impl Tuning {
     /// How long a [`Call::Tail`](crate::Call::Tail) waits for new entries. It must end some time,
     /// since its caller may have gone.
     pub(crate) fn tail_wait(&self) -> Duration {
-        self.patience.min(Duration::from_secs(1))
+        self.call_timeout.min(Duration::from_secs(1))
     }
 }
 
@@ -812,6 +817,84 @@ pub(crate) const MAX_NEARBY_SCRUB_BLOCKS: u64 = 1 << 14;
 /// queues behind the step on disks and links.
 pub(crate) const THROTTLED_STRIDE_BLOCKS: u64 = 63;
 
+// Batches and queries.
+
+/// A batch of this many transfers wastes little on padding, so it does not wait to grow.
+pub(crate) const FULL_BATCH_TRANSFERS: usize = 2_000;
+/// A batch takes up to this many transfers, unless its first request has more. The stages of a
+/// commit work on whole batches, so larger ones would overlap less.
+pub(crate) const MAX_BATCH_TRANSFERS: usize = 4_000;
+/// The shortest time between two batches of expiries, so that holds that expire close together
+/// share one.
+pub(crate) const EXPIRY_BATCH_INTERVAL: Duration = Duration::from_millis(50);
+/// The most items in a point read. A job takes reads from its queue until it has this many.
+pub(crate) const MAX_POINT_READ_ITEMS: usize = 64;
+/// A scan job takes scans from its queue until it has this many items. With one statement in each
+/// job, a backlog would be served no faster than the replica can start jobs.
+pub(crate) const SCAN_JOB_ITEMS: usize = 512;
+/// How many jobs of point reads may run at once.
+pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
+/// How many old reads may run at once. Each has a job to itself, and mostly waits for the network.
+pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
+
+// Applying the log.
+
+/// How many resolve jobs run at once.
+pub(crate) const MAX_RESOLVE_JOBS: usize = 8;
+/// A resolve job takes batches up to this many blocks, unless its first has more. A job's results
+/// arrive together, so a single payment should not share one with a later bulk request.
+pub(crate) const RESOLVE_JOB_BLOCKS: usize = 32;
+/// An apply job takes batches up to this many blocks. Applying pauses between jobs, so a backlog is
+/// cleared faster in large ones.
+pub(crate) const APPLY_JOB_BLOCKS: usize = 384;
+/// A batch of more blocks than this, such as a full request, starts a new apply job, so that it
+/// does not delay the answers to earlier batches.
+pub(crate) const APPLY_JOIN_BLOCKS: usize = 100;
+/// A job of up to this many blocks (about 400 transfers) may run on the replica's own thread. A
+/// larger one would delay acks for longer than it takes to wake another thread.
+pub(crate) const MAX_INLINE_JOB_BLOCKS: usize = 8;
+/// How many blocks resolving may run ahead of applying. A resolved batch takes several times its
+/// size in memory.
+pub(crate) const MAX_RESOLVE_AHEAD_BLOCKS: u64 = 1024;
+/// Applying waits while this many finished segments have yet to be flushed.
+pub(crate) const MAX_UNFLUSHED_SEGMENTS: usize = 2;
+/// About how many blocks one step reads or writes, unless a whole segment is smaller.
+pub(crate) const MAINTENANCE_STEP_BLOCKS: u64 = 256;
+
+// The budget for background I/O, which `budget.rs` explains.
+
+const MB: f64 = 1e6;
+/// The speeds of state transfer and scrubbing at the lowest and highest share, in bytes a second.
+/// The lowest still outruns the log at usual loads, and the highest rebuilds 2 TB in under two
+/// hours.
+pub(crate) const MIN_SWEEP_RATE: f64 = 64.0 * MB;
+pub(crate) const MAX_SWEEP_RATE: f64 = 320.0 * MB;
+/// How many scan jobs may run at once at the highest share.
+pub(crate) const MAX_SCAN_JOBS: usize = 8;
+/// The bytes of I/O allowed for segment indexes, for each entry applied. It is one and a half times
+/// what they need.
+pub(crate) const SEGMENT_BYTES_PER_ENTRY: f64 = 90.0;
+/// The lowest rate for those and for compactions, in bytes a second.
+pub(crate) const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
+/// The bytes allowed for each compaction, for each entry applied. A compaction then ends after two
+/// thirds of the time available.
+pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
+/// At this many entries a second, those two allowances are doubled. Latency matters less under such
+/// a load, and a backlog would use scarce memory.
+pub(crate) const HEAVY_LOAD_RATE: f64 = 1e6;
+/// The bytes allowed for a snapshot, for each entry committed. A step is charged 26 bytes for each
+/// account that it visits. At this pace, 6 million entries arrive during a snapshot of 40 million
+/// accounts, and must be replayed after a crash.
+pub(crate) const SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
+/// The lowest rate for a snapshot, in bytes a second.
+pub(crate) const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;
+/// The bytes that archiving may move to or from each bucket, for each entry applied. An entry's log
+/// and tables come to about 100 bytes, and a replica may have to both upload them and read them
+/// back.
+pub(crate) const ARCHIVE_BYTES_PER_ENTRY: f64 = 400.0;
+/// The lowest rate for archiving, in bytes a second.
+pub(crate) const MIN_ARCHIVE_RATE: f64 = 48.0 * MB;
+
 const _: () = {
     // A peer would silently truncate a larger request.
     assert!(
@@ -842,7 +925,7 @@ mod tests {
             assert!(tuning.gossip_overdue() < tuning.peer_timeout());
             assert!(tuning.stall_threshold() < tuning.outage_threshold());
             // Unanswered forwards are looked for once in each gossip period.
-            assert!((tuning.resend_after() + tuning.gossip_period()) * 2 < tuning.patience);
+            assert!((tuning.resend_after() + tuning.gossip_period()) * 2 < tuning.call_timeout);
         }
     }
 
@@ -855,7 +938,7 @@ mod tests {
         };
         assert_eq!(refused(|it| it.timeout = Duration::MAX), "timeout");
         assert_eq!(refused(|it| it.timeout = it.heartbeat), "heartbeat");
-        assert_eq!(refused(|it| it.linger = it.patience), "linger");
+        assert_eq!(refused(|it| it.linger = it.call_timeout), "linger");
         assert_eq!(
             refused(|it| it.scrub_period = Duration::MAX),
             "scrub_period"

@@ -63,7 +63,10 @@ impl Context {
     pub fn broadcast(&mut self, to: ReplicaSet, body: Body) {
         let others = to.without(self.me);
         if others.is_empty() {
-            return self.loopback.extend(to.contains(self.me).then_some(body));
+            if to.contains(self.me) {
+                self.loopback.push_back(body);
+            }
+            return;
         }
         assert!(!to.contains(self.me));
         let message = Message {

@@ -159,7 +159,7 @@ impl Write {
     ) -> Job {
         let (lane, name) = match self.purpose {
             Purpose::Append(_) => (Lane::Log, "append"),
-            Purpose::Superblock(_) => (Lane::Superblock, "write record"),
+            Purpose::Superblock(_) => (Lane::Superblock, "write superblock"),
         };
         Job::new(lane, name, move || {
             let result = perform(&self.data);
@@ -192,7 +192,7 @@ pub(crate) enum Finished {
     HashLookedUp(Payload, Option<BlockRef>),
 
     Examined(Payload),
-    Mended(Vec<BlockRef>, io::Result<()>),
+    Repaired(Vec<BlockRef>, io::Result<()>),
     Swept(Payload),
     FetchedFromArchive(Payload),
     Archive(Payload),

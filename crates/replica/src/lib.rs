@@ -49,8 +49,6 @@ mod effect;
 mod founding;
 mod histogram;
 mod job;
-#[cfg(test)]
-mod layering;
 mod log;
 mod message;
 mod offline;

@@ -191,15 +191,15 @@ impl Verification {
         });
     }
 
-    fn check(&mut self, store: &Store, piece: &ScanRange, missing: bool) {
-        let all = piece.indexes();
+    fn check(&mut self, store: &Store, range: &ScanRange, missing: bool) {
+        let all = range.indexes();
         *if missing {
             &mut self.missing_blocks
         } else {
             &mut self.checked_blocks
         } += all.end - all.start;
         for first in all.clone().step_by(STRIDE as usize).filter(|_| !missing) {
-            for damage in piece
+            for damage in range
                 .check(store, first..all.end.min(first + STRIDE))
                 .unwrap_or_else(|damage| vec![damage])
             {

@@ -6,7 +6,7 @@ use mendlog_base::Instant;
 use mendlog_store::{Address, BLOCK_SIZE};
 
 use crate::apply::{CheckpointSet, ScanRange, Sweep, Swept};
-use crate::budget::{Budget, TokenBudget};
+use crate::budget::{Budget, RateLimit};
 use crate::config::{MAX_NEARBY_SCRUB_BLOCKS, MAX_SCRUB_JOBS};
 use crate::context::Context;
 use crate::log::Log;
@@ -20,7 +20,7 @@ pub(crate) struct Scrubber {
     /// The segment that the background pass has reached. It is kept in the superblock, so that the
     /// pass resumes after a restart.
     pub reached: u32,
-    pace: TokenBudget,
+    pace: RateLimit,
     nearby: Sweep,
     /// Calls that wait for the next requested pass. Each must be answered by a pass that began
     /// after it.
@@ -54,7 +54,7 @@ impl Scrubber {
         Self {
             round,
             reached,
-            pace: TokenBudget::default(),
+            pace: RateLimit::default(),
             nearby: Sweep::default(),
             waiting: Vec::new(),
             pass: None,
@@ -131,9 +131,9 @@ impl Scrubber {
         if pass.sweep.is_none() && checkpoints.can_list() {
             pass.sweep = Some(Sweep::over(
                 checkpoints
-                    .segment_pieces(0)
+                    .segment_ranges(0)
                     .into_iter()
-                    .chain(checkpoints.other_pieces(log)),
+                    .chain(checkpoints.other_ranges(log)),
             ));
         }
         let Some(sweep) = &mut pass.sweep else { return };
@@ -167,12 +167,12 @@ impl Scrubber {
         log: &Log,
         budget: &mut Budget,
     ) {
-        let hits = std::mem::take(&mut repairer.hits);
+        let recent_damage = std::mem::take(&mut repairer.recent_damage);
         if !checkpoints.can_list() {
             return;
         }
         if self.pass.is_none() {
-            self.look_around(cx, &hits, checkpoints, log);
+            self.queue_nearby_blocks(cx, &recent_damage, checkpoints, log);
         }
         self.nearby
             .poll(cx, repairer, checkpoints, 1, &mut budget.sweeps);
@@ -180,7 +180,7 @@ impl Scrubber {
         let (sweep, began) = match &mut self.round {
             Round::NotBefore(at) if cx.due(*at) => {
                 self.round = Round::Segments(
-                    Sweep::over(checkpoints.segment_pieces(self.reached)),
+                    Sweep::over(checkpoints.segment_ranges(self.reached)),
                     cx.now,
                 );
                 return self.set_pace(cx, checkpoints, log);
@@ -193,7 +193,7 @@ impl Scrubber {
         cx.counters.scrubbed_blocks += sweep.report.checked - before;
         match &self.round {
             Round::Segments(sweep, _) if sweep.is_done() => {
-                self.round = Round::Rest(Sweep::over(checkpoints.other_pieces(log)), began);
+                self.round = Round::Rest(Sweep::over(checkpoints.other_ranges(log)), began);
                 self.reached = checkpoints.segments();
             }
             Round::Segments(sweep, _) => self.reached = sweep.segment().unwrap_or(self.reached),
@@ -231,20 +231,21 @@ impl Scrubber {
         let blocks = (checkpoints.stored_blocks() + log.head().blocks - checkpoints.floor.blocks)
             .max(cx.tuning.stride_blocks);
         self.pace =
-            TokenBudget::of((blocks * BLOCK_SIZE as u64) as f64 / cx.tuning.scrub_target_seconds());
+            RateLimit::of((blocks * BLOCK_SIZE as u64) as f64 / cx.tuning.scrub_target_seconds());
     }
 
     /// Queues the blocks around each damaged one for checking. Sectors go bad in clusters, and a
     /// misdirected write damages two places.
-    fn look_around(
+    fn queue_nearby_blocks(
         &mut self,
         cx: &Context,
-        hits: &[Address],
+        recent_damage: &[Address],
         checkpoints: &CheckpointSet,
         log: &Log,
     ) {
-        let (reach, mut covered) = (cx.tuning.stride_blocks.div_ceil(2), None);
-        for &hit in hits {
+        let reach = cx.tuning.stride_blocks.div_ceil(2);
+        let mut covered = None;
+        for &hit in recent_damage {
             let window = hit.at(hit.index() / reach);
             if covered.replace(window) == Some(window)
                 || self.nearby.blocks_left() > MAX_NEARBY_SCRUB_BLOCKS
@@ -252,16 +253,16 @@ impl Scrubber {
                 continue;
             }
             let around = hit.index().saturating_sub(reach)..hit.index().saturating_add(reach + 1);
-            let Some(piece) = checkpoints.piece_around(hit, around.clone(), log) else {
+            let Some(range) = checkpoints.range_around(hit, around.clone(), log) else {
                 continue;
             };
-            let all = piece.indexes();
-            let indexes = if let ScanRange::Tail(_) = piece {
+            let all = range.indexes();
+            let indexes = if let ScanRange::Tail(_) = range {
                 all
             } else {
                 around.start.max(all.start)..around.end.min(all.end)
             };
-            self.nearby.add(indexes, piece);
+            self.nearby.add(indexes, range);
         }
     }
 }

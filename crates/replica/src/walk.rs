@@ -53,9 +53,11 @@ pub(crate) fn walk_back<T>(
         next: from,
         flaw: None,
     };
-    let (mut ahead, mut stride) = (Vec::new(), 4);
+    let mut ahead = Vec::new();
+    let mut stride = 4;
     for left in (1..=count.min(walked.from.wrapping_add(1))).rev() {
-        let (index, cached) = (walked.next.address.index(), store.cached(walked.next));
+        let index = walked.next.address.index();
+        let cached = store.cached(walked.next);
         if ahead.is_empty() && cached.is_none() {
             stride = (stride * 4).min(STRIDE).min(left);
             ahead = store.survey(Address::Log(index + 1 - stride), stride as usize);

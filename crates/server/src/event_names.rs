@@ -29,7 +29,7 @@ replica_events! {
     SetAside => "DoViewChangeIgnored", "A view change ignored a peer's log, of which no intact copy was found";
     Truncated => "Truncated", "Uncommitted entries were dropped from the end of the log";
     Damaged => "Damaged", "A block failed verification";
-    Mended => "Repaired", "A damaged block was replaced with a peer's copy";
+    Repaired => "Repaired", "A damaged block was replaced with a peer's copy";
     Spliced => "Spliced", "A damaged block was rebuilt from the intact entries of several damaged copies";
     Lost => "Lost", "No reachable replica has an intact copy of a block";
     SuperblockDamaged => "SuperblockDamaged", "A copy of the superblock is damaged, and is being rewritten";

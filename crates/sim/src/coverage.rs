@@ -6,6 +6,7 @@
 use mendlog_ledger::Outcome;
 use mendlog_replica::{Event, Rejection};
 use mendlog_store::{Address, TableKind};
+
 use strum::{EnumCount, EnumIter, IntoEnumIterator, IntoStaticStr};
 
 /// A kind of fault that the simulator injects.
@@ -336,12 +337,12 @@ impl Mark {
                 Address::Log(_) => Self::LogDamageFound,
                 Address::Table(..) => Self::TableDamageFound,
             },
-            Event::Mended(Address::Log(_)) => Self::LogBlockRepaired,
-            Event::Mended(Address::Table(name, _)) if name.kind == TableKind::AccountTable => {
+            Event::Repaired(Address::Log(_)) => Self::LogBlockRepaired,
+            Event::Repaired(Address::Table(name, _)) if name.kind == TableKind::AccountTable => {
                 Self::AccountTableBlockRepaired
             }
             Event::Rewriting(_) => Self::AccountTableRewritten,
-            Event::Mended(Address::Table(..)) => Self::TableBlockRepaired,
+            Event::Repaired(Address::Table(..)) => Self::TableBlockRepaired,
             Event::Spliced(_) => Self::BlockSpliced,
             Event::Lost(_) => Self::NoIntactCopy,
             Event::SuperblockDamaged(..) => Self::SuperblockDamageFound,

@@ -122,7 +122,7 @@ impl Setup {
             timeout: heartbeat * 7,
             grace: heartbeat * rng.of(&[10, 20]),
             far_after_timeouts: Tuning::default().far_after_timeouts,
-            patience: seconds(rng.of(&[1, 2, 4])),
+            call_timeout: seconds(rng.of(&[1, 2, 4])),
             linger: micros(rng.of(&[0, 700, 5_000])),
             // Derived from the seed, for the same reason as `epoch_tiers`.
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
@@ -136,7 +136,7 @@ impl Setup {
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
             // Allow a clock drift of 4%, because clocks in random runs drift far more than real
             // ones.
-            steadiness: 25,
+            clock_accuracy: 25,
             last_position: Tuning::default().last_position,
         };
         let mut setup = Self {
@@ -171,7 +171,7 @@ impl Setup {
             heartbeat,
             timeout,
             grace,
-            patience,
+            call_timeout,
             linger,
             ..
         } = Tuning::default();
@@ -179,7 +179,7 @@ impl Setup {
             heartbeat,
             timeout,
             grace,
-            patience,
+            call_timeout,
             linger,
             ..self.tuning.clone()
         };
@@ -187,7 +187,15 @@ impl Setup {
 
     /// Whether the protocol's timeouts are the server's defaults.
     pub fn has_shipped_timeouts(&self) -> bool {
-        let timeouts = |it: &Tuning| (it.heartbeat, it.timeout, it.grace, it.patience, it.linger);
+        let timeouts = |it: &Tuning| {
+            (
+                it.heartbeat,
+                it.timeout,
+                it.grace,
+                it.call_timeout,
+                it.linger,
+            )
+        };
         timeouts(&self.tuning) == timeouts(&Tuning::default())
     }
 

@@ -23,7 +23,7 @@ impl AckTracker {
     }
 
     /// Records an ack. An older one that arrives late changes nothing.
-    pub fn note(&mut self, from: ReplicaId, ack: Head) {
+    pub fn record(&mut self, from: ReplicaId, ack: Head) {
         self.0[from.index()] = Some(self.of(from).map_or(ack, |earlier| earlier.max(ack)));
     }
 
@@ -33,13 +33,13 @@ impl AckTracker {
     }
 
     /// The highest head that a majority has acked.
-    pub fn agreed(&self, common: &Common) -> Option<Head> {
+    pub fn majority_ack(&self, common: &Common) -> Option<Head> {
         let acks = self.0.iter().flatten().copied();
-        let agreed = |head: &Head| {
+        let majority_ack = |head: &Head| {
             acks.clone().filter(|ack| ack.blocks >= head.blocks).count()
                 >= common.quorums.majority()
         };
-        acks.clone().filter(agreed).reduce(Head::max)
+        acks.clone().filter(majority_ack).reduce(Head::max)
     }
 }
 
@@ -52,7 +52,7 @@ pub(crate) struct QuorumRtt {
     /// When a round was last answered within [`Timing::far`](crate::Timing::far).
     near_at: Instant,
     /// When a round was last answered within a timeout.
-    in_reach_at: Instant,
+    within_timeout_at: Instant,
     /// How long the last timed round took.
     pub round_trip: Option<Duration>,
 }
@@ -63,7 +63,7 @@ impl QuorumRtt {
         Self {
             timing: None,
             near_at: common.now,
-            in_reach_at: common.now,
+            within_timeout_at: common.now,
             round_trip: None,
         }
     }
@@ -83,7 +83,7 @@ impl QuorumRtt {
             self.near_at = common.now;
         }
         if timed.is_some_and(|(_, began)| common.now - began < common.timing.timeout) {
-            self.in_reach_at = common.now;
+            self.within_timeout_at = common.now;
         }
     }
 
@@ -95,7 +95,7 @@ impl QuorumRtt {
     /// Whether rounds have long taken more than a timeout. No cluster is configured for that, so
     /// this replica's own links are probably bad.
     pub fn is_remote(&self, common: &Common) -> bool {
-        common.now - self.in_reach_at > common.timing.remote_after()
+        common.now - self.within_timeout_at > common.timing.remote_after()
     }
 }
 
@@ -115,7 +115,7 @@ pub(crate) struct BackupCommit {
 impl BackupCommit {
     /// Records an ack from the primary or another backup.
     pub fn on_ack(&mut self, common: &Common, primary: ReplicaId, from: ReplicaId, head: Head) {
-        self.ack_tracker.note(from, head);
+        self.ack_tracker.record(from, head);
         if from == primary {
             self.shares_until = common.now + common.timing.timeout;
         }
@@ -128,7 +128,7 @@ impl BackupCommit {
             return;
         };
         if let Some(head) = own {
-            self.ack_tracker.note(common.me, head);
+            self.ack_tracker.record(common.me, head);
             if common.now < self.shares_until && self.shared.replace(head) != own {
                 common.broadcast(common.peers().without(primary), Message::Ack { view, head });
             }
@@ -137,8 +137,8 @@ impl BackupCommit {
         // read index must reach.
         let commit = self
             .ack_tracker
-            .agreed(common)
-            .map(|agreed| agreed.min(allowed));
+            .majority_ack(common)
+            .map(|majority_ack| majority_ack.min(allowed));
         if let Some(commit) = commit.filter(|commit| commit.blocks > self.commit.blocks) {
             self.commit = commit;
             common.effects.push(Effect::Commit(commit));

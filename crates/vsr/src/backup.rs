@@ -12,13 +12,13 @@ pub(crate) struct Backup {
     /// The log that the view started from.
     start: Head,
     /// The end of the primary's log, as last heard.
-    pub goal: Head,
+    pub target: Head,
     /// The latest round of heartbeats heard.
     round: u64,
     path: PathToConfirmation,
     /// What the last `PrepareOk` said, or `None` if a heartbeat has to be answered.
-    said: Option<Progress>,
-    count: Box<BackupCommit>,
+    last_sent: Option<Progress>,
+    backup_commit: Box<BackupCommit>,
 }
 
 /// How a suspect backup becomes confirmed.
@@ -29,7 +29,7 @@ enum PathToConfirmation {
     /// It was not, so it sends `Recovery` (rule 11). Enough confirmed peers must say that they know
     /// no later view, and the primary must say where its log ends. That log has everything that
     /// this replica may have forgotten.
-    Polling {
+    Recovering {
         agreeing: ReplicaSet,
         primary_head: Option<Head>,
         retry_timer: RetryTimer,
@@ -40,11 +40,11 @@ impl Backup {
     /// Starts following a view. `counted` are the processes that took part in its view change.
     pub fn follow(common: &mut Common, view: View, start: Head, counted: &[BootId]) -> Self {
         common.set_view(view);
-        common.copy(view, start);
+        common.request_install(view, start);
         let path = if counted.contains(&common.boot) {
             PathToConfirmation::Counted
         } else {
-            PathToConfirmation::Polling {
+            PathToConfirmation::Recovering {
                 agreeing: ReplicaSet::NONE,
                 primary_head: None,
                 retry_timer: RetryTimer::default(),
@@ -53,19 +53,19 @@ impl Backup {
         Self {
             view,
             start,
-            goal: start,
+            target: start,
             round: 0,
             path,
-            said: None,
-            count: Box::default(),
+            last_sent: None,
+            backup_commit: Box::default(),
         }
     }
 
     /// Records a heartbeat, which the next poll answers.
     pub fn on_heartbeat(&mut self, common: &mut Common, head: Head, commit: Head, round: u64) {
-        self.goal = self.goal.max(head);
+        self.target = self.target.max(head);
         self.round = self.round.max(round);
-        self.said = None;
+        self.last_sent = None;
         common.effects.push(Effect::Commit(commit));
         if commit.blocks >= self.start.blocks {
             common.failed_view_changes = 0;
@@ -74,13 +74,13 @@ impl Backup {
 
     /// Records an ack that another replica has broadcast.
     pub fn on_ack(&mut self, common: &Common, from: ReplicaId, head: Head) {
-        self.count
+        self.backup_commit
             .on_ack(common, common.quorums.owner(self.view), from, head);
     }
 
     /// Records a confirmed peer's answer to `Recovery`. One from a later view does not count.
     pub fn on_recovery_response(&mut self, from: ReplicaId, view: View, leading: Option<Head>) {
-        if let PathToConfirmation::Polling {
+        if let PathToConfirmation::Recovering {
             agreeing,
             primary_head,
             ..
@@ -112,7 +112,7 @@ impl Backup {
                 round: self.round,
             }
         };
-        if self.said.replace(progress) != Some(progress) {
+        if self.last_sent.replace(progress) != Some(progress) {
             let received = log_state
                 .matched_in(self.view)
                 .map_or(log_state.commit, |matched| matched.head)
@@ -127,7 +127,7 @@ impl Backup {
             );
         }
         if let Progress::Confirmed { ack, .. } = progress {
-            self.count.poll(common, self.view, ack);
+            self.backup_commit.poll(common, self.view, ack);
         }
     }
 
@@ -138,7 +138,7 @@ impl Backup {
             self.view, common.hard_state.view,
             "a backup is in another view"
         );
-        if let Some(Progress::Confirmed { ack: Some(ack), .. }) = self.said {
+        if let Some(Progress::Confirmed { ack: Some(ack), .. }) = self.last_sent {
             let durable = log_state.durable;
             assert!(common.confirmed, "a suspect replica has acked");
             assert_eq!(
@@ -155,7 +155,7 @@ impl Backup {
     /// How much of the view's log this replica must hold to be confirmed. While that is unknown, it
     /// keeps sending `Recovery`.
     fn proof(&mut self, common: &mut Common) -> Option<Head> {
-        let PathToConfirmation::Polling {
+        let PathToConfirmation::Recovering {
             agreeing,
             primary_head,
             retry_timer,

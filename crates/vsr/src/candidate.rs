@@ -14,7 +14,7 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::common::{Common, RetryTimer};
 use crate::config::FETCH_STEPS;
-use crate::election_timer::too_far;
+use crate::election_timer::is_too_far_behind;
 use crate::{BootId, Effect, LogState, Message, Reason, Report};
 
 /// One attempt at a view change.
@@ -40,7 +40,7 @@ enum Stage {
     Fetching(Head),
     /// Waiting for the `pending` voters to confirm their reports. A report that arrives now is
     /// ignored.
-    Rechecking { start: Head, pending: ReplicaSet },
+    Confirming { start: Head, pending: ReplicaSet },
 }
 
 /// Where a view change stands after a poll.
@@ -83,7 +83,7 @@ impl Candidate {
 
     /// Records a voter's first report.
     pub fn on_do_view_change(&mut self, common: &Common, from: ReplicaId, report: Report) {
-        if !matches!(self.stage, Stage::Rechecking { .. }) && !self.reports.contains_key(&from) {
+        if !matches!(self.stage, Stage::Confirming { .. }) && !self.reports.contains_key(&from) {
             self.reports.insert(from, report);
             self.last_promise_at = common.now;
         }
@@ -92,7 +92,7 @@ impl Candidate {
     /// Records a voter's confirmation. Returns false if its report has changed, which ends the
     /// attempt.
     pub fn on_confirm_view_change_ok(&mut self, from: ReplicaId, report: Report) -> bool {
-        let Stage::Rechecking { pending, .. } = &mut self.stage else {
+        let Stage::Confirming { pending, .. } = &mut self.stage else {
             return true;
         };
         *pending = pending.without(from);
@@ -124,7 +124,7 @@ impl Candidate {
                 .without(common.me);
             self.enter(
                 common,
-                Stage::Rechecking {
+                Stage::Confirming {
                     start: head,
                     pending,
                 },
@@ -140,11 +140,11 @@ impl Candidate {
         if let Some(report) = common.report(log_state) {
             self.on_do_view_change(common, common.me, report);
         }
-        if too_far(common, log_state, self.commit()) {
+        if is_too_far_behind(common, log_state, self.commit()) {
             return ViewChangeResult::Failed(Reason::TooFarBehind);
         }
         match (self.stage, self.choose(common)) {
-            (Stage::Rechecking { start, pending }, _) if pending.is_empty() => {
+            (Stage::Confirming { start, pending }, _) if pending.is_empty() => {
                 return self.conclude(common, log_state, start);
             }
             (Stage::Gathering, Some(best)) => {
@@ -157,14 +157,15 @@ impl Candidate {
             return ViewChangeResult::Failed(match self.stage {
                 Stage::Gathering => Reason::TooFewPromises,
                 Stage::Fetching(_) => Reason::FetchTimeout,
-                Stage::Rechecking { .. } => Reason::ConfirmTimeout,
+                Stage::Confirming { .. } => Reason::ConfirmTimeout,
             });
         }
         if self.retry_timer.fires(common) {
             // Voters that have answered get `StartViewChange` again too, which restarts their
             // election timers.
-            let (asker, view) = (common.boot, self.view);
-            let pending = if let Stage::Rechecking { pending, .. } = self.stage {
+            let asker = common.boot;
+            let view = self.view;
+            let pending = if let Stage::Confirming { pending, .. } = self.stage {
                 pending
             } else {
                 ReplicaSet::NONE
@@ -193,15 +194,15 @@ impl Candidate {
     /// The best log that has not been set aside, provided that the remaining reports can be trusted
     /// (rules 6 and 8).
     fn choose(&self, common: &Common) -> Option<Head> {
-        let trust_level = self
+        let remaining = self
             .reports
             .values()
             .filter(|report| !self.unobtainable.contains(&report.head));
         let all_heard = self.reports.len() == common.quorums.everyone().len();
         let grace_over = all_heard || common.now >= self.began + common.timing.grace;
-        let best = trust_level.clone().max_by_key(|report| report.rank())?;
+        let best = remaining.clone().max_by_key(|report| report.rank())?;
         let trusted = common.quorums.trust(
-            trust_level.map(|report| report.trust_level_beside(best)),
+            remaining.map(|report| report.trust_level_beside(best)),
             grace_over,
         );
         // With the faults that the contract allows, the best log always includes every commit
@@ -241,13 +242,13 @@ impl Candidate {
     fn gives_up_at(&self, common: &Common) -> Instant {
         match self.stage {
             Stage::Gathering if self.has_majority(common) => {
-                self.since.max(self.began + common.timing.grace) + common.patience()
+                self.since.max(self.began + common.timing.grace) + common.step_timeout()
             }
-            Stage::Gathering => self.since + common.patience(),
-            Stage::Rechecking { .. } => {
-                self.since + common.patience() + (self.last_promise_at - self.began)
+            Stage::Gathering => self.since + common.step_timeout(),
+            Stage::Confirming { .. } => {
+                self.since + common.step_timeout() + (self.last_promise_at - self.began)
             }
-            Stage::Fetching(_) => self.since + common.timeout_for(FETCH_STEPS),
+            Stage::Fetching(_) => self.since + common.timeout_for_steps(FETCH_STEPS),
         }
     }
 

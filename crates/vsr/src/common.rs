@@ -106,12 +106,12 @@ impl Common {
     }
 
     /// The timeout for one step of a view change. It grows with each failed attempt.
-    pub fn patience(&self) -> Duration {
-        self.timeout_for(1)
+    pub fn step_timeout(&self) -> Duration {
+        self.timeout_for_steps(1)
     }
 
     /// The timeout for several steps of a view change.
-    pub fn timeout_for(&self, steps: u32) -> Duration {
+    pub fn timeout_for_steps(&self, steps: u32) -> Duration {
         self.timing.step_timeout(self.failed_view_changes) * steps + self.extra_timeout
     }
 
@@ -138,7 +138,8 @@ impl Common {
     /// write to the log is pending (rule 5), since the head could otherwise still change.
     pub fn report(&self, log_state: &LogState) -> Option<Report> {
         let trust_level = self.trust_level();
-        let (log_view, head) = (self.hard_state.log_view, log_state.durable.head);
+        let log_view = self.hard_state.log_view;
+        let head = log_state.durable.head;
         let report = Report {
             boot: self.boot,
             trust_level,
@@ -150,7 +151,7 @@ impl Common {
     }
 
     /// Asks the caller to make the log match a view's.
-    pub fn copy(&mut self, view: View, start: Head) {
+    pub fn request_install(&mut self, view: View, start: Head) {
         self.effects.push(Effect::InstallView {
             view,
             start,

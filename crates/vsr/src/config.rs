@@ -40,7 +40,7 @@ pub struct Timing {
     /// How many timeouts must pass without a quicker answer before they start to.
     pub far_after_timeouts: u32,
     /// A replica whose log is more than this many blocks behind the commit point does not campaign.
-    pub reach: u64,
+    pub max_lag_blocks: u64,
 }
 
 impl Timing {

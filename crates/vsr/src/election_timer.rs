@@ -15,7 +15,7 @@ use crate::{LogState, Message};
 /// a candidate that this replica has promised.
 pub(crate) struct ElectionTimer {
     /// When the leader will have been silent for the whole timeout.
-    lapses_at: Instant,
+    expires_at: Instant,
     /// When the primary was last heard. It is `None` if the leader is a candidate.
     primary_heard_at: Option<Instant>,
     /// Since when the primary's heartbeats have said that it cannot hear a majority.
@@ -35,7 +35,7 @@ impl ElectionTimer {
     /// A timer that has already expired, as at a start.
     pub fn expired(common: &Common) -> Self {
         Self {
-            lapses_at: common.now,
+            expires_at: common.now,
             primary_heard_at: None,
             isolated_since: None,
             loading_at: Instant(0),
@@ -46,34 +46,34 @@ impl ElectionTimer {
     }
 
     /// Restarts the timer after a message from the candidate that this replica has promised.
-    pub fn hear_leader(&mut self, common: &Common) {
+    pub fn on_candidate_message(&mut self, common: &Common) {
         *self = Self {
-            lapses_at: common.now + common.timing.timeout + common.extra_timeout,
+            expires_at: common.now + common.timing.timeout + common.extra_timeout,
             ..Self::expired(common)
         };
     }
 
     /// Restarts the timer after a message from the primary. Unlike a candidate, a primary is also
     /// subject to the shorter suspicion timeout.
-    pub fn hear_primary(&mut self, common: &Common) {
+    pub fn on_primary_message(&mut self, common: &Common) {
         // Keep the pre-votes gathered against an isolated primary, even though it is still heard.
         if self.isolated_since.is_none() {
             *self = Self::expired(common);
         }
-        self.lapses_at = common.now + common.timing.timeout + common.extra_timeout;
+        self.expires_at = common.now + common.timing.timeout + common.extra_timeout;
         self.primary_heard_at = Some(common.now);
     }
 
     /// Restarts the timer after a heartbeat, which also says whether the primary is `isolated` from
     /// a majority.
-    pub fn hear_heartbeat(&mut self, common: &Common, isolated: bool) {
+    pub fn on_heartbeat(&mut self, common: &Common, isolated: bool) {
         self.isolated_since = isolated.then(|| self.isolated_since.unwrap_or(common.now));
-        self.hear_primary(common);
+        self.on_primary_message(common);
     }
 
     /// Expires the timer now, because the leader has resigned or disconnected.
-    pub fn lose_leader(&mut self, common: &Common) {
-        self.lapses_at = self.lapses_at.min(common.now);
+    pub fn expire(&mut self, common: &Common) {
+        self.expires_at = self.expires_at.min(common.now);
     }
 
     /// Delays the next campaign after a failed one. A candidate that this replica cannot hear may
@@ -85,14 +85,14 @@ impl ElectionTimer {
 
     /// Whether the leader has been silent for the whole timeout.
     pub fn has_expired(&self, common: &Common) -> bool {
-        common.now >= self.lapses_at
+        common.now >= self.expires_at
     }
 
     /// Whether to grant a peer's pre-vote. That happens slightly before this replica's own timer
     /// expires, because the last heartbeat reached some replicas before others.
     pub fn would_grant_pre_vote(&self, common: &Common) -> bool {
         let timing = &common.timing;
-        common.now + timing.heartbeat >= self.lapses_at
+        common.now + timing.heartbeat >= self.expires_at
             || common.now + timing.early_pre_vote_margin() >= self.suspects_at(common)
     }
 
@@ -108,7 +108,7 @@ impl ElectionTimer {
         common.seen = common.seen.max(view);
         // A pre-vote that arrives too late to use counts as a failed view change. Otherwise, on
         // links this slow, no replica would ever campaign, so the timeout would never grow.
-        if self.has_expired(common) && common.now - sent >= common.patience() {
+        if self.has_expired(common) && common.now - sent >= common.step_timeout() {
             common.failed_view_changes = common.failed_view_changes.saturating_add(1);
         }
         self.pre_vote_ok[from.index()] = Some((sent, commit));
@@ -125,14 +125,15 @@ impl ElectionTimer {
         }
         let fresh = |peer: &ReplicaId| {
             self.pre_vote_ok[peer.index()]
-                .is_some_and(|(sent, _)| common.now - sent < common.patience())
+                .is_some_and(|(sent, _)| common.now - sent < common.step_timeout())
         };
         let pre_voters: ReplicaSet = common.peers().iter().filter(fresh).collect();
-        let outrun = |peer: ReplicaId| {
+        let is_far_ahead = |peer: ReplicaId| {
             self.pre_vote_ok[peer.index()]
-                .is_some_and(|(_, commit)| too_far(common, log_state, commit))
+                .is_some_and(|(_, commit)| is_too_far_behind(common, log_state, commit))
         };
-        if pre_voters.len() + 1 >= common.quorums.majority() && !pre_voters.iter().any(outrun) {
+        if pre_voters.len() + 1 >= common.quorums.majority() && !pre_voters.iter().any(is_far_ahead)
+        {
             return true;
         }
         if self.pre_vote.fires(common) {
@@ -162,7 +163,7 @@ impl ElectionTimer {
         silent_at
             .into_iter()
             .chain(self.isolated_since)
-            .fold(self.lapses_at, Instant::min)
+            .fold(self.expires_at, Instant::min)
     }
 
     /// When it is this replica's turn to ask for pre-votes.
@@ -189,11 +190,11 @@ impl ElectionTimer {
 
 /// Whether this replica's log is so far behind `commit` that a replica which already has those
 /// blocks should lead instead.
-pub(crate) fn too_far(common: &Common, log_state: &LogState, commit: Head) -> bool {
+pub(crate) fn is_too_far_behind(common: &Common, log_state: &LogState, commit: Head) -> bool {
     commit.blocks
         > log_state
             .durable
             .head
             .blocks
-            .saturating_add(common.timing.reach)
+            .saturating_add(common.timing.max_lag_blocks)
 }

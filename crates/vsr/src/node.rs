@@ -56,7 +56,7 @@ pub enum RoleInfo {
         /// That view's primary.
         primary: ReplicaId,
         /// The end of the primary's log, as last heard.
-        goal: Head,
+        target: Head,
     },
     /// It is the primary.
     Primary {
@@ -81,7 +81,8 @@ impl Node {
         hard_state: HardState,
         now: Instant,
     ) -> Self {
-        let (seen, effects) = (hard_state.view, Vec::new());
+        let seen = hard_state.view;
+        let effects = Vec::new();
         let common = Common {
             me,
             boot,
@@ -136,10 +137,10 @@ impl Node {
         match &self.role {
             Role::Idle | Role::Voter(_) => RoleInfo::None,
             Role::Candidate(_) => RoleInfo::Candidate,
-            Role::Backup(Backup { view, goal, .. }) => RoleInfo::Backup {
+            Role::Backup(Backup { view, target, .. }) => RoleInfo::Backup {
                 view: *view,
                 primary: self.common.quorums.owner(*view),
-                goal: *goal,
+                target: *target,
             },
             Role::Primary(primary) => RoleInfo::Primary {
                 view: primary.view,
@@ -161,9 +162,9 @@ impl Node {
     }
 
     /// On a primary, the backups that last reported at least this many blocks of its log.
-    pub fn audience(&self, blocks: u64) -> ReplicaSet {
+    pub fn backups_with(&self, blocks: u64) -> ReplicaSet {
         match &self.role {
-            Role::Primary(primary) => primary.audience(&self.common, blocks),
+            Role::Primary(primary) => primary.backups_with(&self.common, blocks),
             _ => ReplicaSet::NONE,
         }
     }
@@ -197,7 +198,7 @@ impl Node {
     }
 
     /// How much of the log must be applied before a read is answered, once the primary has said.
-    pub fn read_point(&self, read: ReadId) -> Option<Head> {
+    pub fn read_index(&self, read: ReadId) -> Option<Head> {
         self.reads.granted(read)
     }
 
@@ -234,7 +235,8 @@ impl Node {
         message: Message,
         log_state: &LogState,
     ) -> Option<Message> {
-        let (quorums, common) = (self.common.quorums, &mut self.common);
+        let quorums = self.common.quorums;
+        let common = &mut self.common;
         match (message, &mut self.role) {
             (Message::PreVote { asker, sent }, Role::Idle | Role::Voter(_) | Role::Backup(_))
                 if self.election_timer.would_grant_pre_vote(common) =>
@@ -269,7 +271,7 @@ impl Node {
             (Message::ConfirmViewChange { asker, view }, Role::Voter(voter))
                 if voter.is_for(view, asker) =>
             {
-                self.election_timer.hear_leader(common);
+                self.election_timer.on_candidate_message(common);
                 voter.confirm_view_change(common, log_state);
             }
             (Message::ConfirmViewChange { view, .. }, _) => self.refuse(view),
@@ -289,7 +291,8 @@ impl Node {
 
     /// Handles the messages of normal operation and of recovery.
     fn receive_in_view(&mut self, from: ReplicaId, message: Message, log_state: &LogState) {
-        let (quorums, common) = (self.common.quorums, &mut self.common);
+        let quorums = self.common.quorums;
+        let common = &mut self.common;
         match (message, &mut self.role) {
             (
                 Message::Heartbeat {
@@ -307,7 +310,7 @@ impl Node {
                 if let Role::Backup(backup) = &mut self.role
                     && backup.view == view
                 {
-                    self.election_timer.hear_heartbeat(&self.common, isolated);
+                    self.election_timer.on_heartbeat(&self.common, isolated);
                     backup.on_heartbeat(&mut self.common, head, commit, round);
                 }
             }
@@ -325,7 +328,7 @@ impl Node {
                 backup.on_ack(common, from, head);
             }
             (Message::Resign { view }, _) if view == common.hard_state.view => {
-                self.election_timer.lose_leader(common)
+                self.election_timer.expire(common)
             }
             // Only a confirmed replica answers, since a suspect one may have forgotten a later view
             // (rule 1).
@@ -357,7 +360,7 @@ impl Node {
                 _,
             ) => {
                 self.reads.on_grant(read, commit);
-                self.hear_commit(view, commit);
+                self.on_commit(view, commit);
             }
             _ => {}
         }
@@ -365,16 +368,16 @@ impl Node {
 
     /// Call when a view's primary has sent a batch that ends at `head`. Returns whether this
     /// replica follows that view, and so should take the batch.
-    pub fn hear_prepare(&mut self, view: View, head: Head, commit: Head) -> bool {
+    pub fn on_prepare(&mut self, view: View, head: Head, commit: Head) -> bool {
         let Role::Backup(backup) = &mut self.role else {
             return false;
         };
         if backup.view != view {
             return false;
         }
-        backup.goal = backup.goal.max(head);
-        self.election_timer.hear_primary(&self.common);
-        self.hear_commit(view, commit);
+        backup.target = backup.target.max(head);
+        self.election_timer.on_primary_message(&self.common);
+        self.on_commit(view, commit);
         true
     }
 
@@ -401,7 +404,7 @@ impl Node {
     /// expires at once.
     pub fn disconnected(&mut self, peer: ReplicaId) {
         if self.common.quorums.owner(self.common.hard_state.view) == peer {
-            self.election_timer.lose_leader(&self.common);
+            self.election_timer.expire(&self.common);
         }
     }
 
@@ -433,8 +436,8 @@ impl Node {
     }
 
     /// How long one step of a view change may take. It grows with each failed view change.
-    pub fn patience(&self) -> Duration {
-        self.common.patience()
+    pub fn step_timeout(&self) -> Duration {
+        self.common.step_timeout()
     }
 
     /// What is currently added to every timeout.
@@ -472,7 +475,7 @@ impl Node {
             self.role = Role::Candidate(Candidate::campaign(&mut self.common));
         }
         if let Some(view) = self.active_view()
-            && let Some(read) = self.reads.question(&self.common, view)
+            && let Some(read) = self.reads.next_request(&self.common, view)
         {
             self.common.send(
                 self.common.quorums.owner(view),
@@ -577,7 +580,7 @@ impl Node {
                 self.take_role(Role::Voter(voter));
             }
         }
-        self.election_timer.hear_leader(&self.common);
+        self.election_timer.on_candidate_message(&self.common);
     }
 
     /// Follows any started view that is not below this replica's own (rule 9). Later heartbeats of
@@ -595,19 +598,18 @@ impl Node {
     /// candidate.
     fn take_role(&mut self, role: Role) {
         let reason = Reason::LaterView;
-        self.common
-            .effects
-            .extend(match std::mem::replace(&mut self.role, role) {
-                Role::Primary(primary) => Some(Effect::Resigned {
-                    view: primary.view,
-                    reason,
-                }),
-                Role::Candidate(candidate) => Some(Effect::Withdrew {
-                    view: candidate.view,
-                    reason,
-                }),
-                Role::Idle | Role::Voter(_) | Role::Backup(_) => None,
-            });
+        let effect = match std::mem::replace(&mut self.role, role) {
+            Role::Primary(primary) => Effect::Resigned {
+                view: primary.view,
+                reason,
+            },
+            Role::Candidate(candidate) => Effect::Withdrew {
+                view: candidate.view,
+                reason,
+            },
+            Role::Idle | Role::Voter(_) | Role::Backup(_) => return,
+        };
+        self.common.effects.push(effect);
     }
 
     /// Tells a view's owner that this replica will not support that view.
@@ -636,7 +638,7 @@ impl Node {
         }
     }
 
-    fn hear_commit(&mut self, view: View, commit: Head) {
+    fn on_commit(&mut self, view: View, commit: Head) {
         if matches!(&self.role, Role::Backup(backup) if backup.view == view) {
             self.common.effects.push(Effect::Commit(commit));
         }

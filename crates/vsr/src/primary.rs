@@ -53,7 +53,7 @@ struct Peer {
     /// The latest round that it has answered, whether confirmed or not.
     answered: u64,
     /// The latest round that it has answered while confirmed.
-    acked_round: u64,
+    confirmed_round: u64,
     /// The most blocks that it has ever acked. Unlike `ack_tracker`, this survives its restart.
     acked: u64,
 }
@@ -78,7 +78,7 @@ impl Primary {
             counted,
             cold_start,
         } = election;
-        common.copy(view, start);
+        common.request_install(view, start);
         common.effects.extend([
             Effect::Commit(commit),
             Effect::Leading {
@@ -92,7 +92,7 @@ impl Primary {
             received: start.blocks,
             counts: true,
             answered: 0,
-            acked_round: 0,
+            confirmed_round: 0,
             acked: 0,
         };
         Self {
@@ -137,10 +137,10 @@ impl Primary {
             Progress::Confirmed { round, ack } => {
                 peer.counts = true;
                 peer.answered = peer.answered.max(round);
-                peer.acked_round = peer.acked_round.max(round);
+                peer.confirmed_round = peer.confirmed_round.max(round);
                 if let Some(ack) = ack {
                     peer.acked = peer.acked.max(ack.blocks);
-                    self.ack_tracker.note(from, ack);
+                    self.ack_tracker.record(from, ack);
                 }
             }
         }
@@ -169,25 +169,25 @@ impl Primary {
         let head = self.head(log_state);
         // An idle view counts as healthy only if it has enough confirmed replicas to grant a read.
         let confirmed = self
-            .in_touch(common)
+            .reachable(common)
             .filter(|&(id, _)| self.ack_tracker.of(id).is_some())
             .count()
             + 1;
         let is_idle = self.established && common.confirmed && head == self.commit;
-        let holds_up_a_read = self
+        let blocks_a_read = self
             .reads
             .front()
             .is_some_and(|read| read.blocks > self.commit.blocks);
         // Halted writes excuse a lack of commits, but only in an established view. Otherwise
         // another primary might succeed in starting one, and reads need that.
-        if log_state.halted && self.established && !holds_up_a_read
+        if log_state.halted && self.established && !blocks_a_read
             || is_idle && confirmed >= common.quorums.witnesses()
         {
             self.progressed_at = common.now;
         }
         // Check before sending the heartbeat. It could overtake the `Resign` message, and the
         // backups would then wait for this primary again.
-        self.judge(common)?;
+        self.check_progress(common)?;
         let isolated = self.is_isolated(common);
         if self.round == 0 || common.now >= self.deadline(common) || isolated != self.isolated {
             self.isolated = isolated;
@@ -263,7 +263,7 @@ impl Primary {
 
     /// The backups that last reported at least this many blocks. Briefly silent ones are included,
     /// or they would miss batches and have to pull them.
-    pub fn audience(&self, common: &Common, blocks: u64) -> ReplicaSet {
+    pub fn backups_with(&self, common: &Common, blocks: u64) -> ReplicaSet {
         common
             .peers()
             .iter()
@@ -275,9 +275,9 @@ impl Primary {
     /// this view ack.
     fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
         if let Some(own) = log_state.held_in(self.view).filter(|_| common.confirmed) {
-            self.ack_tracker.note(common.me, own);
+            self.ack_tracker.record(common.me, own);
         }
-        let Some(head) = self.ack_tracker.agreed(common) else {
+        let Some(head) = self.ack_tracker.majority_ack(common) else {
             return;
         };
         if head.blocks >= self.start.blocks
@@ -294,17 +294,17 @@ impl Primary {
     /// Broadcasts the primary's own ack if the backups are far away, which tells them to count
     /// acks.
     fn share_ack(&mut self, common: &mut Common) {
-        let vouchers = |round| {
+        let confirmations = |round| {
             self.peers
                 .iter()
-                .filter(|peer| peer.acked_round >= round)
+                .filter(|peer| peer.confirmed_round >= round)
                 .count()
         };
         self.quorum_rtt.observe(common, |round| {
-            vouchers(round) + 1 >= common.quorums.majority()
+            confirmations(round) + 1 >= common.quorums.majority()
         });
-        let is_news = |own: &Head| own.blocks > self.shared.blocks.max(self.commit.blocks);
-        if let Some(head) = self.ack_tracker.of(common.me).filter(is_news)
+        let is_new = |own: &Head| own.blocks > self.shared.blocks.max(self.commit.blocks);
+        if let Some(head) = self.ack_tracker.of(common.me).filter(is_new)
             && self.established
             && self.quorum_rtt.is_far(common)
         {
@@ -336,7 +336,7 @@ impl Primary {
             if !self.established || !common.confirmed || !self.has_read_quorum(common, round) {
                 return;
             }
-            if self.commit.blocks < blocks && self.may_be_outrun(common, round) {
+            if self.commit.blocks < blocks && self.backup_may_be_ahead(common, round) {
                 return;
             }
             if log_state.halted {
@@ -363,7 +363,9 @@ impl Primary {
     /// in both. So a majority must answer.
     fn has_read_quorum(&self, common: &Common, round: u64) -> bool {
         let backups = || common.peers().iter().map(|peer| &self.peers[peer.index()]);
-        let confirmed = 1 + backups().filter(|peer| peer.acked_round >= round).count();
+        let confirmed = 1 + backups()
+            .filter(|peer| peer.confirmed_round >= round)
+            .count();
         let answered = 1 + backups().filter(|peer| peer.answered >= round).count();
         confirmed >= common.quorums.witnesses() && answered >= common.quorums.majority()
     }
@@ -371,24 +373,25 @@ impl Primary {
     /// Whether a backup may have committed more than the primary has, by the time that a round
     /// began. It cannot have if every majority includes a backup that answered the round without
     /// acking more. That keeps reads going when full disks have left a batch uncommitted.
-    fn may_be_outrun(&self, common: &Common, round: u64) -> bool {
-        let short = |peer: &&Peer| peer.acked_round >= round && peer.acked <= self.commit.blocks;
+    fn backup_may_be_ahead(&self, common: &Common, round: u64) -> bool {
+        let short =
+            |peer: &&Peer| peer.confirmed_round >= round && peer.acked <= self.commit.blocks;
         self.peers.iter().filter(short).count() < common.quorums.witnesses()
     }
 
     /// Returns a reason to resign, if there is one (rule 15).
-    fn judge(&self, common: &Common) -> Result<(), Reason> {
-        if self.in_touch(common).count() + 1 < common.quorums.majority() {
+    fn check_progress(&self, common: &Common) -> Result<(), Reason> {
+        if self.reachable(common).count() + 1 < common.quorums.majority() {
             Err(Reason::QuorumLost)
         } else if self
-            .in_touch(common)
+            .reachable(common)
             .filter(|(_, peer)| peer.counts)
             .count()
             + 1
             < common.quorums.witnesses()
         {
             Err(Reason::TooFewConfirmed)
-        } else if common.now - self.progressed_at > common.timeout_for(NO_PROGRESS_STEPS) {
+        } else if common.now - self.progressed_at > common.timeout_for_steps(NO_PROGRESS_STEPS) {
             Err(Reason::NoProgress)
         } else {
             Ok(())
@@ -402,16 +405,17 @@ impl Primary {
     fn is_isolated(&self, common: &Common) -> bool {
         common.suspicion_timeout.is_some_and(|timeout| {
             let heard = self
-                .in_touch(common)
+                .reachable(common)
                 .filter(|(_, peer)| common.now - peer.heard_at < timeout);
             heard.count() + 1 < common.quorums.majority()
         })
     }
 
     /// The backups that have been heard within the timeout.
-    fn in_touch(&self, common: &Common) -> impl Iterator<Item = (ReplicaId, Peer)> {
-        let (now, patience) = (common.now, common.patience());
+    fn reachable(&self, common: &Common) -> impl Iterator<Item = (ReplicaId, Peer)> {
+        let now = common.now;
+        let step_timeout = common.step_timeout();
         let peers = common.peers().iter().map(|id| (id, self.peers[id.index()]));
-        peers.filter(move |(_, peer)| now - peer.heard_at < patience)
+        peers.filter(move |(_, peer)| now - peer.heard_at < step_timeout)
     }
 }

@@ -104,7 +104,7 @@ mod tests {
     }
 
     #[test]
-    fn a_replica_stands_for_the_next_view_that_it_owns() {
+    fn a_replica_campaigns_for_the_next_view_that_it_owns() {
         let next = |view, owner| Quorums::of(6).next_view(View(view), ReplicaId(owner)).0;
         assert_eq!(
             [next(0, 0), next(0, 1), next(7, 1), next(7, 0), next(7, 2)],

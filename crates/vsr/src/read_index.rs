@@ -35,16 +35,17 @@ impl ReadIndexRequests {
     }
 
     /// The request to send to this view's primary now, if one is due.
-    pub fn question(&mut self, common: &Common, view: View) -> Option<ReadId> {
+    pub fn next_request(&mut self, common: &Common, view: View) -> Option<ReadId> {
         let due = self
             .deadline(common)
             .is_some_and(|deadline| common.now >= deadline || view != self.asked_in);
-        due.then(|| {
-            self.asked = self.wanted;
-            self.asked_in = view;
-            self.asked_at = common.now;
-            self.asked
-        })
+        if !due {
+            return None;
+        }
+        self.asked = self.wanted;
+        self.asked_in = view;
+        self.asked_at = common.now;
+        Some(self.asked)
     }
 
     /// When the next request or retry is due, if any read is waiting.

@@ -11,7 +11,7 @@ pub(crate) struct Voter {
     pub view: View,
     candidate: BootId,
     /// Whether a `StartViewChange` has yet to be answered.
-    owes_promise: bool,
+    owes_report: bool,
 }
 
 impl Voter {
@@ -19,13 +19,14 @@ impl Voter {
     /// twice, even to its owner: that replica's disk may have been rolled back, and it would then
     /// put different entries at the same positions.
     pub fn promise(common: &mut Common, view: View, candidate: BootId) -> Option<Self> {
-        (view > common.hard_state.view).then(|| {
-            common.set_view(view);
-            Self {
-                view,
-                candidate,
-                owes_promise: true,
-            }
+        if view <= common.hard_state.view {
+            return None;
+        }
+        common.set_view(view);
+        Some(Self {
+            view,
+            candidate,
+            owes_report: true,
         })
     }
 
@@ -38,7 +39,7 @@ impl Voter {
 
     /// Notes a repeated `StartViewChange`, whose answer may have been lost.
     pub fn asked_again(&mut self) {
-        self.owes_promise = true;
+        self.owes_report = true;
     }
 
     /// Answers `ConfirmViewChange` with the current report (rule 7).
@@ -55,8 +56,8 @@ impl Voter {
 
     /// Sends `DoViewChange` once the promise is flushed.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) {
-        if let Some(report) = common.report(log_state).filter(|_| self.owes_promise) {
-            self.owes_promise = false;
+        if let Some(report) = common.report(log_state).filter(|_| self.owes_report) {
+            self.owes_report = false;
             common.send(
                 common.quorums.owner(self.view),
                 Message::DoViewChange {

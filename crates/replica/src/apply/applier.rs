@@ -83,7 +83,9 @@ impl Applier {
     /// An applier that will open the checkpoint that the superblock names. `seed` seeds the state
     /// machine's hash tables.
     pub fn new(critical: &Critical, log: &Log, seed: u64) -> Self {
-        let (current, previous, gap) = (critical.checkpoint, critical.previous, critical.gap);
+        let current = critical.checkpoint;
+        let previous = critical.previous;
+        let gap = critical.gap;
         Self {
             checkpoints: CheckpointSet::unread(current, previous, gap, critical.floor),
             generation: Generation::default(),
@@ -205,10 +207,12 @@ impl Applier {
         repairer: &Repairer,
         need: Need,
     ) {
-        let (generation, checkpoints) = (self.generation, &self.checkpoints);
+        let generation = self.generation;
+        let checkpoints = &self.checkpoints;
         match &mut self.stage {
             Stage::Unread(blocked) if blocked.is_none_or(|block| !repairer.wants(&block)) => {
-                let (current, previous) = (checkpoints.current, checkpoints.previous);
+                let current = checkpoints.current;
+                let previous = checkpoints.previous;
                 self.stage = Stage::Reading;
                 cx.run(Lane::Background, "read manifest", move |store| {
                     StateMachineFinished::Manifests(
@@ -232,7 +236,7 @@ impl Applier {
                 for (&number, part) in opening.parts.iter_mut().take(MAX_LOADING_JOBS) {
                     if part.is_ready(cx, repairer) {
                         let wrap = move |stepped| StateMachineFinished::Opening(number, stepped);
-                        part.step(cx, "open books", generation, wrap);
+                        part.step(cx, "open state machine", generation, wrap);
                     }
                 }
             }
@@ -242,7 +246,7 @@ impl Applier {
                     .pending
                     .take_if(|it| it.checkpoint.head.blocks <= log.flushed().blocks)
                 {
-                    self.keep(cx, manifest, log);
+                    self.install_checkpoint(cx, manifest, log);
                 }
                 self.poll_hash(cx, repairer);
             }
@@ -376,7 +380,7 @@ impl Applier {
                 }
             }
             _ => unreachable!(
-                "the stage moves on only when its job has come back, or with a new edition"
+                "the stage moves on only when its job has come back, or with a new generation"
             ),
         }
         Vec::new()
@@ -440,12 +444,12 @@ impl Applier {
             matches!(recovery_action, RecoveryAction::Recompute(_)).then_some(log.commit().blocks);
         let checkpoints = recovery_action.applied_to(&self.checkpoints);
         cx.store.set_floor(checkpoints.floor);
-        let put_away = (
+        let closed = (
             std::mem::replace(&mut self.checkpoints, checkpoints),
             std::mem::replace(&mut self.stage, Stage::Unread(None)),
         );
-        cx.run(Lane::Background, "close books", move |_| {
-            drop(put_away);
+        cx.run(Lane::Background, "close state machine", move |_| {
+            drop(closed);
             Finished::Nothing
         });
         log.tail_mut().rebase(recovery_action.head().blocks);
@@ -471,10 +475,8 @@ impl Applier {
             .checkpoints
             .current
             .map_or(Head::GENESIS, |checkpoint| checkpoint.head);
-        let (pipeline, mut maintenance) = (
-            ApplyPipeline::new(state_machine.clone(), self.generation, applied),
-            MaintenanceRunner::default(),
-        );
+        let pipeline = ApplyPipeline::new(state_machine.clone(), self.generation, applied);
+        let mut maintenance = MaintenanceRunner::default();
         maintenance.collect(&state_machine);
         self.checkpoints.state_machine = Some(state_machine.clone());
         self.stage = Stage::Open(Box::new(Open {
@@ -487,8 +489,9 @@ impl Applier {
     }
 
     /// Makes a newly written checkpoint the current one.
-    fn keep(&mut self, cx: &mut Context, manifest: Manifest, log: &mut Log) {
-        let (checkpoints, checkpoint) = (&mut self.checkpoints, manifest.checkpoint);
+    fn install_checkpoint(&mut self, cx: &mut Context, manifest: Manifest, log: &mut Log) {
+        let checkpoints = &mut self.checkpoints;
+        let checkpoint = manifest.checkpoint;
         let previous = checkpoints
             .manifests
             .take()

@@ -107,7 +107,7 @@ impl FileGc {
         };
         files.retain(|&file| {
             removable.covers_file(file, geometry)
-                || matches!(file, FileName::Table(name) if is_spent(cx, checkpoints, name) && !is_wanted(name))
+                || matches!(file, FileName::Table(name) if is_obsolete(cx, checkpoints, name) && !is_wanted(name))
         });
         self.removed = removable;
         self.after = checkpoints.segments();
@@ -150,7 +150,7 @@ fn is_safe(checkpoints: &CheckpointSet, recorded: Option<&Critical>) -> bool {
         && recorded.is_some_and(|critical| checkpoints.is_recorded(critical))
 }
 
-fn is_spent(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bool {
+fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bool {
     let previous = checkpoints
         .manifests
         .as_ref()
@@ -170,7 +170,7 @@ fn is_spent(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bool 
         }
     };
     let is_previous = previous.is_some_and(|manifest| lists(manifest, name));
-    !(may_be_listed || checkpoints.keeps(name) || is_previous)
+    !(may_be_listed || checkpoints.is_in_use(name) || is_previous)
 }
 
 /// Whether a run, snapshot or manifest may be part of the checkpoint with so many segments.

@@ -39,7 +39,8 @@ impl Check {
         } else {
             commit.blocks.saturating_sub(MIN_STARTUP_CHECK_BLOCKS)
         });
-        let (next, left) = (last_block(commit), commit.blocks - floor);
+        let next = last_block(commit);
+        let left = commit.blocks - floor;
         Self {
             next,
             floor,
@@ -74,7 +75,8 @@ impl Check {
             return;
         }
         self.running = true;
-        let (next, count) = (self.next, self.left.min(cx.tuning.window_blocks));
+        let next = self.next;
+        let count = self.left.min(cx.tuning.window_blocks);
         cx.run(Lane::Background, "check log", move |store| {
             StateMachineFinished::LogChecked(walk_back(store, next, count, |block| block.hash()))
                 .into_finished(generation)
@@ -105,7 +107,7 @@ impl Check {
             let cause = checkpoints
                 .cause(damage.block.address, true)
                 .unwrap_or(Cause::Damage);
-            repairer.want(cx, damage, cause, ancestors);
+            repairer.repair(cx, damage, cause, ancestors);
         }
     }
 }

@@ -10,16 +10,13 @@ use std::collections::BTreeMap;
 use mendlog_state::{MaintenanceKind, MaintenanceTask, Manifest, StateMachine};
 use mendlog_store::BLOCK_SIZE;
 
-use super::pipeline::MOST_BACKLOG;
 use super::stepper::Stepper;
 use super::{CheckpointSet, StateMachineFinished, Stepped};
 use crate::budget::Budget;
+use crate::config::{MAINTENANCE_STEP_BLOCKS, MAX_UNFLUSHED_SEGMENTS};
 use crate::context::Context;
 use crate::job::Generation;
 use crate::repair::Repairer;
-
-/// About how many blocks one step reads or writes, unless a whole segment is smaller.
-const STEP_BLOCKS: u64 = 256;
 
 /// The maintenance tasks that are running, by number.
 #[derive(Default)]
@@ -62,8 +59,8 @@ impl MaintenanceRunner {
         if self.running.is_empty() {
             return;
         }
-        let step_bytes =
-            STEP_BLOCKS.min(cx.store.geometry().segment_blocks.into()) * BLOCK_SIZE as u64;
+        let step_bytes = MAINTENANCE_STEP_BLOCKS.min(cx.store.geometry().segment_blocks.into())
+            * BLOCK_SIZE as u64;
         let merges = self
             .running
             .values()
@@ -78,7 +75,7 @@ impl MaintenanceRunner {
             let Some((kind, stepper)) = self.running.get_mut(&number) else {
                 continue;
             };
-            let (allowance, cost) = match kind {
+            let (pacer, cost) = match kind {
                 MaintenanceKind::SegmentIndex
                 | MaintenanceKind::AccountTable
                 | MaintenanceKind::ClientTable => (&mut budget.segments, step_bytes),
@@ -89,12 +86,13 @@ impl MaintenanceRunner {
             let cost = cost >> (2 * backlog).min(8);
             // The rate limit exists to protect payments. Once they are waiting for this flush, it
             // would only delay them.
-            let blocks_apply = *kind == MaintenanceKind::SegmentIndex && backlog >= MOST_BACKLOG;
-            if stepper.is_ready(cx, repairer) && (blocks_apply || allowance.spend(cx, cost)) {
+            let blocks_apply =
+                *kind == MaintenanceKind::SegmentIndex && backlog >= MAX_UNFLUSHED_SEGMENTS;
+            if stepper.is_ready(cx, repairer) && (blocks_apply || pacer.spend(cx, cost)) {
                 let name = match kind {
-                    MaintenanceKind::SegmentIndex => "write chapter",
+                    MaintenanceKind::SegmentIndex => "write segment index",
                     MaintenanceKind::Merge => "merge",
-                    MaintenanceKind::AccountTable => "write roster",
+                    MaintenanceKind::AccountTable => "write account table",
                     MaintenanceKind::ClientTable => "write client table",
                     MaintenanceKind::Checkpoint => "checkpoint",
                 };

@@ -291,7 +291,7 @@ impl CheckpointSet {
     }
 
     /// Whether the current checkpoint or the state machine uses a table.
-    pub fn keeps(&self, name: TableName) -> bool {
+    pub fn is_in_use(&self, name: TableName) -> bool {
         if self.floor.covers_table(name) {
             return false;
         }
@@ -320,7 +320,7 @@ impl CheckpointSet {
         };
         match address {
             _ if self.floor.covers(address) => None,
-            Address::Table(name, _) if !self.keeps(name) => None,
+            Address::Table(name, _) if !self.is_in_use(name) => None,
             _ if self.gap.is_some_and(in_gap) => Some(Cause::Gap { urgent }),
             _ => Some(Cause::Damage),
         }
@@ -329,12 +329,12 @@ impl CheckpointSet {
     /// Starts an urgent repair of a block that something is waiting for.
     pub fn report(&self, cx: &mut Context, repairer: &mut Repairer, damage: Damage) {
         if let Some(cause) = self.cause(damage.block.address, true) {
-            repairer.want(cx, damage, cause, 0);
+            repairer.repair(cx, damage, cause, 0);
         }
     }
 
     /// The ranges to scrub for the segments from number `from` on, leaving out those in the gap.
-    pub fn segment_pieces(&self, from: u32) -> Vec<ScanRange> {
+    pub fn segment_ranges(&self, from: u32) -> Vec<ScanRange> {
         let held = |segment: &&SegmentIndex| self.gap.is_none_or(|gap| !gap.has_segment(segment));
         self.history()
             .iter()
@@ -346,25 +346,25 @@ impl CheckpointSet {
     }
 
     /// The ranges to scrub for all other tables, and for the log's tail.
-    pub fn other_pieces(&self, log: &Log) -> Vec<ScanRange> {
-        let mut pieces: Vec<ScanRange> = self
+    pub fn other_ranges(&self, log: &Log) -> Vec<ScanRange> {
+        let mut ranges: Vec<ScanRange> = self
             .other_tables()
             .into_iter()
             .map(ScanRange::Table)
             .collect();
-        pieces.push(tail_piece(log, 0..u64::MAX));
-        pieces
+        ranges.push(tail_range(log, 0..u64::MAX));
+        ranges
     }
 
     /// The range that contains a block. For the log's tail, it has only the blocks `around`.
-    pub fn piece_around(
+    pub fn range_around(
         &self,
         address: Address,
         around: Range<u64>,
         log: &Log,
     ) -> Option<ScanRange> {
         match address {
-            Address::Log(index) if index >= log.tail().base() => Some(tail_piece(log, around)),
+            Address::Log(index) if index >= log.tail().base() => Some(tail_range(log, around)),
             Address::Log(index) => self.segment_of(index).copied().map(ScanRange::History),
             Address::Table(name, _) => {
                 let segment = self
@@ -428,7 +428,7 @@ impl CheckpointSet {
 }
 
 /// The range of those of these blocks that are in the log's tail, committed and flushed.
-fn tail_piece(log: &Log, indexes: Range<u64>) -> ScanRange {
+fn tail_range(log: &Log, indexes: Range<u64>) -> ScanRange {
     let indexes = indexes.start.max(log.tail().base())
         ..indexes.end.min(log.commit().min(log.flushed()).blocks);
     ScanRange::Tail(log.tail().known(indexes).collect())

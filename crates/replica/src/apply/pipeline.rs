@@ -13,31 +13,15 @@ use mendlog_state::{RequestResult, Resolved, StateMachine};
 use mendlog_store::{Batch, BlockRef, Damage, MAX_BATCH_BLOCKS};
 
 use super::{CheckpointSet, StateMachineFinished};
+use crate::config::{
+    APPLY_JOB_BLOCKS, APPLY_JOIN_BLOCKS, MAX_INLINE_JOB_BLOCKS, MAX_RESOLVE_AHEAD_BLOCKS,
+    MAX_RESOLVE_JOBS, MAX_UNFLUSHED_SEGMENTS, RESOLVE_JOB_BLOCKS,
+};
 use crate::context::Context;
 use crate::job::{Finished, Generation};
 use crate::log::Log;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
-
-/// How many resolve jobs run at once.
-const RESOLVERS: usize = 8;
-/// A resolve job takes batches up to this many blocks, unless its first has more. A job's results
-/// arrive together, so a single payment should not share one with a later bulk request.
-const RESOLVE_BLOCKS: usize = 32;
-/// An apply job takes batches up to this many blocks. Applying pauses between jobs, so a backlog is
-/// cleared faster in large ones.
-const APPLY_BLOCKS: usize = 384;
-/// A batch of more blocks than this, such as a full request, starts a new apply job, so that it
-/// does not delay the answers to earlier batches.
-const APPLY_JOIN_BLOCKS: usize = 100;
-/// A job of up to this many blocks (about 400 transfers) may run on the replica's own thread. A
-/// larger one would delay acks for longer than it takes to wake another thread.
-const INLINE_BLOCKS: usize = 8;
-/// How many blocks resolving may run ahead of applying. A resolved batch takes several times its
-/// size in memory.
-const AHEAD_BLOCKS: u64 = 1024;
-/// Applying waits while this many finished segments have yet to be flushed.
-pub(super) const MOST_BACKLOG: usize = 2;
 
 /// The batches on their way from the log to the state machine.
 pub(super) struct ApplyPipeline {
@@ -170,7 +154,9 @@ impl ApplyPipeline {
         match step {
             Step::Loaded(batches) => {
                 self.loading = false;
-                batches.into_iter().for_each(|batch| _ = self.push(batch));
+                for batch in batches {
+                    self.push(batch);
+                }
             }
             Step::Resolved(results) => {
                 self.resolving -= 1;
@@ -211,10 +197,12 @@ impl ApplyPipeline {
 
     fn push(&mut self, batch: Batch) -> bool {
         let follows = batch.follows(self.fed());
-        self.slots.extend(follows.then_some(Slot {
-            batch,
-            state: State::Waiting,
-        }));
+        if follows {
+            self.slots.push_back(Slot {
+                batch,
+                state: State::Waiting,
+            });
+        }
         follows
     }
 
@@ -225,7 +213,10 @@ impl ApplyPipeline {
             matched = matched.min(durable.max(log.commit()));
         }
         while !self.loading
-            && self.fed().blocks < matched.blocks.min(self.applied.blocks + AHEAD_BLOCKS)
+            && self.fed().blocks
+                < matched
+                    .blocks
+                    .min(self.applied.blocks + MAX_RESOLVE_AHEAD_BLOCKS)
         {
             let from = self.fed().blocks;
             match log.recent(from) {
@@ -256,9 +247,10 @@ impl ApplyPipeline {
             .iter_mut()
             .filter(|slot| matches!(slot.state, State::Waiting))
             .peekable();
-        while self.resolving < RESOLVERS {
-            let (mut batches, mut blocks) = (Vec::new(), 0);
-            while let Some(slot) = waiting.next_if(|slot| slot.fits(blocks, RESOLVE_BLOCKS)) {
+        while self.resolving < MAX_RESOLVE_JOBS {
+            let mut batches = Vec::new();
+            let mut blocks = 0;
+            while let Some(slot) = waiting.next_if(|slot| slot.fits(blocks, RESOLVE_JOB_BLOCKS)) {
                 slot.state = State::Resolving;
                 blocks += slot.batch.blocks().len();
                 batches.push(slot.batch.clone());
@@ -268,8 +260,9 @@ impl ApplyPipeline {
             }
             self.resolving += 1;
             let mut job = resolve_job(self.state_machine.clone(), self.generation, batches.clone());
-            if blocks <= INLINE_BLOCKS {
-                let (state_machine, generation) = (self.state_machine.clone(), self.generation);
+            if blocks <= MAX_INLINE_JOB_BLOCKS {
+                let state_machine = self.state_machine.clone();
+                let generation = self.generation;
                 job = job.with_inline(move || {
                     let resolve = |batch: Batch| {
                         Some((
@@ -286,11 +279,12 @@ impl ApplyPipeline {
         }
     }
 
-    fn apply(&mut self, cx: &mut Context, commit: Head, wants_verdicts: bool) {
+    fn apply(&mut self, cx: &mut Context, commit: Head, wants_results: bool) {
         if self.applying {
             return;
         }
-        let (mut batches, mut blocks) = (Vec::new(), 0);
+        let mut batches = Vec::new();
+        let mut blocks = 0;
         for slot in self
             .slots
             .iter()
@@ -299,7 +293,7 @@ impl ApplyPipeline {
             let State::Resolved(resolved) = &slot.state else {
                 break;
             };
-            if !slot.fits(blocks, APPLY_BLOCKS.min(blocks + APPLY_JOIN_BLOCKS)) {
+            if !slot.fits(blocks, APPLY_JOB_BLOCKS.min(blocks + APPLY_JOIN_BLOCKS)) {
                 break;
             }
             if resolved.unknown_entry().is_some() {
@@ -308,7 +302,7 @@ impl ApplyPipeline {
             blocks += slot.batch.blocks().len();
             batches.push(Arc::clone(resolved));
         }
-        if batches.is_empty() || self.state_machine.backlog() >= MOST_BACKLOG {
+        if batches.is_empty() || self.state_machine.backlog() >= MAX_UNFLUSHED_SEGMENTS {
             return;
         }
         self.applying = true;
@@ -316,16 +310,17 @@ impl ApplyPipeline {
             self.state_machine.clone(),
             self.generation,
             batches.clone(),
-            wants_verdicts,
+            wants_results,
         );
-        if blocks <= INLINE_BLOCKS {
-            let (state_machine, generation) = (self.state_machine.clone(), self.generation);
+        if blocks <= MAX_INLINE_JOB_BLOCKS {
+            let state_machine = self.state_machine.clone();
+            let generation = self.generation;
             job = job.with_inline(move || {
                 let apply = |resolved| {
                     Some(applied(
                         resolved,
                         state_machine.try_apply(resolved)?,
-                        wants_verdicts,
+                        wants_results,
                     ))
                 };
                 let done: Vec<_> = batches.iter().map(Arc::as_ref).map_while(apply).collect();
@@ -341,17 +336,16 @@ impl ApplyPipeline {
 fn resolve_job(state_machine: StateMachine, generation: Generation, batches: Vec<Batch>) -> Job {
     Job::new(Lane::Resolve, "resolve", move || {
         let mut damage = None;
-        let resolve = |batch: Batch| {
-            (
-                batch.start(),
-                batch.head().hash,
-                state_machine
-                    .resolve(batch)
-                    .map_err(|found| damage = Some(found))
-                    .ok(),
-            )
-        };
-        let results = batches.into_iter().map(resolve).collect();
+        let mut results = Vec::new();
+        for batch in batches {
+            let start = batch.start();
+            let hash = batch.head().hash;
+            let resolved = state_machine.resolve(batch);
+            if let Err(found) = resolved {
+                damage = Some(found);
+            }
+            results.push((start, hash, resolved.ok()));
+        }
         finished(generation, Step::Resolved(results), damage)
     })
 }
@@ -360,7 +354,7 @@ fn apply_job(
     state_machine: StateMachine,
     generation: Generation,
     batches: Vec<Arc<Resolved>>,
-    wants_verdicts: bool,
+    wants_results: bool,
 ) -> Job {
     Job::new(Lane::Apply, "apply", move || {
         let mut done = Vec::new();
@@ -368,7 +362,7 @@ fn apply_job(
             done.push(applied(
                 resolved,
                 state_machine.apply(resolved)?,
-                wants_verdicts,
+                wants_results,
             ));
             Ok(())
         });
@@ -376,10 +370,10 @@ fn apply_job(
     })
 }
 
-fn applied(resolved: &Resolved, verdicts: Vec<RequestResult>, wants_verdicts: bool) -> Applied {
+fn applied(resolved: &Resolved, results: Vec<RequestResult>, wants_results: bool) -> Applied {
     (
         resolved.batch().head(),
-        if wants_verdicts { verdicts } else { Vec::new() },
+        if wants_results { results } else { Vec::new() },
     )
 }
 

@@ -35,7 +35,7 @@ pub(crate) enum RecoveryAction {
     /// Fetch a peer's newer checkpoint. This is state transfer.
     Adopt(Checkpoint),
     /// Replace this replica's checkpoint with the majority's at the same position, which differs.
-    Conform(Checkpoint),
+    ReplaceDiverged(Checkpoint),
     /// Replay the log from an earlier local checkpoint, or from the beginning.
     Recompute(Option<Checkpoint>),
 }
@@ -44,7 +44,7 @@ impl RecoveryAction {
     /// The checkpoint to restart from, or `None` for the empty log.
     pub fn checkpoint(self) -> Option<Checkpoint> {
         match self {
-            Self::Adopt(checkpoint) | Self::Conform(checkpoint) => Some(checkpoint),
+            Self::Adopt(checkpoint) | Self::ReplaceDiverged(checkpoint) => Some(checkpoint),
             Self::Recompute(checkpoint) => checkpoint,
         }
     }
@@ -60,7 +60,7 @@ impl RecoveryAction {
         let position = self.head().position;
         match self {
             Self::Adopt(_) => Event::Adopting(position),
-            Self::Conform(_) => Event::Diverged(position),
+            Self::ReplaceDiverged(_) => Event::Diverged(position),
             Self::Recompute(_) => Event::Recomputing(position),
         }
     }
@@ -68,7 +68,8 @@ impl RecoveryAction {
     /// The checkpoint set to restart with: what is kept of the `old` one, and what has to be
     /// fetched.
     pub(super) fn applied_to(self, old: &CheckpointSet) -> CheckpointSet {
-        let (checkpoint, until) = (self.checkpoint(), segments_in(self.checkpoint()));
+        let checkpoint = self.checkpoint();
+        let until = segments_in(self.checkpoint());
         let lacking = |from| {
             Some(Gap {
                 checkpoint: true,
@@ -91,7 +92,7 @@ impl RecoveryAction {
                     old.floor,
                 )
             }
-            Self::Conform(_) => {
+            Self::ReplaceDiverged(_) => {
                 CheckpointSet::unread(checkpoint, None, lacking(old.floor.segments), old.floor)
             }
             Self::Recompute(_) => {
@@ -149,7 +150,7 @@ pub(crate) struct RecoveryActions {
 /// The facts, apart from the block itself, that decide what to do about a lost block of a table.
 pub(crate) struct Situation {
     pub primary: ReplicaId,
-    pub has_open_state_machine: bool,
+    pub has_working_state_machine: bool,
     /// Whether this replica is already replaying the log to recompute a table.
     pub is_recomputing: bool,
     /// How much of the local log is both committed and flushed. A checkpoint beyond it cannot be
@@ -171,10 +172,10 @@ impl RecoveryActions {
         starved: bool,
         is_ours: impl Fn(ReplicaId, &Gossip) -> bool,
     ) -> Option<RecoveryAction> {
-        let repair_peers = peers
+        let sources = peers
             .gossip(cx)
             .filter(|&(peer, gossip)| is_ours(peer, gossip));
-        let offers = repair_peers
+        let offers = sources
             .filter(|(_, gossip)| gossip.view <= view)
             .filter_map(|(_, gossip)| {
                 let worth = if starved {
@@ -217,7 +218,7 @@ impl RecoveryActions {
             .clone()
             .filter(rivals)
             .find(agreed)
-            .map(RecoveryAction::Conform)
+            .map(RecoveryAction::ReplaceDiverged)
     }
 
     /// Returns a lost account table that should be rewritten from memory. It is usually older than
@@ -258,7 +259,7 @@ impl RecoveryActions {
         repairer: &Repairer,
         Situation {
             primary,
-            has_open_state_machine,
+            has_working_state_machine,
             is_recomputing,
             held,
         }: Situation,
@@ -281,7 +282,7 @@ impl RecoveryActions {
         };
         let risk = ReplayRisk {
             archive_may_have_it: !repairer.is_lost_everywhere(&block),
-            has_open_state_machine,
+            has_working_state_machine,
         };
         if is_recomputing {
             // The other replicas are waiting for this one, and adopting a newer checkpoint would
@@ -293,10 +294,10 @@ impl RecoveryActions {
             .is_some_and(|(lost, segments)| lost == block && segments < checkpoints.segments());
         // Skip unresponsive peers, which could go on offering newer checkpoints that they never
         // supply.
-        let repair_peers = peers
+        let sources = peers
             .gossip(cx)
             .filter(|&(peer, _)| !peers.detector.unresponsive(cx).contains(peer));
-        let offers = repair_peers.filter_map(|(_, gossip)| gossip.checkpoints[0]);
+        let offers = sources.filter_map(|(_, gossip)| gossip.checkpoints[0]);
         // Prefer a checkpoint that can be adopted now. The commit point may not advance until this
         // replica is confirmed.
         let newer = offers
@@ -319,7 +320,7 @@ impl RecoveryActions {
         let turn = u32::from(cx.quorums.turn(primary, cx.me));
         // If the local state machine is not working anyway, wait only briefly for a peer. The
         // cluster may need this replica sooner than that peer will finish.
-        let longest = if has_open_state_machine {
+        let longest = if has_working_state_machine {
             Instant(u64::MAX)
         } else {
             since + cx.tuning.max_wait_for_peer_recompute()
@@ -364,7 +365,7 @@ impl RecoveryActions {
             .copied()
             .rfind(|&base| segments_in(Some(base)) < limit);
         let is_costly =
-            risk.has_open_state_machine || segments_in(base) < checkpoints.floor.segments;
+            risk.has_working_state_machine || segments_in(base) < checkpoints.floor.segments;
         (!risk.archive_may_have_it || !is_costly).then_some(RecoveryAction::Recompute(base))
     }
 }
@@ -373,7 +374,7 @@ impl RecoveryActions {
 #[derive(Clone, Copy)]
 struct ReplayRisk {
     archive_may_have_it: bool,
-    has_open_state_machine: bool,
+    has_working_state_machine: bool,
 }
 
 /// The newest local checkpoint that does not include a table.

@@ -13,7 +13,7 @@ use mendlog_state::Manifest;
 use mendlog_store::{Floor, Table, TableKind};
 
 use super::{CheckpointSet, ScanRange, Sweep, Swept, tables_of};
-use crate::budget::TokenBudget;
+use crate::budget::RateLimit;
 use crate::config::MAX_STATE_SYNC_JOBS;
 use crate::context::Context;
 use crate::repair::{Repairer, StepId};
@@ -55,10 +55,8 @@ impl StateSync {
     /// The progress, if a transfer has begun.
     pub fn status(&self, cx: &Context, checkpoints: &CheckpointSet) -> Option<CatchUp> {
         let done = (self.fetched + self.sweep.as_ref().map_or(0, Sweep::blocks_passed)) as f64;
-        let (left, spent) = (
-            self.missing_blocks(checkpoints) as f64,
-            cx.now - self.began?,
-        );
+        let left = self.missing_blocks(checkpoints) as f64;
+        let spent = cx.now - self.began?;
         Some(CatchUp {
             progress: done / (done + left).max(1.0),
             time_left: (done > 0.0).then(|| spent.mul_f64(left / done)),
@@ -71,7 +69,7 @@ impl StateSync {
         cx: &mut Context,
         checkpoints: &mut CheckpointSet,
         repairer: &Repairer,
-        allowance: &mut TokenBudget,
+        pacer: &mut RateLimit,
     ) {
         let (Some(mut gap), Some(manifest)) = (checkpoints.gap, checkpoints.manifest()) else {
             return;
@@ -81,7 +79,7 @@ impl StateSync {
             self.plan(gap, manifest, checkpoints.floor);
         }
         let Some(sweep) = &mut self.sweep else { return };
-        sweep.poll(cx, repairer, checkpoints, MAX_STATE_SYNC_JOBS, allowance);
+        sweep.poll(cx, repairer, checkpoints, MAX_STATE_SYNC_JOBS, pacer);
         // The log check fetches the missing part of the tail, so only wait for that here.
         if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep
@@ -130,7 +128,7 @@ impl StateSync {
             .filter(|segment| gap.has_segment(segment))
             .copied()
             .flat_map(ScanRange::of_segment);
-        let history = Sweep::over(history).insisting();
+        let history = Sweep::over(history).waiting_for_lost_blocks();
         if !gap.checkpoint {
             self.sweep = Some(history);
             self.unswept = 0;
@@ -144,7 +142,9 @@ impl StateSync {
         }
         let (later, now) = self.tables.split_at(self.unplanned());
         self.unswept = history.blocks_left() + later.iter().map(Table::blocks).sum::<u64>();
-        self.sweep = Some(Sweep::over(now.iter().rev().copied().map(ScanRange::Table)).insisting());
+        self.sweep = Some(
+            Sweep::over(now.iter().rev().copied().map(ScanRange::Table)).waiting_for_lost_blocks(),
+        );
     }
 
     /// How many of the tables are left for later sweeps. Account and epoch tables are swept

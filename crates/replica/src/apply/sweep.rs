@@ -11,7 +11,7 @@ use mendlog_state::SegmentIndex;
 use mendlog_store::{BLOCK_SIZE, BlockRef, Damage, Store, Table, TableKind};
 
 use super::CheckpointSet;
-use crate::budget::TokenBudget;
+use crate::budget::RateLimit;
 use crate::config::THROTTLED_STRIDE_BLOCKS;
 use crate::context::Context;
 use crate::job::{Finished, Payload};
@@ -96,7 +96,7 @@ pub(crate) struct Sweep {
     todo: VecDeque<(ScanRange, Range<u64>)>,
     steps: Vec<Step>,
     /// Whether it waits for blocks that are beyond repair, instead of skipping them.
-    insists: bool,
+    waits_for_lost: bool,
     total: u64,
     /// How many blocks are finished.
     passed: u64,
@@ -104,7 +104,7 @@ pub(crate) struct Sweep {
 }
 
 struct Step {
-    piece: ScanRange,
+    range: ScanRange,
     indexes: Range<u64>,
     state: State,
 }
@@ -133,26 +133,26 @@ impl Step {
 
 impl Sweep {
     /// A sweep over all the blocks of these ranges.
-    pub fn over(pieces: impl IntoIterator<Item = ScanRange>) -> Self {
+    pub fn over(ranges: impl IntoIterator<Item = ScanRange>) -> Self {
         let mut sweep = Self::default();
-        for piece in pieces {
-            sweep.add(piece.indexes(), piece);
+        for range in ranges {
+            sweep.add(range.indexes(), range);
         }
         sweep
     }
 
     /// Makes it wait for every block however long that takes, as a state transfer must.
-    pub fn insisting(self) -> Self {
+    pub fn waiting_for_lost_blocks(self) -> Self {
         Self {
-            insists: true,
+            waits_for_lost: true,
             ..self
         }
     }
 
     /// Adds some of a range's blocks to the end of the sweep.
-    pub fn add(&mut self, indexes: Range<u64>, piece: ScanRange) {
+    pub fn add(&mut self, indexes: Range<u64>, range: ScanRange) {
         self.total += indexes.end.saturating_sub(indexes.start);
-        self.todo.push_back((piece, indexes));
+        self.todo.push_back((range, indexes));
     }
 
     /// Whether every block has been checked or repaired.
@@ -175,8 +175,8 @@ impl Sweep {
         let open = self
             .steps
             .iter()
-            .map(|step| &step.piece)
-            .chain(self.todo.front().map(|(piece, _)| piece));
+            .map(|step| &step.range)
+            .chain(self.todo.front().map(|(range, _)| range));
         open.map(ScanRange::segment).min()?
     }
 
@@ -188,11 +188,11 @@ impl Sweep {
         repairer: &Repairer,
         checkpoints: &CheckpointSet,
         width: usize,
-        allowance: &mut TokenBudget,
+        pacer: &mut RateLimit,
     ) {
-        self.reap(repairer);
+        self.finish_steps(repairer);
         let full = cx.tuning.stride_blocks;
-        let blocks = if allowance.is_limited() {
+        let blocks = if pacer.is_limited() {
             full.min(THROTTLED_STRIDE_BLOCKS)
         } else {
             full
@@ -207,35 +207,36 @@ impl Sweep {
             .count()
             < width
             && self.steps.len() < width * 4
-            && let Some((piece, indexes)) = self.todo.front_mut()
+            && let Some((range, indexes)) = self.todo.front_mut()
         {
             if indexes.is_empty()
-                || piece
+                || range
                     .table()
-                    .is_some_and(|table| !checkpoints.keeps(table.name))
+                    .is_some_and(|table| !checkpoints.is_in_use(table.name))
             {
                 self.passed += indexes.end.saturating_sub(indexes.start);
                 self.todo.pop_front();
                 continue;
             }
             let stride = indexes.start..indexes.end.min(indexes.start + blocks);
-            if !allowance.spend(cx, (stride.end - stride.start) * BLOCK_SIZE as u64) {
+            if !pacer.spend(cx, (stride.end - stride.start) * BLOCK_SIZE as u64) {
                 return;
             }
             indexes.start = stride.end;
-            let (id, piece) = (StepId::next(cx), piece.clone());
+            let id = StepId::next(cx);
+            let range = range.clone();
             self.steps.push(Step {
-                piece: piece.clone(),
+                range: range.clone(),
                 indexes: stride.clone(),
                 state: State::Running(id),
             });
-            let check = if self.insists {
+            let check = if self.waits_for_lost {
                 ScanRange::check_durable
             } else {
                 ScanRange::check
             };
             cx.run(Lane::Background, "sweep", move |store| {
-                Finished::Swept(Payload::new((id, check(&piece, store, stride))))
+                Finished::Swept(Payload::new((id, check(&range, store, stride))))
             });
         }
     }
@@ -264,8 +265,8 @@ impl Sweep {
                 continue;
             };
             self.report.damaged += u64::from(cause == Cause::Damage);
-            if cause != Cause::Damage || !repairer.has_mended_since(damage.block, id) {
-                repairer.want(cx, damage, cause, 0);
+            if cause != Cause::Damage || !repairer.has_repaired_since(damage.block, id) {
+                repairer.repair(cx, damage, cause, 0);
             }
             wants.push((damage.block, cause));
         }
@@ -276,13 +277,13 @@ impl Sweep {
     }
 
     /// Finishes the steps whose repairs have ended.
-    fn reap(&mut self, repairer: &Repairer) {
+    fn finish_steps(&mut self, repairer: &Repairer) {
         let Self {
             steps,
             todo,
             report,
             passed,
-            insists,
+            waits_for_lost,
             ..
         } = self;
         steps.retain_mut(|step| {
@@ -291,7 +292,7 @@ impl Sweep {
             };
             while let Some((block, cause)) = wants.last() {
                 match repairer.wants(block) {
-                    true if *insists || !repairer.is_beyond_repair(block) => return true,
+                    true if *waits_for_lost || !repairer.is_beyond_repair(block) => return true,
                     true => *again = false,
                     false => report.repaired += u64::from(*cause == Cause::Damage),
                 }
@@ -303,8 +304,8 @@ impl Sweep {
                 // be finished.
                 let earlier = todo
                     .iter()
-                    .take_while(|(piece, _)| piece.segment() < step.piece.segment());
-                todo.insert(earlier.count(), (step.piece.clone(), step.indexes.clone()));
+                    .take_while(|(range, _)| range.segment() < step.range.segment());
+                todo.insert(earlier.count(), (step.range.clone(), step.indexes.clone()));
             } else {
                 *passed += blocks;
                 report.checked += blocks;

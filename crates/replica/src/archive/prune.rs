@@ -108,7 +108,7 @@ impl Pruner {
         let spare =
             SPARE_EPOCH_LOGS * (oldest.end.blocks - oldest.start.blocks) * BLOCK_SIZE as u64;
         let is_short = conditions.free_bytes? < cx.tuning.reserve_bytes.saturating_add(spare);
-        let is_measured = cx.now - self.removing_at > cx.tuning.gossip_period() * 3;
+        let is_measured = cx.now - self.removing_at > cx.tuning.free_space_settle();
         let is_behind_checkpoints = checkpoints
             .previous
             .is_none_or(|previous| previous.head.blocks >= oldest.end.blocks);

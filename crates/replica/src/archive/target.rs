@@ -391,7 +391,8 @@ impl Target {
         name: &'static str,
         work: impl FnOnce(&Store, &Archive) -> Outcome + Send + 'static,
     ) {
-        let (target, archive) = (self.nth, self.archive.clone());
+        let target = self.nth;
+        let archive = self.archive.clone();
         cx.run(Lane::Archive, name, move |store| {
             Finished::Archive(Payload::new(ArchiveJob {
                 target,

@@ -134,10 +134,10 @@ impl Clocks {
     pub fn bounds(
         &self,
         cx: &Context,
-        in_touch: ReplicaSet,
+        reachable: ReplicaSet,
         logged: Timestamp,
     ) -> Option<ClockBounds> {
-        let time = self.time(cx, in_touch, logged)?;
+        let time = self.time(cx, reachable, logged)?;
         let ahead = |bound| seconds_ahead(bound, self.own.wall);
         Some(ClockBounds {
             earliest: ahead(time.earliest),
@@ -147,16 +147,16 @@ impl Clocks {
 
     /// The bounds on the time, or `None` until the clocks of a reachable majority are known.
     /// `logged` is the timestamp at the end of the log.
-    pub fn time(&self, cx: &Context, in_touch: ReplicaSet, logged: Timestamp) -> Option<Time> {
+    pub fn time(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Option<Time> {
         let is_known = |peer: &ReplicaId| self.peers[peer.index()].at_least[0].is_some();
-        if in_touch.iter().filter(is_known).count() + 1 < cx.quorums.majority() {
+        if reachable.iter().filter(is_known).count() + 1 < cx.quorums.majority() {
             return None;
         }
         let own = Time {
             earliest: self.own.wall,
             latest: Some(self.own.wall),
         };
-        let read = |peer: ReplicaId| self.peers[peer.index()].read(cx, in_touch.contains(peer));
+        let read = |peer: ReplicaId| self.peers[peer.index()].read(cx, reachable.contains(peer));
         let clocks = cx.peers().iter().filter_map(read).chain([own]).collect();
         Some(bound(clocks, cx.quorums.witnesses() - 1, logged))
     }
@@ -165,10 +165,10 @@ impl Clocks {
 impl PeerClock {
     /// Bounds the peer's clock now, by advancing each reading by the local monotonic clock, with an
     /// allowance for its drift.
-    fn read(&self, cx: &Context, in_touch: bool) -> Option<Time> {
+    fn read(&self, cx: &Context, reachable: bool) -> Option<Time> {
         let run_on = |reading: &Now, drift: fn(u64, u64) -> u64| {
             let age = cx.now.0.saturating_sub(reading.instant.0);
-            reading.wall + Duration::from_nanos(drift(age, age / cx.tuning.steadiness))
+            reading.wall + Duration::from_nanos(drift(age, age / cx.tuning.clock_accuracy))
         };
         let earliest = self
             .at_least
@@ -186,7 +186,7 @@ impl PeerClock {
         Some(Time {
             earliest,
             latest: uppers
-                .filter(|&latest| in_touch && earliest - latest <= CLOCK_JUMP_THRESHOLD)
+                .filter(|&latest| reachable && earliest - latest <= CLOCK_JUMP_THRESHOLD)
                 .min(),
         })
     }

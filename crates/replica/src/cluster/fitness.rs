@@ -143,7 +143,7 @@ impl Fitness {
     }
 
     fn is_slow(&self, cx: &Context, condition: Condition) -> bool {
-        if self.slow_batch_score.max(condition.read_lane_wait) > cx.tuning.patience {
+        if self.slow_batch_score.max(condition.read_lane_wait) > cx.tuning.call_timeout {
             return true;
         }
         let is_always_late = self.log.behind.is_some()

@@ -90,7 +90,7 @@ pub(crate) struct Founder {
     announced: Option<Claim>,
     announce_at: Instant,
     /// Since when a majority of the replicas has belonged to another founding.
-    outvoted_since: Option<Instant>,
+    foreign_majority_since: Option<Instant>,
 }
 
 impl Founder {
@@ -104,7 +104,7 @@ impl Founder {
             running: false,
             announced: None,
             announce_at: Instant(0),
-            outvoted_since: None,
+            foreign_majority_since: None,
         }
     }
 
@@ -264,15 +264,13 @@ impl Founder {
             .map(|(peer, _)| peer)
             .chain(is_member.then_some(cx.me))
             .collect();
-        let in_touch: ReplicaSet = self
+        let reachable: ReplicaSet = self
             .claims(cx)
             .map(|(peer, _)| peer)
             .chain([cx.me])
             .collect();
-        let (blank, absent) = (
-            in_touch.minus(members),
-            cx.quorums.everyone().minus(in_touch),
-        );
+        let blank = reachable.minus(members);
+        let absent = cx.quorums.everyone().minus(reachable);
         if blank.is_empty() {
             return None;
         }
@@ -294,7 +292,7 @@ impl Founder {
             .collect();
         if !absent.is_empty() {
             Some(format!(
-                "only replicas {in_touch:?} are in touch, and none holds a ledger; start or reconnect the others, as \
+                "only replicas {reachable:?} are in touch, and none holds a ledger; start or reconnect the others, as \
                  it takes all of them to found a cluster"
             ))
         } else if !empty.is_empty() {
@@ -357,8 +355,9 @@ impl Founder {
         let majority = self
             .founding_with(cx, cx.quorums.majority())
             .filter(|&(it, _)| self.excludes(it));
-        self.outvoted_since = majority.map(|_| self.outvoted_since.unwrap_or(cx.now));
-        let ((theirs, peers), since) = majority.zip(self.outvoted_since)?;
+        self.foreign_majority_since =
+            majority.map(|_| self.foreign_majority_since.unwrap_or(cx.now));
+        let ((theirs, peers), since) = majority.zip(self.foreign_majority_since)?;
         let logged = Founding {
             ledger: self.logged.ledger(),
             incarnation: 0,

@@ -18,9 +18,9 @@ pub(crate) struct Peers {
     pub detector: FailureDetector,
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// The alarms in the last gossip sent.
-    told: Alarms,
+    sent_alarms: Alarms,
     /// When the next gossip is due.
-    tell_at: Instant,
+    gossip_due_at: Instant,
     /// The checkpoints in the last three gossips sent, by their numbers of segments. A peer may
     /// have started to fetch any of them without having said so yet.
     offered: [Option<u32>; 3],
@@ -37,7 +37,7 @@ impl Peers {
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         if !self.detector.reachable(cx).contains(from) {
             // The peer has missed our gossip, and may need our clock sample before it can lead.
-            self.tell_at = cx.now;
+            self.gossip_due_at = cx.now;
         }
         self.detector.hear(cx, from);
     }
@@ -51,22 +51,22 @@ impl Peers {
     }
 
     /// Whether gossip is due, as it always is when an alarm has changed.
-    pub fn should_tell(&self, cx: &mut Context, alarms: Alarms) -> bool {
-        cx.due(self.tell_at) || alarms != self.told
+    pub fn is_gossip_due(&self, cx: &mut Context, alarms: Alarms) -> bool {
+        cx.due(self.gossip_due_at) || alarms != self.sent_alarms
     }
 
     /// Sends gossip to every peer.
-    pub fn tell(&mut self, cx: &mut Context, gossip: Gossip) {
-        self.told = gossip.alarms;
-        self.tell_at = cx.now + cx.tuning.gossip_period();
+    pub fn send_gossip(&mut self, cx: &mut Context, gossip: Gossip) {
+        self.sent_alarms = gossip.alarms;
+        self.gossip_due_at = cx.now + cx.tuning.gossip_period();
         self.offered.rotate_right(1);
         self.offered[0] = gossip.checkpoints[0].map(|checkpoint| checkpoint.manifest.name.end);
         cx.broadcast(cx.peers(), Body::Gossip(Box::new(gossip)));
     }
 
     /// This replica's own alarms, as last sent.
-    pub fn told(&self) -> Alarms {
-        self.told
+    pub fn sent_alarms(&self) -> Alarms {
+        self.sent_alarms
     }
 
     /// The latest gossip from each reachable peer. Stale gossip is left out, even if other messages

@@ -29,12 +29,14 @@ struct FreeSpaceProbe {
 impl Health {
     /// Starts a measurement if one is due.
     pub fn poll(&mut self, cx: &mut Context) {
-        let (free_space_probe, written) = (&mut self.free_space_probe, cx.store.written_bytes());
+        let free_space_probe = &mut self.free_space_probe;
+        let written = cx.store.written_bytes();
         let stride = cx.tuning.free_space_probe_bytes();
         if free_space_probe.running_since.is_none()
             && (written - free_space_probe.written >= stride || cx.due(free_space_probe.next_at))
         {
-            (free_space_probe.running_since, free_space_probe.written) = (Some(cx.now), written);
+            free_space_probe.running_since = Some(cx.now);
+            free_space_probe.written = written;
             cx.run(Lane::Read, "measure free space", |store| {
                 Finished::FreeSpace(store.disk().free_bytes())
             });

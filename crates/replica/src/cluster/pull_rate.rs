@@ -17,7 +17,7 @@ pub(crate) struct PullRate {
     chronic: bool,
     /// How often the losses have become chronic. The threshold rises each time, since resigning
     /// only adds view changes if every replica's links are as bad.
-    times: u32,
+    chronic_count: u32,
     good_in_a_row: u32,
 }
 
@@ -40,9 +40,11 @@ impl PullRate {
         if self.good_in_a_row == LOSSY_LINK_MEMORY_PERIODS {
             *self = Self::default();
         }
-        if !self.chronic && self.bad_periods >= LOSSY_LINK_PERIODS << (2 * self.times).min(16) {
+        if !self.chronic
+            && self.bad_periods >= LOSSY_LINK_PERIODS << (2 * self.chronic_count).min(16)
+        {
             self.chronic = true;
-            self.times += 1;
+            self.chronic_count += 1;
         }
         if self.chronic {
             self.bad_periods = self.bad_periods.min(LOSSY_LINK_PERIODS);
@@ -62,7 +64,7 @@ mod tests {
 
     /// Returns how many bad periods it takes for the losses to become chronic, and then lets
     /// `good_after` good ones pass.
-    fn spell(pull_rate: &mut PullRate, good_after: u32) -> u32 {
+    fn periods_until_chronic(pull_rate: &mut PullRate, good_after: u32) -> u32 {
         let mut bad = 0;
         while !pull_rate.are_chronic() {
             pull_rate.on_pull(ReplicaId(1));
@@ -74,18 +76,18 @@ mod tests {
     }
 
     #[test]
-    fn each_spell_takes_longer_to_tell_unless_there_has_been_a_long_calm() {
+    fn the_threshold_rises_each_time_and_resets_after_a_long_time_without_losses() {
         let mut pull_rate = PullRate::default();
-        let spells = [
+        let thresholds = [
             LOSSY_LINK_PERIODS,
             LOSSY_LINK_PERIODS,
             LOSSY_LINK_MEMORY_PERIODS,
             0,
         ]
-        .map(|good| spell(&mut pull_rate, good));
+        .map(|good| periods_until_chronic(&mut pull_rate, good));
 
         assert_eq!(
-            spells,
+            thresholds,
             [
                 LOSSY_LINK_PERIODS,
                 4 * LOSSY_LINK_PERIODS,

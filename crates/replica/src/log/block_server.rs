@@ -51,9 +51,9 @@ pub(crate) struct Served {
 
 impl BlockServer {
     /// Queues a request for blocks by name.
-    pub fn on_ask(&mut self, from: ReplicaId, mut ask: RequestBlocks) {
-        ask.blocks.truncate(MAX_RESPONSE_BLOCKS);
-        self.enqueue(from, Request::Blocks(ask));
+    pub fn on_request_blocks(&mut self, from: ReplicaId, mut request: RequestBlocks) {
+        request.blocks.truncate(MAX_RESPONSE_BLOCKS);
+        self.enqueue(from, Request::Blocks(request));
     }
 
     /// Queues a pull of a view's log. `ours` is this replica's own view.
@@ -141,7 +141,7 @@ impl BlockServer {
 impl Request {
     fn is_urgent(&self) -> bool {
         match self {
-            Self::Blocks(ask) => ask.blocks.len() <= URGENT_REQUEST_BLOCKS,
+            Self::Blocks(request) => request.blocks.len() <= URGENT_REQUEST_BLOCKS,
             Self::Log { range, .. } => {
                 range.end.saturating_sub(range.start) <= URGENT_REQUEST_BLOCKS as u64
             }
@@ -150,9 +150,9 @@ impl Request {
 
     fn serve(self, store: &Store, to: ReplicaId) -> Served {
         match self {
-            Self::Blocks(ask) => Served {
+            Self::Blocks(request) => Served {
                 to,
-                reply: Body::Blocks(give(store, &ask)),
+                reply: Body::Blocks(response(store, &request)),
                 damage: None,
             },
             Self::Log {
@@ -182,22 +182,22 @@ impl Request {
 }
 
 /// Reads the requested blocks, with their ancestors or damaged copies if those are wanted.
-fn give(store: &Store, ask: &RequestBlocks) -> Blocks {
-    let mut give = Blocks {
-        asker: ask.asker,
-        number: ask.number,
+fn response(store: &Store, request: &RequestBlocks) -> Blocks {
+    let mut response = Blocks {
+        asker: request.asker,
+        number: request.number,
         blocks: Vec::new(),
         ancestors: Vec::new(),
         damaged_copies: Vec::new(),
     };
-    for (&name, found) in ask.blocks.iter().zip(store.read_each(&ask.blocks)) {
+    for (&name, found) in request.blocks.iter().zip(store.read_each(&request.blocks)) {
         match found {
-            Ok(block) => give.blocks.push(block),
-            Err(_) if ask.damaged_copies && matches!(name.address, Address::Log(_)) => {
-                let most = MAX_DAMAGED_COPIES_PER_RESPONSE.div_ceil(ask.blocks.len() as u64);
+            Ok(block) => response.blocks.push(block),
+            Err(_) if request.damaged_copies && matches!(name.address, Address::Log(_)) => {
+                let most = MAX_DAMAGED_COPIES_PER_RESPONSE.div_ceil(request.blocks.len() as u64);
                 let damaged_copies =
-                    store.raw_blocks_through(name.address.index(), ask.ancestors.into(), most);
-                give.damaged_copies.push((
+                    store.raw_blocks_through(name.address.index(), request.ancestors.into(), most);
+                response.damaged_copies.push((
                     name,
                     damaged_copies
                         .filter(|(_, copy)| copy.iter().any(|&byte| byte != 0))
@@ -207,22 +207,22 @@ fn give(store: &Store, ask: &RequestBlocks) -> Blocks {
             Err(_) => {}
         }
     }
-    if let [block] = &give.blocks[..]
+    if let [block] = &response.blocks[..]
         && let Address::Log(index @ 1..) = block.address()
     {
         let parent = BlockRef {
             address: Address::Log(index - 1),
             hash: block.parent(),
         };
-        give.ancestors = walk_back(
+        response.ancestors = walk_back(
             store,
             parent,
-            u64::from(ask.ancestors).min(MAX_RESPONSE_BLOCKS as u64),
+            u64::from(request.ancestors).min(MAX_RESPONSE_BLOCKS as u64),
             |block| block,
         )
         .found;
     }
-    give
+    response
 }
 
 /// Reads the whole batches at the start of a range. Also returns the damage that stopped it, if

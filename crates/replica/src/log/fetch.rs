@@ -13,7 +13,7 @@ use crate::Lane;
 use crate::cluster::failure_detector::FailureDetector;
 use crate::context::Context;
 use crate::job::Finished;
-use crate::repair::{Cause, Repairer};
+use crate::repair::{Cause, Collected, Repairer};
 use crate::walk::{ReadAhead, Walked, last_block, walk_back};
 
 /// One fetch of a chosen log.
@@ -44,7 +44,8 @@ enum Stage {
 impl Fetch {
     /// A fetch of the log that ends at `head`.
     pub fn new(head: Head, commit: Head, began: Instant) -> Self {
-        let (next, read_ahead) = (last_block(head), ReadAhead::default());
+        let next = last_block(head);
+        let read_ahead = ReadAhead::default();
         Self {
             head,
             floor: commit,
@@ -61,9 +62,10 @@ impl Fetch {
     /// once.
     pub fn poll(&mut self, cx: &mut Context, repairer: &mut Repairer) -> Option<(Head, bool)> {
         if let Stage::Asking = self.stage {
-            match repairer.collect(&self.next)? {
-                Some(blocks) => self.gather(blocks),
-                None => return self.conclude(None),
+            match repairer.collect(&self.next) {
+                Collected::Pending => return None,
+                Collected::Found(blocks) => self.gather(blocks),
+                Collected::Failed => return self.conclude(None),
             }
         }
         let Stage::Ready = self.stage else {
@@ -106,7 +108,7 @@ impl Fetch {
             let ancestors = self
                 .read_ahead
                 .ancestors(damage.block.address.index(), self.floor.blocks);
-            repairer.want(cx, damage, Cause::Candidacy, ancestors);
+            repairer.repair(cx, damage, Cause::Candidacy, ancestors);
             self.borrowed.push(damage);
             self.stage = Stage::Asking;
         }

@@ -53,7 +53,7 @@ pub(crate) struct Log {
     heard_commit: Head,
     tail: Tail,
     uncommitted: Uncommitted,
-    copy: Option<Copying>,
+    install: Option<Install>,
     /// Whether a view since the start has been shown to extend the committed log, and none has been
     /// shown not to.
     was_anchored: bool,
@@ -87,7 +87,7 @@ enum Uncommitted {
     Hole(Range<u64>, Damage),
 }
 
-struct Copying {
+struct Install {
     view: View,
     matched: Head,
     /// The view's starting log. It is cleared once the local log has reached it, and anything
@@ -122,7 +122,8 @@ struct Recent {
 impl Log {
     /// Opens the log that a start has `found`, and starts verifying its uncommitted blocks.
     pub fn open(cx: &mut Context, found: &State, debris_end: u64) -> Self {
-        let (head, commit) = (found.head, found.hints.commit);
+        let head = found.head;
+        let commit = found.hints.commit;
         let mut tail = Tail::unknown(
             found
                 .critical
@@ -143,7 +144,7 @@ impl Log {
             heard_commit: commit,
             tail,
             uncommitted: Uncommitted::Unchecked,
-            copy: None,
+            install: None,
             was_anchored: false,
             recent: VecDeque::new(),
             written: 0,
@@ -173,7 +174,7 @@ impl Log {
             self.tail.learn_head(self.commit);
             self.truncate(cx, self.commit);
         }
-        self.settle(cx);
+        self.advance(cx);
     }
 
     /// The end of the log, including batches that are not flushed yet.
@@ -270,18 +271,19 @@ impl Log {
 
     /// How much of the log is known to match the current view's.
     pub fn matched(&self) -> Option<Matched> {
-        let copy = self.copy.as_ref().filter(|_| self.is_checked())?;
+        let install = self.install.as_ref().filter(|_| self.is_checked())?;
         Some(Matched {
-            view: copy.view,
-            head: copy.matched,
-            flushed: copy.matched.min(self.flushed()),
+            view: install.view,
+            head: install.matched,
+            flushed: install.matched.min(self.flushed()),
         })
     }
 
     /// How many blocks of the view's starting log have yet to be copied.
     pub fn short_of_start(&self) -> u64 {
-        let short = |copy: &Copying| Some(copy.start?.blocks.saturating_sub(copy.matched.blocks));
-        self.copy.as_ref().and_then(short).unwrap_or(0)
+        let short =
+            |install: &Install| Some(install.start?.blocks.saturating_sub(install.matched.blocks));
+        self.install.as_ref().and_then(short).unwrap_or(0)
     }
 
     /// A batch that is still in memory, by the index of its first block.
@@ -295,7 +297,7 @@ impl Log {
     /// For a new primary: turns its log into a hole up to the newest of these damaged blocks, so
     /// that it is rewritten from what was fetched. Nothing else repairs uncommitted blocks, and the
     /// backups must be able to pull them from here.
-    pub fn distrust(&mut self, cx: &mut Context, newest_first: &[Damage]) {
+    pub fn mark_hole(&mut self, cx: &mut Context, newest_first: &[Damage]) {
         let is_ours =
             |damage: &&Damage| self.tail.name(damage.block.address.index()) == Some(damage.block);
         let Some(&damage) = newest_first.iter().find(is_ours) else {
@@ -314,9 +316,9 @@ impl Log {
 
     /// Starts matching the log to a view's (rule 9). Every view's log has what is committed, so
     /// matching starts at the commit point.
-    pub fn begin_copy(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
+    pub fn begin_install(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
         let shortcut = Some(if installed { self.head } else { start });
-        self.copy = Some(Copying {
+        self.install = Some(Install {
             view,
             matched: self.commit,
             start: (!installed).then_some(start),
@@ -328,25 +330,25 @@ impl Log {
             },
             expected: Some(start).filter(|start| start.blocks >= self.commit.blocks),
         });
-        self.settle(cx);
+        self.advance(cx);
     }
 
     /// Takes the end of the primary's log, to be compared with the local log.
-    pub fn hear_head(&mut self, cx: &mut Context, head: Head) {
-        if let Some(copy) = &mut self.copy
-            && copy.expected.is_none()
+    pub fn on_primary_head(&mut self, cx: &mut Context, head: Head) {
+        if let Some(install) = &mut self.install
+            && install.expected.is_none()
             && head.blocks >= self.commit.blocks
         {
-            copy.expected = Some(head);
-            self.settle(cx);
+            install.expected = Some(head);
+            self.advance(cx);
         }
     }
 
     /// Whether a hash has proved that the current view's log extends this replica's committed log.
     pub fn is_anchored(&self) -> bool {
-        self.copy
+        self.install
             .as_ref()
-            .is_some_and(|copy| copy.ancestry == Ancestry::Proven)
+            .is_some_and(|install| install.ancestry == Ancestry::Proven)
     }
 
     /// Whether this log has been shown not to have forked, so that peers may pull from it or adopt
@@ -371,9 +373,9 @@ impl Log {
         let theirs = last_block(head);
         head.blocks
             <= self
-                .copy
+                .install
                 .as_ref()
-                .map_or(self.commit, |copy| copy.matched)
+                .map_or(self.commit, |install| install.matched)
                 .blocks
             && self
                 .name(theirs.address.index())
@@ -381,9 +383,9 @@ impl Log {
     }
 
     /// Takes a commit point from the protocol, and commits as much of it as has been matched.
-    pub fn hear_commit(&mut self, cx: &mut Context, commit: Head) {
+    pub fn on_commit(&mut self, cx: &mut Context, commit: Head) {
         self.heard_commit = self.heard_commit.max(commit);
-        self.settle(cx);
+        self.advance(cx);
     }
 
     /// Accepts the next batch of the view's log, and truncates the local log first if it differs.
@@ -397,7 +399,7 @@ impl Log {
             return false;
         };
         match &mut self
-            .copy
+            .install
             .as_mut()
             .expect("it has matched something")
             .ancestry
@@ -437,7 +439,7 @@ impl Log {
             hole.start = batch.head().blocks;
             if hole.is_empty() {
                 cx.counters.repaired_blocks += 1;
-                cx.event(Event::Mended(damage.block.address));
+                cx.event(Event::Repaired(damage.block.address));
                 self.uncommitted = Uncommitted::Intact;
             }
             self.queue(
@@ -449,11 +451,11 @@ impl Log {
                 },
             );
         }
-        self.copy
+        self.install
             .as_mut()
             .expect("it has matched something")
             .matched = batch.head();
-        self.settle(cx);
+        self.advance(cx);
         true
     }
 
@@ -467,11 +469,11 @@ impl Log {
         self.truncations = self.truncations.wrapping_add(1);
         self.tail = Tail::unknown(to.blocks);
         self.uncommitted = Uncommitted::Intact;
-        if let Some(copy) = &mut self.copy {
-            copy.matched = to;
-            copy.ancestry = Ancestry::Unproven;
+        if let Some(install) = &mut self.install {
+            install.matched = to;
+            install.ancestry = Ancestry::Unproven;
         }
-        self.settle(cx);
+        self.advance(cx);
     }
 
     /// Starts a write if one is due. `recorded_truncations` is the count in the superblock on the
@@ -492,7 +494,8 @@ impl Log {
         if !may_write || self.written == self.recent.len() || !cx.due(self.not_before) {
             return;
         }
-        let (mut hashes, mut blocks) = (Vec::new(), Vec::new());
+        let mut hashes = Vec::new();
+        let mut blocks = Vec::new();
         for Recent { batch, .. } in self.recent.range(self.written..) {
             if (1..LARGE_BATCH_BLOCKS).contains(&blocks.len())
                 && batch.blocks().len() >= LARGE_BATCH_BLOCKS
@@ -544,15 +547,16 @@ impl Log {
 
     /// Panics unless the marks in the module's diagram are in order.
     pub fn check_invariants(&self) {
-        let (commit, head) = (self.commit.blocks, self.head.blocks);
+        let commit = self.commit.blocks;
+        let head = self.head.blocks;
         assert!(
             self.tail.base() <= commit,
             "history is beyond the commit point"
         );
         assert!(commit <= head, "the commit point is beyond the head");
-        if let Some(copy) = &self.copy {
+        if let Some(install) = &self.install {
             assert!(
-                (commit..=head).contains(&copy.matched.blocks),
+                (commit..=head).contains(&install.matched.blocks),
                 "the matched log is not between the commit point and the head"
             );
         }
@@ -570,36 +574,38 @@ impl Log {
 
     /// Advances the matched prefix and the commit point after any change. Once the view's starting
     /// log is matched, it truncates whatever lies beyond.
-    fn settle(&mut self, cx: &mut Context) {
+    fn advance(&mut self, cx: &mut Context) {
         let intact = match &self.uncommitted {
             Uncommitted::Unchecked => return,
             Uncommitted::Intact => self.head.blocks,
             Uncommitted::Hole(hole, _) => hole.start,
         };
-        let Some(copy) = &mut self.copy else { return };
-        if let Some(head) = copy
+        let Some(install) = &mut self.install else {
+            return;
+        };
+        if let Some(head) = install
             .shortcut
             .take()
             .filter(|&head| head.blocks <= intact && self.tail.has(head))
         {
-            copy.matched = copy.matched.max(head);
+            install.matched = install.matched.max(head);
         }
-        let matched = copy.matched;
-        if let Some(expected) = copy
+        let matched = install.matched;
+        if let Some(expected) = install
             .expected
             .take_if(|expected| expected.blocks <= matched.blocks)
         {
             self.compare(expected);
         }
-        let Some(copy) = self
-            .copy
+        let Some(install) = self
+            .install
             .as_mut()
-            .filter(|copy| copy.ancestry == Ancestry::Proven)
+            .filter(|install| install.ancestry == Ancestry::Proven)
         else {
             return;
         };
         self.was_anchored = true;
-        if copy
+        if install
             .start
             .take_if(|start| matched.blocks >= start.blocks)
             .is_some()
@@ -616,14 +622,15 @@ impl Log {
     /// After a state transfer there may be no hash to compare with.
     fn compare(&mut self, expected: Head) {
         let theirs = last_block(expected);
-        let (Some(ours), Some(copy)) = (self.name(theirs.address.index()), &mut self.copy) else {
+        let (Some(ours), Some(install)) = (self.name(theirs.address.index()), &mut self.install)
+        else {
             return;
         };
         if ours != theirs {
-            copy.ancestry = Ancestry::Disproven;
+            install.ancestry = Ancestry::Disproven;
             self.was_anchored = false;
-        } else if copy.ancestry == Ancestry::Unproven {
-            copy.ancestry = Ancestry::Proven;
+        } else if install.ancestry == Ancestry::Unproven {
+            install.ancestry = Ancestry::Proven;
         }
     }
 

@@ -58,11 +58,12 @@ impl LogPuller {
         batches: Vec<Batch>,
         log: &mut Log,
     ) {
-        let accepted: usize = batches
-            .iter()
-            .filter(|batch| log.accept(cx, batch))
-            .map(|batch| batch.blocks().len())
-            .sum();
+        let mut accepted = 0;
+        for batch in &batches {
+            if log.accept(cx, batch) {
+                accepted += batch.blocks().len();
+            }
+        }
         cx.counters.catch_up_bytes += (accepted * BLOCK_SIZE) as u64;
         if accepted > 0 {
             self.pull = None;
@@ -79,7 +80,14 @@ impl LogPuller {
 
     /// Accepts the buffered batches in order, and pulls the next one if the log is still short of
     /// the `target`.
-    pub fn poll(&mut self, cx: &mut Context, log: &mut Log, peers: &Peers, view: View, goal: Head) {
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        log: &mut Log,
+        peers: &Peers,
+        view: View,
+        target: Head,
+    ) {
         while let Some(matched) = log.matched().map(|matched| matched.head.blocks) {
             if log.unwritten_blocks() > cx.tuning.max_lag_blocks() {
                 return;
@@ -89,7 +97,7 @@ impl LogPuller {
                 .first_entry()
                 .filter(|first| *first.key() <= matched)
             else {
-                return self.pull(cx, peers, view, matched, goal);
+                return self.pull(cx, peers, view, matched, target);
             };
             let batch = batch.remove();
             self.early_blocks = self
@@ -99,12 +107,14 @@ impl LogPuller {
         }
     }
 
-    fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, goal: Head) {
+    fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, target: Head) {
         if self.expected.is_coming(cx, peers, from) {
-            return (self.pull, self.failures) = (None, 0);
+            self.pull = None;
+            self.failures = 0;
+            return;
         }
         match &self.pull {
-            _ if goal.blocks <= from => {
+            _ if target.blocks <= from => {
                 self.pull = None;
                 self.failures = 0;
                 return;
@@ -115,29 +125,26 @@ impl LogPuller {
             None => {}
         }
         let primary = cx.quorums.owner(view);
-        let far = goal.blocks - from > cx.tuning.long_pull_blocks();
-        let mut repair_peers: Vec<ReplicaId> = peers
-            .gossip(cx)
-            .filter(|&(peer, gossip)| {
-                peer != primary && gossip.view <= view && gossip.commit.blocks > from
-            })
-            .filter(|(_, gossip)| gossip.hears.contains(cx.me))
-            .map(|(peer, _)| peer)
-            // After one failed long pull, ask the primary next. It might otherwise resign because
-            // this backup is making no progress.
-            .filter(|_| {
-                if far {
-                    self.failures != 1
-                } else {
-                    self.failures > 0
-                }
-            })
-            .collect();
-        if repair_peers.is_empty() || self.failures > 0 {
-            repair_peers.push(primary);
+        let far = target.blocks - from > cx.tuning.long_pull_blocks();
+        // After one failed long pull, ask the primary next. It might otherwise resign because this
+        // backup is making no progress.
+        let may_ask_backups = if far {
+            self.failures != 1
+        } else {
+            self.failures > 0
+        };
+        let mut sources = Vec::new();
+        for (peer, gossip) in peers.gossip(cx) {
+            let has_blocks = gossip.view <= view && gossip.commit.blocks > from;
+            if may_ask_backups && peer != primary && has_blocks && gossip.hears.contains(cx.me) {
+                sources.push(peer);
+            }
+        }
+        if sources.is_empty() || self.failures > 0 {
+            sources.push(primary);
         }
         self.pulls += 1;
-        let source_peer = repair_peers[self.pulls % repair_peers.len()];
+        let source_peer = sources[self.pulls % sources.len()];
         self.pull = Some(Pull {
             source_peer: Some(source_peer),
             from,

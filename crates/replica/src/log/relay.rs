@@ -29,7 +29,7 @@ pub(crate) struct RelayPicker {
 pub(crate) struct Audience {
     pub all: ReplicaSet,
     /// Those that have everything committed, and so may be the relay.
-    pub abreast: ReplicaSet,
+    pub caught_up: ReplicaSet,
 }
 
 impl RelayPicker {
@@ -38,12 +38,12 @@ impl RelayPicker {
         &mut self,
         cx: &mut Context,
         peers: &Peers,
-        audience: Audience,
+        backups_with: Audience,
         (view, commit): (View, Head),
         batch: &Batch,
     ) {
-        let mut direct = audience.all;
-        if let Some((relay, onward)) = self.choose(cx, peers, &audience, batch) {
+        let mut direct = backups_with.all;
+        if let Some((relay, onward)) = self.choose(cx, peers, &backups_with, batch) {
             direct = direct.without(relay).minus(onward);
             let to_relay = ReplicaSet::NONE.with(relay);
             push(cx, to_relay, batch, |batch| Body::Prepare {
@@ -52,7 +52,8 @@ impl RelayPicker {
                 batch,
                 onward,
             });
-            let (start, head) = (batch.start(), batch.head());
+            let start = batch.start();
+            let head = batch.head();
             cx.broadcast(
                 onward,
                 Body::Expect {
@@ -77,25 +78,26 @@ impl RelayPicker {
         &mut self,
         cx: &Context,
         peers: &Peers,
-        audience: &Audience,
+        backups_with: &Audience,
         batch: &Batch,
     ) -> Option<(ReplicaId, ReplicaSet)> {
         if (batch.blocks().len() as u64) < cx.tuning.relay_blocks {
             return None;
         }
-        let (lively, last) = (peers.detector.punctual(cx), self.last.unwrap_or(cx.me));
-        let fit = audience
-            .abreast
+        let punctual = peers.detector.punctual(cx);
+        let last = self.last.unwrap_or(cx.me);
+        let fit = backups_with
+            .caught_up
             .iter()
-            .filter(|&peer| lively.contains(peer) && audience.all.contains(peer));
+            .filter(|&peer| punctual.contains(peer) && backups_with.all.contains(peer));
         let relay = fit.min_by_key(|&peer| cx.quorums.turn(last, peer))?;
         self.last = Some(relay);
-        let hearers = peers
+        let listeners = peers
             .gossip(cx)
             .filter(|(_, gossip)| gossip.hears.contains(relay));
-        let onward = hearers
+        let onward = listeners
             .map(|(peer, _)| peer)
-            .filter(|&peer| peer != relay && audience.all.contains(peer));
+            .filter(|&peer| peer != relay && backups_with.all.contains(peer));
         Some((relay, onward.collect()))
     }
 }
@@ -143,9 +145,9 @@ impl PendingRelays {
     /// Records that a relayed batch has arrived.
     pub fn on_passed(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
         self.failed = self.failed.without(relay);
-        if let Some((_, told_at)) = self.batches.remove(&start) {
+        if let Some((_, announced_at)) = self.batches.remove(&start) {
             self.usual = (self.usual * 7 / 8)
-                .max(cx.now - told_at)
+                .max(cx.now - announced_at)
                 .min(cx.tuning.timeout);
         }
     }
@@ -153,11 +155,11 @@ impl PendingRelays {
     /// Whether the batch that starts at this block is still worth waiting for. If the links are
     /// only saturated, pulling it would add to their load.
     pub fn is_coming(&mut self, cx: &mut Context, peers: &Peers, start: u64) -> bool {
-        let Some(&(relay, told_at)) = self.batches.get(&start) else {
+        let Some(&(relay, announced_at)) = self.batches.get(&start) else {
             return false;
         };
         let wait = cx.tuning.relay_timeout(self.usual);
-        if !peers.detector.reachable(cx).contains(relay) || cx.due(told_at + wait) {
+        if !peers.detector.reachable(cx).contains(relay) || cx.due(announced_at + wait) {
             self.failed.insert(relay);
         }
         !self.failed.contains(relay)

@@ -94,7 +94,7 @@ pub(crate) enum Body {
     BatchSlots {
         frontend: BootId,
         head: Head,
-        places: SlotList,
+        slots: SlotList,
     },
 
     /// Which founding the sender belongs to. It is also the handshake that verifies a process.

@@ -37,7 +37,8 @@ impl Plan {
     /// Whether [`apply`](Self::apply) would accept a disk that has just been surveyed, and what it
     /// would do.
     pub fn check(&self, survey: &Survey) -> Result<Applied, RecoveryError> {
-        let (report, replica) = (self.report(), survey.replica);
+        let report = self.report();
+        let replica = survey.replica;
         if report.disks_needed > 0 {
             return Err(RecoveryError::TooFewDisks(report.disks_needed));
         }
@@ -192,7 +193,8 @@ impl Plan {
     /// The state that a replica would have in a view that had started from the kept log and
     /// committed it.
     fn recovered_state(&self, step: &Step, current: &State) -> State {
-        let (report, metadata) = (self.report(), &step.evidence.metadata);
+        let report = self.report();
+        let metadata = &step.evidence.metadata;
         let mut state = metadata.state;
         let log_view = report.founding.first_view();
         // A disk with less than the kept log is marked as unsure of its head, so it counts in a

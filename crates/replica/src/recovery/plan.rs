@@ -361,7 +361,8 @@ fn missing_blocks(
     held.extend(disks.iter().flat_map(|disk| disk.held.iter().cloned()));
     held.push(committed.blocks..u64::MAX);
     held.sort_by_key(|blocks| blocks.start);
-    let (mut missing, mut next) = (Vec::new(), 0);
+    let mut missing = Vec::new();
+    let mut next = 0;
     for blocks in held {
         if blocks.start > next {
             missing.push(next..blocks.start);

@@ -6,7 +6,7 @@ use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LogBlock, Store};
 use mendlog_vsr::BootId;
 
-use super::from_archive::{ArchiveSearch, BucketSource};
+use super::archive_search::{ArchiveSearch, BucketSource};
 use crate::Event;
 use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS};
 use crate::context::Context;
@@ -73,7 +73,7 @@ pub(super) struct BlockRepair {
     /// read back intact without being on the disk, so every retry writes them all again.
     chain: Vec<Block>,
     /// The last time that it was not waiting for the local disk.
-    unhindered_at: Instant,
+    last_ready_at: Instant,
 }
 
 /// What peers are being asked for.
@@ -95,11 +95,11 @@ pub(super) enum Stage {
     /// That job is running.
     Examining,
     /// The round has failed, and the next starts at this time.
-    Resting(Instant),
+    Paused(Instant),
     /// The block has been found, and is being written.
     Writing,
     /// The block and its ancestors have been found, and wait in memory to be collected.
-    Had(Vec<Block>),
+    Fetched(Vec<Block>),
 }
 
 /// What the local disk holds at a wanted block's address, and just before it.
@@ -160,25 +160,25 @@ impl BlockRepair {
             reach: 0,
             chain_splicer: None,
             chain: Vec::new(),
-            unhindered_at: Instant(0),
+            last_ready_at: Instant(0),
         }
     }
 
     /// Whether the block has yet to be found.
     pub fn is_open(&self) -> bool {
-        !matches!(self.stage, Stage::Writing | Stage::Had(_))
+        !matches!(self.stage, Stage::Writing | Stage::Fetched(_))
     }
 
     /// Whether unresponsive peers may be skipped, as they may once a majority lacks the block. A
     /// candidate still waits once for each before it sets a report aside.
-    pub fn is_hurried(&self, cx: &Context) -> bool {
-        let is_last_call = self.cause == Cause::Candidacy && self.rounds > 0;
-        self.has_heard_enough(cx)
-            && !(is_last_call && matches!(self.stage, Stage::ToAsk(RepairPhase::Intact)))
+    pub fn may_skip_unresponsive(&self, cx: &Context) -> bool {
+        let is_final_round = self.cause == Cause::Candidacy && self.rounds > 0;
+        self.majority_lacks_it(cx)
+            && !(is_final_round && matches!(self.stage, Stage::ToAsk(RepairPhase::Intact)))
     }
 
     /// Whether this replica and the peers that lack the block are a majority.
-    fn has_heard_enough(&self, cx: &Context) -> bool {
+    fn majority_lacks_it(&self, cx: &Context) -> bool {
         self.denied.len() + 1 >= cx.quorums.majority()
     }
 
@@ -189,26 +189,27 @@ impl BlockRepair {
         &mut self,
         cx: &mut Context,
         block: BlockRef,
-        in_touch: ReplicaSet,
-        tardy: ReplicaSet,
+        reachable: ReplicaSet,
+        overdue: ReplicaSet,
         buckets: &[BucketSource],
     ) {
         if !matches!(self.stage, Stage::ToExamine | Stage::Examining) {
-            self.unhindered_at = cx.now;
+            self.last_ready_at = cx.now;
         } else if self.lost_at.is_some()
-            && cx.now - self.unhindered_at > cx.tuning.local_reread_timeout()
+            && cx.now - self.last_ready_at > cx.tuning.local_reread_timeout()
         {
             // Writes are halted until this block is found, so keep asking the peers even if the
             // local disk hangs.
-            (self.stage, self.reach) = (Stage::Resting(cx.now), 0);
+            self.stage = Stage::Paused(cx.now);
+            self.reach = 0;
         }
-        if matches!(self.stage, Stage::Resting(until) if cx.now >= until) {
+        if matches!(self.stage, Stage::Paused(until) if cx.now >= until) {
             self.stage = Stage::ToAsk(RepairPhase::Intact);
             self.tried = ReplicaSet::NONE;
             self.denied = ReplicaSet::NONE;
         }
         match self.stage {
-            Stage::ToAsk(_) if !in_touch.minus(self.tried).is_empty() => {}
+            Stage::ToAsk(_) if !reachable.minus(self.tried).is_empty() => {}
             Stage::ToAsk(RepairPhase::Intact) => {
                 self.archive.begin_round(cx.now, buckets);
                 self.stage = Stage::AwaitingArchive;
@@ -219,9 +220,9 @@ impl BlockRepair {
                     self.reach = reach;
                 }
                 None if matches!(block.address, Address::Log(_)) => {
-                    self.end_round(cx, block, in_touch)
+                    self.end_round(cx, block, reachable)
                 }
-                None => self.end_round(cx, block, in_touch.minus(tardy)),
+                None => self.end_round(cx, block, reachable.minus(overdue)),
             },
             _ => {}
         }
@@ -256,7 +257,7 @@ impl BlockRepair {
         // for it, since splicing costs a block from every peer.
         let settled = cx.started + cx.tuning.startup_splice_delay();
         if self.cause == Cause::Damage && self.tried != cx.peers() && cx.now < settled {
-            self.stage = Stage::Resting(settled.min(cx.now + cx.tuning.heartbeat));
+            self.stage = Stage::Paused(settled.min(cx.now + cx.tuning.heartbeat));
             return Vec::new();
         }
         self.tried = ReplicaSet::NONE;
@@ -304,7 +305,7 @@ impl BlockRepair {
         self.chain_splicer = None;
         self.lost_at = None;
         if !self.cause.is_own() {
-            self.stage = Stage::Had(blocks);
+            self.stage = Stage::Fetched(blocks);
             return Vec::new();
         }
         self.stage = Stage::Writing;
@@ -326,26 +327,27 @@ impl BlockRepair {
     }
 
     /// Ends a failed round, and declares the block lost if the evidence is enough.
-    fn end_round(&mut self, cx: &mut Context, block: BlockRef, in_touch: ReplicaSet) {
+    fn end_round(&mut self, cx: &mut Context, block: BlockRef, reachable: ReplicaSet) {
         let reached = self
             .chain_splicer
             .take()
             .and_then(|chain_splicer| chain_splicer.intact_through());
         self.first_lost = reached.map(|last| last + 1).or(self.first_lost);
         self.reach = 0;
-        let (heard_enough, unheard) = (self.has_heard_enough(cx), in_touch.minus(self.denied));
-        self.rounds += u32::from(heard_enough || !unheard.is_empty());
+        let majority_lacks_it = self.majority_lacks_it(cx);
+        let unheard = reachable.minus(self.denied);
+        self.rounds += u32::from(majority_lacks_it || !unheard.is_empty());
         let since = self.inconclusive_since.unwrap_or(cx.now);
-        self.inconclusive_since = (heard_enough && !unheard.is_empty()).then_some(since);
-        let patience = if let Address::Log(_) = block.address {
+        self.inconclusive_since = (majority_lacks_it && !unheard.is_empty()).then_some(since);
+        let timeout = if let Address::Log(_) = block.address {
             cx.tuning.log_loss_timeout()
         } else {
             cx.tuning.table_loss_timeout()
         };
-        let heard_all = unheard.is_empty() || cx.now - since >= patience;
+        let heard_all = unheard.is_empty() || cx.now - since >= timeout;
         // One round is not enough unless every peer has answered. After a start peers connect one
         // by one, and the last may have the block.
-        let lost = heard_enough && heard_all && (self.rounds > 1 || self.denied == cx.peers());
+        let lost = majority_lacks_it && heard_all && (self.rounds > 1 || self.denied == cx.peers());
         if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);
             let is_in_doubt =
@@ -356,6 +358,6 @@ impl BlockRepair {
                 Event::Lost(block.address)
             });
         }
-        self.stage = Stage::Resting(cx.now + cx.tuning.repair_backoff(self.rounds));
+        self.stage = Stage::Paused(cx.now + cx.tuning.repair_backoff(self.rounds));
     }
 }

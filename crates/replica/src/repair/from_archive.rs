@@ -9,17 +9,14 @@
 use std::collections::BTreeMap;
 
 use mendlog_archive::{Archive, Miss};
-use mendlog_base::Instant;
-use mendlog_store::{Address, Block, BlockRef};
+use mendlog_store::{Block, BlockRef};
 
+use super::archive_search::{BucketSource, PerBucket};
 use super::block_repair::BlockRepair;
-use crate::config::{ARCHIVE_FETCH_PERIOD, MAX_ARCHIVE_FETCH_BLOCKS};
+use crate::Lane;
+use crate::config::MAX_ARCHIVE_FETCH_BLOCKS;
 use crate::context::Context;
 use crate::job::{Finished, Payload};
-use crate::{ArchiveConfig, Lane};
-
-/// One flag for each bucket.
-type PerBucket = [bool; ArchiveConfig::MAX_BUCKETS];
 
 /// The repairer's jobs on the buckets.
 #[derive(Default)]
@@ -27,69 +24,10 @@ pub(super) struct ArchiveFetcher {
     running: PerBucket,
 }
 
-/// How far the search of the archive for one block has got.
-#[derive(Clone, Copy)]
-pub(super) struct ArchiveSearch {
-    /// The buckets that are yet to be asked in this round, and those whose answer is worth waiting
-    /// for.
-    to_ask: PerBucket,
-    awaited: PerBucket,
-    /// The buckets that may have a copy, because they have never said otherwise.
-    undecided: PerBucket,
-    asked_at: Option<Instant>,
-}
-
 /// One bucket's answers. Each block that it has comes with its wanted ancestors, newest first.
 pub(crate) struct FetchedFromArchive {
     bucket: usize,
     results: Vec<(BlockRef, Result<Vec<Block>, Miss>)>,
-}
-
-impl ArchiveSearch {
-    /// A search in which no bucket has been asked yet.
-    pub const NEW: Self = Self {
-        to_ask: [false; _],
-        awaited: [false; _],
-        undecided: [true; _],
-        asked_at: None,
-    };
-
-    /// For a block that was known to be lost before a restart.
-    pub const CONCLUDED: Self = Self {
-        undecided: [false; _],
-        ..Self::NEW
-    };
-
-    /// Asks the buckets again, unless that was done lately.
-    pub fn begin_round(&mut self, now: Instant, buckets: &[BucketSource]) {
-        let mut configured = PerBucket::default();
-        let is_due = self
-            .asked_at
-            .is_none_or(|at| now - at >= ARCHIVE_FETCH_PERIOD);
-        for (nth, &BucketSource { is_healthy, .. }) in buckets.iter().enumerate() {
-            configured[nth] = true;
-            self.to_ask[nth] |= is_due;
-            self.awaited[nth] = is_due && is_healthy && self.undecided[nth];
-        }
-        if is_due {
-            self.asked_at = Some(now);
-        }
-        self.undecided = std::array::from_fn(|nth| self.undecided[nth] && configured[nth]);
-    }
-
-    /// Whether the repair should wait a little longer before it goes on to splicing.
-    pub fn is_awaited(&self, cx: &Context, block: BlockRef) -> bool {
-        let wait = match block.address {
-            Address::Log(_) => cx.tuning.archive_wait_for_log(),
-            Address::Table(..) => cx.tuning.archive_wait_for_table(),
-        };
-        self.awaited.contains(&true) && self.asked_at.is_some_and(|at| cx.now - at < wait)
-    }
-
-    /// Whether every bucket has said that it has no intact copy.
-    pub fn has_failed(&self) -> bool {
-        !self.undecided.contains(&true)
-    }
 }
 
 impl ArchiveFetcher {
@@ -106,11 +44,11 @@ impl ArchiveFetcher {
             }
             let due = wants
                 .iter_mut()
-                .filter(|(_, want)| want.archive.to_ask[bucket] && want.is_open());
+                .filter(|(_, repair)| repair.archive.to_ask[bucket] && repair.is_open());
             let mut asked = Vec::new();
-            for (&block, want) in due.take(MAX_ARCHIVE_FETCH_BLOCKS) {
-                want.archive.to_ask[bucket] = false;
-                asked.push((block, want.ancestors));
+            for (&block, repair) in due.take(MAX_ARCHIVE_FETCH_BLOCKS) {
+                repair.archive.to_ask[bucket] = false;
+                asked.push((block, repair.ancestors));
             }
             if !asked.is_empty() {
                 self.running[bucket] = true;
@@ -135,16 +73,16 @@ impl ArchiveFetcher {
         self.running[bucket] = false;
         let mut to_write = Vec::new();
         for (name, result) in results {
-            let Some(want) = wants.get_mut(&name).filter(|want| want.is_open()) else {
+            let Some(repair) = wants.get_mut(&name).filter(|repair| repair.is_open()) else {
                 continue;
             };
-            want.archive.awaited[bucket] = false;
+            repair.archive.awaited[bucket] = false;
             match result {
                 Ok(chain) => {
                     cx.counters.blocks_from_archive += chain.len() as u64;
-                    to_write.extend(want.take(chain));
+                    to_write.extend(repair.take(chain));
                 }
-                Err(Miss::Missing) => want.archive.undecided[bucket] = false,
+                Err(Miss::Missing) => repair.archive.undecided[bucket] = false,
                 Err(Miss::Unavailable(_)) => {}
             }
         }
@@ -182,12 +120,4 @@ fn with_ancestors(archive: &Archive, block: Block, count: u16) -> Vec<Block> {
         }
     }
     chain
-}
-
-/// One of the archive's buckets, as a source of blocks.
-#[derive(Clone, Copy)]
-pub(crate) struct BucketSource<'a> {
-    pub archive: &'a Archive,
-    /// Whether its calls are succeeding, so that a repair should wait for its answer.
-    pub is_healthy: bool,
 }

@@ -16,6 +16,7 @@
 //! A module that needs the block keeps its name, and continues once [`Repairer::wants`] returns
 //! false.
 
+mod archive_search;
 mod block_repair;
 mod from_archive;
 mod requests;
@@ -27,10 +28,12 @@ use mendlog_base::{Hash, Instant, Position, ReplicaId};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
 
+use archive_search::ArchiveSearch;
+pub(crate) use archive_search::BucketSource;
 use block_repair::{BlockRepair, Stage};
 pub(crate) use block_repair::{Cause, Examined};
-use from_archive::{ArchiveFetcher, ArchiveSearch};
-pub(crate) use from_archive::{BucketSource, FetchedFromArchive};
+use from_archive::ArchiveFetcher;
+pub(crate) use from_archive::FetchedFromArchive;
 use requests::{BlockRequests, RepairPeers};
 
 use crate::cluster::failure_detector::FailureDetector;
@@ -46,7 +49,7 @@ use crate::{Event, Lane};
 #[derive(Default)]
 pub(crate) struct Repairer {
     wants: BTreeMap<BlockRef, BlockRepair>,
-    asks: BlockRequests,
+    requests: BlockRequests,
     archive: ArchiveFetcher,
     examining: usize,
     /// When the repairs must next be advanced, unless a response arrives sooner.
@@ -59,9 +62,9 @@ pub(crate) struct Repairer {
     /// reads back intact may then not be on the disk.
     has_failed_write: bool,
     /// Newly found damage. The scrubber takes these, and checks the blocks around them.
-    pub hits: Vec<Address>,
+    pub recent_damage: Vec<Address>,
     /// The most recent repairs, each with the last step that had started when it finished.
-    just_mended: VecDeque<(BlockRef, StepId)>,
+    recent_repairs: VecDeque<(BlockRef, StepId)>,
 }
 
 /// The sequence number of a job that reads the disk.
@@ -99,21 +102,31 @@ impl Summary {
     }
 }
 
+/// The state of a candidate's search for a block.
+pub(crate) enum Collected {
+    /// Some peer has yet to answer.
+    Pending,
+    /// The block and any ancestors, newest first.
+    Found(Vec<Block>),
+    /// No peer could supply it.
+    Failed,
+}
+
 impl Repairer {
     /// Starts looking for a block, unless that is already under way. For a log block, so many of
     /// the preceding blocks (`ancestors`) are requested with it.
-    pub fn want(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
+    pub fn repair(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
         // A search on behalf of a peer is replaced, since only this replica's own search writes the
         // block to its disk.
-        if let Some(want) = self
+        if let Some(repair) = self
             .wants
             .get_mut(&damage.block)
-            .filter(|want| !want.cause.is_for_peer())
+            .filter(|repair| !repair.cause.is_for_peer())
         {
-            want.urgent |= cause != Cause::Gap { urgent: false };
-            if let (Cause::Gap { .. }, Cause::Damage) = (want.cause, cause) {
+            repair.urgent |= cause != Cause::Gap { urgent: false };
+            if let (Cause::Gap { .. }, Cause::Damage) = (repair.cause, cause) {
                 // The state transfer had fetched the block, and it has since been damaged.
-                want.cause = cause;
+                repair.cause = cause;
                 cx.counters.found_damaged_blocks += 1;
                 cx.event(Event::Damaged(damage));
                 self.summary.damaged += 1;
@@ -121,7 +134,7 @@ impl Repairer {
             return;
         }
         if let Cause::Damage | Cause::Gap { urgent: true } = cause {
-            self.hits.push(damage.block.address);
+            self.recent_damage.push(damage.block.address);
         }
         if cause == Cause::Damage {
             cx.counters.found_damaged_blocks += 1;
@@ -136,8 +149,8 @@ impl Repairer {
 
     /// Resumes the search for a block that the superblock records as lost. It counts as lost until
     /// it is found.
-    pub fn remember(&mut self, cx: &mut Context, loss: Loss) {
-        self.want(
+    pub fn resume_lost_search(&mut self, cx: &mut Context, loss: Loss) {
+        self.repair(
             cx,
             Damage {
                 block: loss.block,
@@ -146,18 +159,19 @@ impl Repairer {
             Cause::Damage,
             0,
         );
-        self.wants.entry(loss.block).and_modify(|want| {
-            want.lost_at = Some(cx.now);
-            want.archive = ArchiveSearch::CONCLUDED;
+        self.wants.entry(loss.block).and_modify(|repair| {
+            repair.lost_at = Some(cx.now);
+            repair.archive = ArchiveSearch::CONCLUDED;
         });
         self.summary.loss = Some((loss, None));
     }
 
     /// Has this replica's own copies checked, of blocks that a peer has lost. If they are damaged
     /// too, this replica joins the search, and it may reach a holder that the peer cannot.
-    pub fn look_into(&mut self, blocks: &[BlockRef]) {
+    pub fn check_own_copies(&mut self, blocks: &[BlockRef]) {
         let unknown = blocks.iter().find(|block| !self.wants(block));
-        self.hits.extend(unknown.map(|block| block.address));
+        self.recent_damage
+            .extend(unknown.map(|block| block.address));
     }
 
     /// Searches for a block that a peer has lost, and that is beyond this replica's commit point.
@@ -175,10 +189,10 @@ impl Repairer {
         let searches = self
             .wants
             .values()
-            .filter(|want| want.cause.is_for_peer())
+            .filter(|repair| repair.cause.is_for_peer())
             .count();
         if searches < MAX_SEARCHES_FOR_PEERS && !self.wants.contains_key(&block) {
-            self.want(
+            self.repair(
                 cx,
                 Damage {
                     block,
@@ -192,28 +206,28 @@ impl Repairer {
 
     /// Sends peers the blocks that were found for them, and drops the searches that failed.
     fn end_searches_for_peers(&mut self, cx: &mut Context) {
-        self.wants.retain(|_, want| {
-            let Cause::ForPeer(peer, asker) = want.cause else {
+        self.wants.retain(|_, repair| {
+            let Cause::ForPeer(peer, asker) = repair.cause else {
                 return true;
             };
-            match &mut want.stage {
-                Stage::Had(found) => {
+            match &mut repair.stage {
+                Stage::Fetched(found) => {
                     // Requests are numbered from 1, so this response closes none of them. The peer
                     // accepts the block because of its hash.
                     let blocks = found.drain(..).take(1).collect();
-                    let give = Blocks {
+                    let response = Blocks {
                         asker,
                         number: 0,
                         blocks,
                         ancestors: Vec::new(),
                         damaged_copies: Vec::new(),
                     };
-                    cx.send(peer, Body::Blocks(give));
+                    cx.send(peer, Body::Blocks(response));
                     false
                 }
                 // Keep a failed search until its pause is over, so that a peer that asks often
                 // cannot make this replica search more often.
-                Stage::Resting(until) => cx.now < *until,
+                Stage::Paused(until) => cx.now < *until,
                 _ => true,
             }
         });
@@ -223,22 +237,22 @@ impl Repairer {
     pub fn wants(&self, block: &BlockRef) -> bool {
         self.wants
             .get(block)
-            .is_some_and(|want| !want.cause.is_for_peer())
+            .is_some_and(|repair| !repair.cause.is_for_peer())
     }
 
     /// Whether a read of this block would still fail. It would not once a verified copy is in the
     /// cache, so a payment need not wait for the repair to be flushed.
     pub fn blocks_reads_of(&self, cx: &Context, block: &BlockRef) -> bool {
-        let is_cached = |want: &BlockRepair| {
-            matches!(want.stage, Stage::Writing) && cx.store.cached(*block).is_some()
+        let is_cached = |repair: &BlockRepair| {
+            matches!(repair.stage, Stage::Writing) && cx.store.cached(*block).is_some()
         };
         self.wants(block) && !self.wants.get(block).is_some_and(is_cached)
     }
 
     /// Whether a block was repaired after a step started, so that the step's report of damage is
     /// out of date.
-    pub fn has_mended_since(&self, block: BlockRef, step: StepId) -> bool {
-        self.just_mended
+    pub fn has_repaired_since(&self, block: BlockRef, step: StepId) -> bool {
+        self.recent_repairs
             .iter()
             .any(|&(mended, last)| mended == block && step <= last)
     }
@@ -247,7 +261,7 @@ impl Repairer {
     pub fn is_lost(&self, block: &BlockRef) -> bool {
         self.wants
             .get(block)
-            .is_some_and(|want| want.lost_at.is_some())
+            .is_some_and(|repair| repair.lost_at.is_some())
     }
 
     /// Whether no bucket has it either, so that a read of it must be refused as lost.
@@ -270,18 +284,23 @@ impl Repairer {
 
     /// For a candidate: takes a block and its ancestors, newest first, once the search for it has
     /// ended.
-    pub fn collect(&mut self, block: &BlockRef) -> Option<Option<Vec<Block>>> {
-        let Some(want) = self.wants.get_mut(block) else {
-            return Some(None);
+    pub fn collect(&mut self, block: &BlockRef) -> Collected {
+        let Some(repair) = self.wants.get_mut(block) else {
+            return Collected::Failed;
         };
-        let result = match &mut want.stage {
-            Stage::Had(blocks) => Some(std::mem::take(blocks)),
-            Stage::Resting(_) if want.rounds > 1 || want.inconclusive_since.is_none() => None,
-            _ => return None,
+        let result = match &mut repair.stage {
+            Stage::Fetched(blocks) => {
+                self.summary.unobtainable = None;
+                Collected::Found(std::mem::take(blocks))
+            }
+            Stage::Paused(_) if repair.rounds > 1 || repair.inconclusive_since.is_none() => {
+                self.summary.unobtainable = Some((*block, repair.first_lost));
+                Collected::Failed
+            }
+            _ => return Collected::Pending,
         };
-        self.summary.unobtainable = result.is_none().then_some((*block, want.first_lost));
         self.wants.remove(block);
-        Some(result)
+        result
     }
 
     /// Forgets a candidate's failed fetch, once a view has started.
@@ -291,7 +310,7 @@ impl Repairer {
 
     /// Abandons the searches for which `keep` returns false.
     pub fn retain(&mut self, keep: impl Fn(&BlockRef, Cause) -> bool) {
-        self.wants.retain(|block, want| keep(block, want.cause));
+        self.wants.retain(|block, repair| keep(block, repair.cause));
         self.summarize();
     }
 
@@ -311,58 +330,59 @@ impl Repairer {
         let buckets: Vec<_> = buckets.collect();
         // A candidate sets a voter's report aside if nobody supplies its blocks. So it also asks
         // peers that are only reported to have disconnected.
-        let is_standing = self
+        let is_candidate = self
             .wants
             .values()
-            .any(|want| want.cause == Cause::Candidacy);
-        let in_touch = if is_standing {
+            .any(|repair| repair.cause == Cause::Candidacy);
+        let reachable = if is_candidate {
             peers.detector.possibly_reachable(cx)
         } else {
             peers.detector.reachable(cx)
         };
         self.end_searches_for_peers(cx);
-        self.asks
-            .expire(cx, in_touch, &mut self.wants, &mut peers.detector);
-        self.asks.repeat(cx);
-        self.cannot_recompute = peers.told().full
+        self.requests
+            .expire(cx, reachable, &mut self.wants, &mut peers.detector);
+        self.requests.repeat(cx);
+        self.cannot_recompute = peers.sent_alarms().full
             || peers
                 .gossip(cx)
                 .any(|(_, gossip)| gossip.alarms.lacks_entries());
-        let tardy = peers.detector.slow_for(cx, cx.tuning.table_loss_timeout());
-        for (&block, want) in &mut self.wants {
-            want.advance(cx, block, in_touch, tardy, &buckets);
-            if matches!(want.stage, Stage::ToExamine) && self.examining < MAX_LOCAL_REREAD_JOBS {
-                want.stage = Stage::Examining;
+        let overdue = peers.detector.slow_for(cx, cx.tuning.table_loss_timeout());
+        for (&block, repair) in &mut self.wants {
+            repair.advance(cx, block, reachable, overdue, &buckets);
+            if matches!(repair.stage, Stage::ToExamine) && self.examining < MAX_LOCAL_REREAD_JOBS {
+                repair.stage = Stage::Examining;
                 self.examining += 1;
-                let reach = want.reach;
+                let reach = repair.reach;
                 cx.run(Lane::Read, "examine", move |store| {
                     Finished::Examined(Payload::new(Examined::look(store, block, reach)))
                 });
             }
         }
         self.archive.poll(cx, &buckets, &mut self.wants);
-        if self.asks.send(
+        if self.requests.send(
             cx,
             &mut self.wants,
             RepairPeers {
-                in_touch,
-                lively: peers.detector.punctual(cx),
+                reachable,
+                punctual: peers.detector.punctual(cx),
                 slow: peers.detector.slow(cx),
                 unresponsive: peers.detector.unresponsive(cx),
                 primary,
             },
         ) {
-            (self.review_at, cx.wake) = (cx.now, cx.now);
+            self.review_at = cx.now;
+            cx.wake = cx.now;
         }
         self.summarize();
     }
 
     /// Takes a peer's response, and writes the blocks that it completes.
-    pub fn on_give(
+    pub fn on_blocks(
         &mut self,
         cx: &mut Context,
         from: ReplicaId,
-        give: Blocks,
+        response: Blocks,
         detector: &mut FailureDetector,
     ) {
         self.review_at = cx.now;
@@ -372,18 +392,18 @@ impl Repairer {
             ancestors,
             damaged_copies,
             ..
-        } = give;
+        } = response;
         let mut to_write = Vec::new();
         for block in blocks {
-            let Some(want) = self
+            let Some(repair) = self
                 .wants
                 .get_mut(&block.name())
-                .filter(|want| want.is_open())
+                .filter(|repair| repair.is_open())
             else {
                 continue;
             };
             let mut chain = vec![block];
-            for ancestor in ancestors.iter().take(usize::from(want.ancestors)) {
+            for ancestor in ancestors.iter().take(usize::from(repair.ancestors)) {
                 let child = &chain[chain.len() - 1];
                 let index = child.address().index().wrapping_sub(1);
                 if ancestor.name()
@@ -395,20 +415,21 @@ impl Repairer {
                     chain.push(ancestor.clone());
                 }
             }
-            want.count_bytes(cx, chain.len() * BLOCK_SIZE);
-            to_write.extend(want.take(chain));
+            repair.count_bytes(cx, chain.len() * BLOCK_SIZE);
+            to_write.extend(repair.take(chain));
         }
         for (name, mut copies) in damaged_copies {
-            let Some(want) = self.wants.get_mut(&name).filter(|want| want.is_open()) else {
+            let Some(repair) = self.wants.get_mut(&name).filter(|repair| repair.is_open()) else {
                 continue;
             };
             copies.retain(|&(index, _)| {
-                name.address.index().wrapping_sub(index) <= want.reach.into()
+                name.address.index().wrapping_sub(index) <= repair.reach.into()
             });
-            want.count_bytes(cx, copies.len() * BLOCK_SIZE);
-            to_write.extend(want.add_damaged_copies(copies));
+            repair.count_bytes(cx, copies.len() * BLOCK_SIZE);
+            to_write.extend(repair.add_damaged_copies(copies));
         }
-        self.asks.answered(from, number, &mut self.wants, detector);
+        self.requests
+            .answered(from, number, &mut self.wants, detector);
         self.write(cx, to_write);
     }
 
@@ -432,12 +453,12 @@ impl Repairer {
         self.examining -= 1;
         self.review_at = cx.now;
         let parent = self.wanted_before(examined.block);
-        if let Some(want) = self
+        if let Some(repair) = self
             .wants
             .get_mut(&examined.block)
-            .filter(|want| matches!(want.stage, Stage::Examining))
+            .filter(|repair| matches!(repair.stage, Stage::Examining))
         {
-            let to_write = want.on_examined(cx, examined, parent);
+            let to_write = repair.on_examined(cx, examined, parent);
             self.write(cx, to_write);
         }
     }
@@ -448,26 +469,26 @@ impl Repairer {
             self.has_failed_write = true;
             let again_at = cx.write_failed(&error) + cx.tuning.timeout;
             for block in blocks {
-                if let Some(want) = self.wants.get_mut(block) {
-                    want.stage = Stage::Resting(again_at);
-                    want.lost_at = None;
+                if let Some(repair) = self.wants.get_mut(block) {
+                    repair.stage = Stage::Paused(again_at);
+                    repair.lost_at = None;
                 }
             }
             return;
         }
         for block in blocks {
-            if let Some(want) = self
+            if let Some(repair) = self
                 .wants
                 .remove(block)
-                .filter(|want| want.cause == Cause::Damage)
+                .filter(|repair| repair.cause == Cause::Damage)
             {
-                self.just_mended.truncate(RECENT_REPAIRS - 1);
-                self.just_mended.push_front((*block, StepId(cx.steps)));
+                self.recent_repairs.truncate(RECENT_REPAIRS - 1);
+                self.recent_repairs.push_front((*block, StepId(cx.steps)));
                 cx.counters.repaired_blocks += 1;
-                cx.event(if want.spliced {
+                cx.event(if repair.spliced {
                     Event::Spliced(block.address)
                 } else {
-                    Event::Mended(block.address)
+                    Event::Repaired(block.address)
                 });
             }
         }
@@ -488,7 +509,7 @@ impl Repairer {
             }..block,
         );
         let mut committed =
-            there.filter(|(name, want)| name.address == address && want.cause.is_own());
+            there.filter(|(name, repair)| name.address == address && repair.cause.is_own());
         committed.next().map(|(name, _)| name.hash)
     }
 
@@ -501,7 +522,7 @@ impl Repairer {
         let urgent = blocks.iter().any(|block| {
             self.wants
                 .get(&block.name())
-                .is_some_and(|want| want.urgent)
+                .is_some_and(|repair| repair.urgent)
         });
         let is_damage = |block: &Block| {
             self.wants
@@ -517,14 +538,14 @@ impl Repairer {
         }
         cx.run(
             if urgent { Lane::Read } else { Lane::Background },
-            "mend",
+            "repair",
             move |store| {
                 let written = if is_repair {
                     store.repair(&blocks, after_failure)
                 } else {
                     store.write(&blocks)
                 };
-                Finished::Mended(blocks.iter().map(Block::name).collect(), written)
+                Finished::Repaired(blocks.iter().map(Block::name).collect(), written)
             },
         );
     }
@@ -534,16 +555,20 @@ impl Repairer {
             unobtainable: self.summary.unobtainable,
             ..Summary::default()
         };
-        for (&block, want) in self.wants.iter().filter(|(_, want)| want.cause.is_own()) {
-            summary.damaged += u64::from(want.cause == Cause::Damage);
-            match (want.lost_at, block.address, &mut summary.loss) {
+        for (&block, repair) in self
+            .wants
+            .iter()
+            .filter(|(_, repair)| repair.cause.is_own())
+        {
+            summary.damaged += u64::from(repair.cause == Cause::Damage);
+            match (repair.lost_at, block.address, &mut summary.loss) {
                 (None, ..) => {}
-                (Some(_), Address::Log(_), _) if !want.is_lost_everywhere() => {
+                (Some(_), Address::Log(_), _) if !repair.is_lost_everywhere() => {
                     _ = summary.awaiting_archive.get_or_insert(block)
                 }
                 (Some(_), Address::Log(_), Some((loss, _))) => loss.more = true,
                 (Some(_), Address::Log(_), loss) => {
-                    *loss = Some((Loss { block, more: false }, want.first_lost))
+                    *loss = Some((Loss { block, more: false }, repair.first_lost))
                 }
                 (Some(since), Address::Table(..), _) => {
                     _ = summary.lost_derived.get_or_insert((block, since))

@@ -33,8 +33,8 @@ pub(super) struct BlockRequests {
 /// The peers that can be asked, and what the failure detector says about them.
 #[derive(Clone, Copy)]
 pub(super) struct RepairPeers {
-    pub in_touch: ReplicaSet,
-    pub lively: ReplicaSet,
+    pub reachable: ReplicaSet,
+    pub punctual: ReplicaSet,
     pub slow: ReplicaSet,
     pub unresponsive: ReplicaSet,
     pub primary: Option<ReplicaId>,
@@ -43,7 +43,7 @@ pub(super) struct RepairPeers {
 struct Outstanding {
     source_peer: ReplicaId,
     urgent: bool,
-    ask: RequestBlocks,
+    request: RequestBlocks,
     sent_at: Instant,
     until: Instant,
 }
@@ -51,30 +51,30 @@ struct Outstanding {
 /// What searches must have in common to share a request.
 #[derive(Clone, Copy, PartialEq)]
 struct Kind {
-    pass: RepairPhase,
+    phase: RepairPhase,
     urgent: bool,
     tried: ReplicaSet,
     ancestors: u16,
     /// Whether unresponsive peers need not be waited for.
-    hurried: bool,
+    skips_unresponsive: bool,
 }
 
 impl Kind {
-    fn of(cx: &Context, want: &BlockRepair) -> Option<Self> {
-        let Stage::ToAsk(pass) = want.stage else {
+    fn of(cx: &Context, repair: &BlockRepair) -> Option<Self> {
+        let Stage::ToAsk(phase) = repair.stage else {
             return None;
         };
-        let ancestors = if pass == RepairPhase::DamagedCopies {
-            want.reach
+        let ancestors = if phase == RepairPhase::DamagedCopies {
+            repair.reach
         } else {
-            want.ancestors
+            repair.ancestors
         };
         Some(Self {
-            pass,
-            urgent: want.urgent,
-            tried: want.tried,
+            phase,
+            urgent: repair.urgent,
+            tried: repair.tried,
             ancestors,
-            hurried: want.is_hurried(cx),
+            skips_unresponsive: repair.may_skip_unresponsive(cx),
         })
     }
 
@@ -99,7 +99,7 @@ impl Kind {
             _ => RequestSize::Large,
         };
         let is_derived = matches!(blocks[0].address, Address::Table(..));
-        let rounds = if self.hurried && is_derived {
+        let rounds = if self.skips_unresponsive && is_derived {
             0
         } else {
             rounds
@@ -115,20 +115,21 @@ impl BlockRequests {
         &mut self,
         cx: &mut Context,
         wants: &mut BTreeMap<BlockRef, BlockRepair>,
-        repair_peers: RepairPeers,
+        sources: RepairPeers,
     ) -> bool {
         let mut passed_over = false;
         let mut waiting: Vec<(Kind, BlockRef, &mut BlockRepair)> = wants
             .iter_mut()
-            .filter_map(|(&block, want)| Some((Kind::of(cx, want)?, block, want)))
+            .filter_map(|(&block, repair)| Some((Kind::of(cx, repair)?, block, repair)))
             .collect();
         for alike in waiting.chunk_by_mut(|a, b| a.0 == b.0) {
             let kind = alike[0].0;
             for group in alike.chunks_mut(kind.limit()) {
-                let Some(source_peer) = self.choose(cx, kind, repair_peers) else {
+                let Some(source_peer) = self.choose(cx, kind, sources) else {
                     break;
                 };
-                let awaited = !(kind.hurried && repair_peers.unresponsive.contains(source_peer));
+                let awaited =
+                    !(kind.skips_unresponsive && sources.unresponsive.contains(source_peer));
                 passed_over |= !awaited;
                 let blocks: Vec<BlockRef> = group.iter().map(|&(_, block, _)| block).collect();
                 if awaited || self.load(source_peer, kind) == 0 {
@@ -137,12 +138,12 @@ impl BlockRequests {
                     } else {
                         cx.tuning.timeout
                     };
-                    self.ask(cx, source_peer, kind, blocks, cx.now + timeout);
+                    self.request(cx, source_peer, kind, blocks, cx.now + timeout);
                 }
-                for (_, _, want) in group.iter_mut() {
-                    want.tried = want.tried.with(source_peer);
+                for (_, _, repair) in group.iter_mut() {
+                    repair.tried = repair.tried.with(source_peer);
                     if awaited {
-                        want.stage = Stage::Asked(kind.pass, self.numbered);
+                        repair.stage = Stage::Asked(kind.phase, self.numbered);
                     }
                 }
             }
@@ -171,14 +172,19 @@ impl BlockRequests {
     pub fn expire(
         &mut self,
         cx: &Context,
-        in_touch: ReplicaSet,
+        reachable: ReplicaSet,
         wants: &mut BTreeMap<BlockRef, BlockRepair>,
         detector: &mut FailureDetector,
     ) {
-        let is_over =
-            |ask: &Outstanding| cx.now >= ask.until || !in_touch.contains(ask.source_peer);
-        while let Some((&number, ask)) = self.outstanding.iter().find(|(_, ask)| is_over(ask)) {
-            detector.on_request_timeout(cx, ask.source_peer, number);
+        let is_over = |request: &Outstanding| {
+            cx.now >= request.until || !reachable.contains(request.source_peer)
+        };
+        while let Some((&number, request)) = self
+            .outstanding
+            .iter()
+            .find(|(_, request)| is_over(request))
+        {
+            detector.on_request_timeout(cx, request.source_peer, number);
             self.close(number, ReplicaSet::NONE, wants);
         }
     }
@@ -189,17 +195,17 @@ impl BlockRequests {
         for Outstanding {
             source_peer,
             urgent,
-            ask,
+            request,
             sent_at,
             ..
         } in self.outstanding.values_mut()
         {
             if *urgent
-                && ask.ancestors <= SMALL_RESPONSE_ANCESTORS
+                && request.ancestors <= SMALL_RESPONSE_ANCESTORS
                 && cx.now - *sent_at >= cx.tuning.gossip_period()
             {
                 *sent_at = cx.now;
-                cx.send(*source_peer, Body::RequestBlocks(ask.clone()));
+                cx.send(*source_peer, Body::RequestBlocks(request.clone()));
             }
         }
     }
@@ -214,35 +220,35 @@ impl BlockRequests {
         for block in self
             .outstanding
             .remove(&number)
-            .map(|it| it.ask.blocks)
+            .map(|it| it.request.blocks)
             .unwrap_or_default()
         {
-            if let Some(want) = wants.get_mut(&block)
-                && let Stage::Asked(pass, asked) = want.stage
+            if let Some(repair) = wants.get_mut(&block)
+                && let Stage::Asked(phase, asked) = repair.stage
                 && asked == number
             {
-                want.stage = Stage::ToAsk(pass);
-                want.denied = want.denied.iter().chain(denied.iter()).collect();
+                repair.stage = Stage::ToAsk(phase);
+                repair.denied = repair.denied.iter().chain(denied.iter()).collect();
             }
         }
     }
 
     /// Picks the peer to ask next: the least busy of the best class that has not been tried.
     /// Responsive and punctual peers come first, and backups come before the primary.
-    fn choose(&self, cx: &Context, kind: Kind, repair_peers: RepairPeers) -> Option<ReplicaId> {
+    fn choose(&self, cx: &Context, kind: Kind, sources: RepairPeers) -> Option<ReplicaId> {
         let RepairPeers {
-            in_touch,
-            lively,
+            reachable,
+            punctual,
             slow,
             unresponsive,
             primary,
-        } = repair_peers;
-        let untried = in_touch.minus(kind.tried);
+        } = sources;
+        let untried = reachable.minus(kind.tried);
         let rank = |peer: ReplicaId| {
             let is_primary = Some(peer) == primary;
             (
                 unresponsive.contains(peer),
-                !lively.contains(peer),
+                !punctual.contains(peer),
                 is_primary && !kind.urgent,
                 slow.contains(peer),
                 is_primary,
@@ -251,7 +257,7 @@ impl BlockRequests {
         let best = untried.iter().map(rank).min()?;
         let is_free = |peer| {
             self.load(peer, kind) < MAX_BLOCK_REQUESTS_PER_PEER
-                || kind.hurried && unresponsive.contains(peer)
+                || kind.skips_unresponsive && unresponsive.contains(peer)
         };
         let last = ReplicaId((self.numbered % cx.quorums.everyone().len() as u64) as u8);
         let free = untried
@@ -264,11 +270,11 @@ impl BlockRequests {
     fn load(&self, source_peer: ReplicaId, kind: Kind) -> usize {
         self.outstanding
             .values()
-            .filter(|ask| (ask.source_peer, ask.urgent) == (source_peer, kind.urgent))
+            .filter(|request| (request.source_peer, request.urgent) == (source_peer, kind.urgent))
             .count()
     }
 
-    fn ask(
+    fn request(
         &mut self,
         cx: &mut Context,
         source_peer: ReplicaId,
@@ -277,21 +283,22 @@ impl BlockRequests {
         until: Instant,
     ) {
         self.numbered += 1;
-        let (number, damaged_copies) = (self.numbered, kind.pass == RepairPhase::DamagedCopies);
-        let ask = RequestBlocks {
+        let number = self.numbered;
+        let damaged_copies = kind.phase == RepairPhase::DamagedCopies;
+        let request = RequestBlocks {
             asker: cx.boot,
             number,
             blocks,
             ancestors: kind.ancestors,
             damaged_copies,
         };
-        cx.send(source_peer, Body::RequestBlocks(ask.clone()));
+        cx.send(source_peer, Body::RequestBlocks(request.clone()));
         self.outstanding.insert(
             number,
             Outstanding {
                 source_peer,
                 urgent: kind.urgent,
-                ask,
+                request,
                 sent_at: cx.now,
                 until,
             },

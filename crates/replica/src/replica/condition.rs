@@ -84,7 +84,8 @@ impl Replica {
     }
 
     fn flow_status(&self) -> FlowStatus {
-        let (cx, sequencer) = (&self.cx, self.sequencer.as_ref());
+        let cx = &self.cx;
+        let sequencer = self.sequencer.as_ref();
         let (window_used, window_limit) = sequencer
             .map(|sequencer| sequencer.window_status(cx))
             .unwrap_or_default();
@@ -177,9 +178,9 @@ impl Replica {
         self.halt = self.reason_to_halt();
         self.fitness
             .observe_disk_full(cx, full || self.is_cluster_full());
-        if self.peers.should_tell(&mut self.cx, self.alarms) {
+        if self.peers.is_gossip_due(&mut self.cx, self.alarms) {
             self.gossip();
-            self.take_stock();
+            self.run_periodic_checks();
         }
     }
 
@@ -190,13 +191,11 @@ impl Replica {
             .gossip(&self.cx)
             .map(|(_, gossip)| gossip.alarms)
             .chain([self.alarms]);
-        let (full, roomy) = (
-            alarms.clone().filter(|it| it.full).count(),
-            alarms.clone().filter(|it| !it.full).count(),
-        );
+        let full = alarms.clone().filter(|it| it.full).count();
+        let with_room = alarms.clone().filter(|it| !it.full).count();
         if self.repairer.summary().loss.is_some() || alarms.clone().any(|it| it.lost) {
             Some(Rejection::DataLoss)
-        } else if full > 0 && roomy < self.cx.quorums.majority() {
+        } else if full > 0 && with_room < self.cx.quorums.majority() {
             Some(Rejection::DisksFull)
         } else if self.log.head().position >= self.cx.tuning.last_position {
             Some(Rejection::LogFull)
@@ -244,13 +243,13 @@ impl Replica {
             timeouts: self.peers.detector.update(&self.cx, self.node.round_trip()),
             archive: self.archiver.gossip(&self.cx),
         };
-        self.peers.tell(&mut self.cx, gossip);
-        let told = self
+        self.peers.send_gossip(&mut self.cx, gossip);
+        let sent_alarms = self
             .peers
             .gossip(&self.cx)
             .map(|(_, gossip)| Duration::from_micros(gossip.latency_micros))
             .max();
-        let latency = own_latency.or(told).unwrap_or_default();
+        let latency = own_latency.or(sent_alarms).unwrap_or_default();
         self.budget.observe(
             &self.cx,
             latency,
@@ -260,28 +259,27 @@ impl Replica {
     }
 
     /// Makes the decisions that are needed only once in each gossip period.
-    fn take_stock(&mut self) {
+    fn run_periodic_checks(&mut self) {
         self.adjust_extra_timeout();
         self.prune();
-        if self.has_open_state_machine()
+        if self.has_working_state_machine()
             && let Some(account_table) = self
                 .recovery_actions
                 .for_lost_account_table(&self.cx, &self.repairer)
         {
             self.applier.write_again(&mut self.cx, account_table);
         }
-        let (cx, checkpoints) = (&self.cx, &self.applier.checkpoints);
+        let cx = &self.cx;
+        let checkpoints = &self.applier.checkpoints;
         self.repairer
-            .retain(|block, _| !matches!(block.address, Address::Table(name, _) if !checkpoints.keeps(name)));
+            .retain(|block, _| !matches!(block.address, Address::Table(name, _) if !checkpoints.is_in_use(name)));
 
-        let (primary, has_open_state_machine) = (
-            cx.quorums.owner(self.node.hard_state().view),
-            self.has_open_state_machine(),
-        );
+        let primary = cx.quorums.owner(self.node.hard_state().view);
+        let has_working_state_machine = self.has_working_state_machine();
         let held = self.log.commit().min(self.log.flushed());
         let situation = Situation {
             primary,
-            has_open_state_machine,
+            has_working_state_machine,
             is_recomputing: self.applier.is_recomputing(),
             held,
         };
@@ -297,7 +295,7 @@ impl Replica {
             });
         // Do not close a state machine that still answers most reads, if there is no room to
         // recompute its tables.
-        let has_room = !self.alarms.full || !has_open_state_machine;
+        let has_room = !self.alarms.full || !has_working_state_machine;
         let can_be_done = |recovery_action: &RecoveryAction| {
             recovery_action.head().blocks <= held.blocks
                 && !self.log.contradicts(recovery_action.head())
@@ -367,7 +365,7 @@ impl Replica {
         self.halt == Some(Rejection::DisksFull)
     }
 
-    fn has_open_state_machine(&self) -> bool {
+    fn has_working_state_machine(&self) -> bool {
         self.fitness
             .has_working_state_machine(&self.cx, self.applier.applied())
     }

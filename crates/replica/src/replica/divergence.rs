@@ -308,10 +308,8 @@ impl Divergence {
     }
 
     fn conclude(&mut self, cx: &mut Context, comparison: Comparison, ours: BlockRef) {
-        let (peer, index) = (
-            &mut self.peers[comparison.peer.index()],
-            ours.address.index(),
-        );
+        let peer = &mut self.peers[comparison.peer.index()];
+        let index = ours.address.index();
         if ours == comparison.theirs {
             peer.differs.take_if(|(lowest, _)| *lowest <= index);
             if let Source::Reply(boot) = comparison.source {
@@ -334,10 +332,8 @@ impl Divergence {
 }
 
 fn reply(cx: &mut Context, comparison: Comparison, ours: Option<BlockRef>) {
-    let (index, hash) = (
-        comparison.theirs.address.index(),
-        ours.map(|ours| ours.hash),
-    );
+    let index = comparison.theirs.address.index();
+    let hash = ours.map(|ours| ours.hash);
     cx.send(
         comparison.peer,
         Body::CommitHash(CommitHash {

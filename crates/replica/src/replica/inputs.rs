@@ -45,7 +45,7 @@ impl Replica {
                     .state_machine()
                     .filter(|_| self.node.is_confirmed());
                 if let Some(retry) = self.frontend.write(cx, token, request, state_machine) {
-                    self.queries.send_on(cx, retry);
+                    self.queries.submit(cx, retry);
                 }
             }
             Call::Read(caller, query) => {
@@ -76,7 +76,9 @@ impl Replica {
         if self.stopped.is_some() && !matches!(done.0, Finished::HashLookedUp(..)) {
             return;
         }
-        let (cx, applier, repairer) = (&mut self.cx, &mut self.applier, &mut self.repairer);
+        let cx = &mut self.cx;
+        let applier = &mut self.applier;
+        let repairer = &mut self.repairer;
         match done.0 {
             Finished::Nothing => {}
             Finished::FreeSpace(free) => self.health.on_measured(cx, free),
@@ -111,19 +113,19 @@ impl Replica {
                 Some(Discovery::Superseded(by)) => self.stop(StopReason::Superseded(by)),
                 _ => {}
             },
-            Finished::Mended(blocks, result) => repairer.on_written(cx, &blocks, result),
+            Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
             Finished::Swept(step) => {
                 let (id, swept): (StepId, Swept) = step.unpack();
                 applier.on_swept(cx, id, &swept, repairer);
                 self.scrubber
                     .on_swept(cx, id, &swept, repairer, &applier.checkpoints);
             }
-            Finished::LookupResult(generation, looked) => {
+            Finished::LookupResult(generation, finished) => {
                 let checkpoints =
                     (generation == applier.generation()).then_some(&applier.checkpoints);
-                let missing = self.queries.on_looked(
+                let missing = self.queries.on_results(
                     cx,
-                    looked.unpack(),
+                    finished.unpack(),
                     checkpoints,
                     repairer,
                     &mut self.frontend,
@@ -192,7 +194,7 @@ impl Replica {
         self.retiring = true;
         if !self.cx.peers().is_empty() {
             self.node.retire();
-            self.carry_out();
+            self.run_protocol_effects();
         }
     }
 
@@ -225,7 +227,7 @@ impl Replica {
                 if message.ack().is_some_and(|ack| self.log.contradicts(ack)) => {}
             Body::Protocol(message) => {
                 self.node.receive(from, message, &self.log_state());
-                self.carry_out();
+                self.run_protocol_effects();
             }
             Body::Gossip(gossip) => {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
@@ -240,18 +242,18 @@ impl Replica {
             Body::BatchSlots {
                 frontend,
                 head,
-                places,
-            } if frontend == cx.boot => self.frontend.on_batch_slots(head, places),
+                slots,
+            } if frontend == cx.boot => self.frontend.on_batch_slots(head, slots),
             Body::Prepare {
                 view,
                 commit,
                 batch,
                 onward,
             } if from == cx.quorums.owner(view) => {
-                if self.node.hear_prepare(view, batch.head(), commit) {
+                if self.node.on_prepare(view, batch.head(), commit) {
                     pass_on(cx, view, &batch, onward);
                     self.puller.offer(cx, batch);
-                    self.carry_out();
+                    self.run_protocol_effects();
                 }
             }
             Body::Expect {
@@ -261,9 +263,9 @@ impl Replica {
                 start,
                 head,
             } if from == cx.quorums.owner(view) => {
-                if cx.peers().contains(relay) && self.node.hear_prepare(view, head, commit) {
+                if cx.peers().contains(relay) && self.node.on_prepare(view, head, commit) {
                     self.puller.expected.add(cx, start, relay);
-                    self.carry_out();
+                    self.run_protocol_effects();
                 }
             }
             Body::Passed { view, batch } if followed == Some(view) => {
@@ -292,10 +294,10 @@ impl Replica {
                 self.puller
                     .on_pulled(cx, from, start, batches, &mut self.log);
             }
-            Body::RequestBlocks(ask) => self.on_ask(from, ask),
-            Body::Blocks(give) if give.asker == cx.boot => {
+            Body::RequestBlocks(request) => self.on_request_blocks(from, request),
+            Body::Blocks(response) if response.asker == cx.boot => {
                 self.repairer
-                    .on_give(cx, from, give, &mut self.peers.detector)
+                    .on_blocks(cx, from, response, &mut self.peers.detector)
             }
             // `accepts` has already handled these.
             Body::Announce(_) | Body::CommitHash(_) => {}
@@ -322,29 +324,29 @@ impl Replica {
             .checkpoints
             .state_machine()
             .filter(|_| self.node.is_confirmed());
-        for look_up_retry in sequencer.admit(&mut self.cx, from, frontend, requests, state_machine)
-        {
-            self.queries.send_on(&self.cx, look_up_retry);
+        for lookup in sequencer.admit(&mut self.cx, from, frontend, requests, state_machine) {
+            self.queries.submit(&self.cx, lookup);
         }
     }
 
-    fn on_ask(&mut self, from: ReplicaId, mut ask: RequestBlocks) {
-        ask.blocks
+    fn on_request_blocks(&mut self, from: ReplicaId, mut request: RequestBlocks) {
+        request
+            .blocks
             .retain(|block| block.address.index() < MAX_BLOCK_INDEX);
         if self
             .peers
             .gossip(&self.cx)
             .any(|(peer, gossip)| peer == from && gossip.alarms.lacks_entries())
         {
-            self.repairer.look_into(&ask.blocks);
-            for &block in &ask.blocks {
+            self.repairer.check_own_copies(&request.blocks);
+            for &block in &request.blocks {
                 if matches!(block.address, Address::Log(index) if index >= self.log.commit().blocks)
                 {
                     self.repairer
-                        .search_for_peer(&mut self.cx, from, ask.asker, block);
+                        .search_for_peer(&mut self.cx, from, request.asker, block);
                 }
             }
         }
-        self.block_server.on_ask(from, ask);
+        self.block_server.on_request_blocks(from, request);
     }
 }

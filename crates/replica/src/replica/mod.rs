@@ -62,7 +62,7 @@ pub struct Replica {
     /// The ID window as of the last poll, so that changes can be reported.
     reported_id_window: Option<WindowState>,
     divergence: Divergence,
-    /// Scrubs and state hashes that were requested during [standby](standby), each with its
+    /// Scrubs and state hashes that were requested during [`standby`], each with its
     /// deadline.
     deferred: VecDeque<(Instant, CallToken, Call)>,
     stopped: Option<StopReason>,
@@ -205,12 +205,10 @@ impl Replica {
     ) -> Self {
         let state = *superblock_writer.state();
         let log = Log::open(&mut cx, &state, debris_end);
-        let (mut repairer, mut scrubber) = (
-            Repairer::default(),
-            Scrubber::new(&cx, state.hints.scrubbed),
-        );
+        let mut repairer = Repairer::default();
+        let mut scrubber = Scrubber::new(&cx, state.hints.scrubbed);
         if let Some(loss) = state.critical.loss {
-            repairer.remember(&mut cx, loss);
+            repairer.resume_lost_search(&mut cx, loss);
             if loss.more {
                 scrubber.request(None);
             }
@@ -278,15 +276,24 @@ impl Replica {
         self.cx.wake
     }
 
+    /// Polls every module once. The order lets most work reach the disk and the network in the poll
+    /// that caused it:
+    ///
+    /// 1. The archive and repairs, whose results the later steps may be waiting for.
+    /// 2. Alarms and gossip.
+    /// 3. The log takes new batches, and the protocol then acks and commits them.
+    /// 4. Clients' calls are forwarded, sealed, applied and answered.
+    /// 5. Background work.
+    /// 6. Disk writes come last, so that they include all of the above.
     fn poll_parts(&mut self) {
         self.poll_archive();
-        self.poll_mending();
+        self.poll_repair();
         // Gossip goes before any ack, so that a primary learns of a lost entry no later than it
         // learns that it may commit.
         self.poll_condition();
         self.poll_log();
-        self.steer();
-        self.poll_service();
+        self.poll_protocol();
+        self.poll_requests();
         self.poll_background();
         self.poll_disk();
     }
@@ -331,7 +338,7 @@ impl Replica {
         self.archiver.poll(&mut self.cx, around);
     }
 
-    fn poll_mending(&mut self) {
+    fn poll_repair(&mut self) {
         let cx = &mut self.cx;
         let primary = self.node.active_view().map(|view| cx.quorums.owner(view));
         let buckets = self
@@ -349,10 +356,10 @@ impl Replica {
     /// On a backup, gets the primary's log: by accepting and pulling batches, or by starting a
     /// state transfer.
     fn poll_log(&mut self) {
-        let RoleInfo::Backup { view, goal, .. } = self.node.role_info() else {
+        let RoleInfo::Backup { view, target, .. } = self.node.role_info() else {
             return;
         };
-        self.log.hear_head(&mut self.cx, goal);
+        self.log.on_primary_head(&mut self.cx, target);
         // A replica with a full disk takes only the few blocks that it needs to join the view, so
         // that reads can continue.
         let joining = (1..=self.cx.tuning.window_blocks).contains(&self.log.short_of_start());
@@ -378,7 +385,7 @@ impl Replica {
             Some(_) => {}
             None => self
                 .puller
-                .poll(&mut self.cx, &mut self.log, &self.peers, view, goal),
+                .poll(&mut self.cx, &mut self.log, &self.peers, view, target),
         }
     }
 
@@ -395,12 +402,12 @@ impl Replica {
     }
 
     /// Polls the protocol, and repeats that until it has seen the results of its own effects.
-    fn steer(&mut self) {
+    fn poll_protocol(&mut self) {
         if self.fetch.as_ref().is_some_and(|fetch| {
             fetch.is_hung(
                 &self.cx,
                 &self.peers.detector,
-                self.node.patience() * FETCH_STALL_STEPS,
+                self.node.step_timeout() * FETCH_STALL_STEPS,
             )
         }) {
             self.node.give_up(Reason::FetchTimeout);
@@ -409,7 +416,7 @@ impl Replica {
         loop {
             self.poll_fetch();
             let deadline = self.node.poll(&self.log_state());
-            if !self.carry_out() {
+            if !self.run_protocol_effects() {
                 self.cx.wake = self.cx.wake.min(deadline);
                 return;
             }
@@ -449,10 +456,8 @@ impl Replica {
     }
 
     fn log_state(&self) -> LogState {
-        let (recorded, booted) = (
-            self.superblock_writer.state(),
-            self.superblock_writer.has_booted(),
-        );
+        let recorded = self.superblock_writer.state();
+        let booted = self.superblock_writer.has_booted();
         LogState {
             durable: self.superblock_writer.durable(),
             quiet: booted
@@ -480,8 +485,9 @@ impl Replica {
 
     /// Carries out the protocol's effects. Returns whether that changed anything that the protocol
     /// reads.
-    fn carry_out(&mut self) -> bool {
-        let (mut changed, mut to_self) = (false, Vec::new());
+    fn run_protocol_effects(&mut self) -> bool {
+        let mut changed = false;
+        let mut to_self = Vec::new();
         for effect in self.node.take_effects() {
             let cx = &mut self.cx;
             changed |= matches!(
@@ -499,8 +505,8 @@ impl Replica {
                     view,
                     start,
                     installed,
-                } => self.begin_copy(view, start, installed),
-                vsr::Effect::Commit(head) => self.log.hear_commit(cx, head),
+                } => self.begin_install(view, start, installed),
+                vsr::Effect::Commit(head) => self.log.on_commit(cx, head),
                 vsr::Effect::Leading {
                     view,
                     start,
@@ -538,13 +544,14 @@ impl Replica {
 
     /// Starts installing a view (rule 9). A backup copies the view's log from its peers, and the
     /// primary from what it fetched as a candidate.
-    fn begin_copy(&mut self, view: View, start: Head, installed: bool) {
-        let (primary, cx) = (self.cx.quorums.owner(view), &mut self.cx);
+    fn begin_install(&mut self, view: View, start: Head, installed: bool) {
+        let primary = self.cx.quorums.owner(view);
+        let cx = &mut self.cx;
         self.applier.drop_uncommitted(self.log.commit());
         if let Some(fetch) = self.fetch.as_ref().filter(|_| primary == cx.me) {
-            self.log.distrust(cx, fetch.borrowed());
+            self.log.mark_hole(cx, fetch.borrowed());
         }
-        self.log.begin_copy(cx, view, start, installed);
+        self.log.begin_install(cx, view, start, installed);
         self.repairer.forget_unobtainable();
         self.puller = LogPuller::default();
         cx.counters.views += 1;
@@ -554,24 +561,24 @@ impl Replica {
                 .take()
                 .map(Fetch::into_batches)
                 .unwrap_or_default();
-            fetched
-                .iter()
-                .for_each(|batch| _ = self.log.accept(cx, batch));
+            for batch in &fetched {
+                self.log.accept(cx, batch);
+            }
         } else {
             cx.event(Event::Following { view, primary });
         }
     }
 
-    fn poll_service(&mut self) {
+    fn poll_requests(&mut self) {
         let cause = self.unavailability();
         self.frontend.expire(&mut self.cx, self.halt, cause, false);
         if let Some(view) = self.node.active_view() {
             self.frontend.forward(&mut self.cx, view, self.halt);
         }
         self.deliver_loopback();
-        self.lead();
+        self.seal_batches();
         let durable = self.superblock_writer.durable().head;
-        let need = if self.sequencer.is_some() || self.frontend.expects_verdicts() {
+        let need = if self.sequencer.is_some() || self.frontend.expects_results() {
             Need::Answers
         } else {
             Need::ToKeepUp { durable }
@@ -588,7 +595,7 @@ impl Replica {
             self.applier.generation(),
         );
         while let Some(read) = self.frontend.next_ready_read(&self.node, applied) {
-            self.queries.send_on(&self.cx, read);
+            self.queries.submit(&self.cx, read);
         }
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
             let capacity = Capacity {
@@ -628,7 +635,7 @@ impl Replica {
     }
 
     /// On the primary, seals queued writes into batches and sends them to the backups.
-    fn lead(&mut self) {
+    fn seal_batches(&mut self) {
         let has_archive_loss = self.sequencer.is_some() && self.archive_loss_halts();
         let (cx, Some(sequencer)) = (&mut self.cx, &mut self.sequencer) else {
             return;
@@ -636,10 +643,10 @@ impl Replica {
         let control = self
             .archiver
             .control(cx, &self.peers, &self.applier.checkpoints);
-        if let Some(refusal) = self.halt {
-            sequencer.refuse(cx, refusal);
+        if let Some(rejection) = self.halt {
+            sequencer.refuse(cx, rejection);
             // Full disks can be pruned only after an `Archived` entry, so that still gets logged.
-            let can_log = refusal == Rejection::DisksFull && !self.health.must_not_grow(cx);
+            let can_log = rejection == Rejection::DisksFull && !self.health.must_not_grow(cx);
             if !can_log || control.is_none() {
                 return;
             }
@@ -673,7 +680,8 @@ impl Replica {
         if let Some(round_trip) = self.node.round_trip() {
             sequencer.on_round_trip(cx, round_trip);
         }
-        let (window, commit) = (cx.tuning.window_blocks, self.log.commit());
+        let window = cx.tuning.window_blocks;
+        let commit = self.log.commit();
         while self.log.head().blocks - applied.blocks < window
             && self.log.unwritten_blocks() < cx.tuning.max_lag_blocks()
             && let Some(batch) = sequencer.seal(
@@ -693,17 +701,17 @@ impl Replica {
         {
             // Send to the backups before writing locally, since their flushes start a network hop
             // later.
-            let audience = Audience {
+            let backups_with = Audience {
                 all: self
                     .node
-                    .audience(batch.start().saturating_sub(cx.tuning.max_lag_blocks())),
-                abreast: self.node.audience(commit.blocks),
+                    .backups_with(batch.start().saturating_sub(cx.tuning.max_lag_blocks())),
+                caught_up: self.node.backups_with(commit.blocks),
             };
             if self.node.backups_count() {
                 sequencer.tell_frontends(cx);
             }
             self.relay_picker
-                .send(cx, &self.peers, audience, (view, commit), &batch);
+                .send(cx, &self.peers, backups_with, (view, commit), &batch);
             assert!(
                 self.log.accept(cx, &batch),
                 "a primary's own batch follows its log"
@@ -713,12 +721,13 @@ impl Replica {
     }
 
     fn poll_background(&mut self) {
-        let (cx, applier) = (&mut self.cx, &mut self.applier);
+        let cx = &mut self.cx;
+        let applier = &mut self.applier;
         // A state transfer writes history over the old log, so it waits until the superblock
         // records the skip to the checkpoint.
-        let has_leapt = applier.checkpoints.gap.is_some()
+        let is_skip_unrecorded = applier.checkpoints.gap.is_some()
             && self.superblock_writer.state().critical.truncations != self.log.truncations();
-        if !self.health.must_not_grow(cx) && !has_leapt {
+        if !self.health.must_not_grow(cx) && !is_skip_unrecorded {
             applier.poll_growth(cx, &self.repairer, &mut self.budget);
         }
         let removable = removable(&applier.checkpoints, self.archiver.verified_epochs());

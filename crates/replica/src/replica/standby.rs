@@ -71,7 +71,7 @@ impl Replica {
             return Some(call);
         }
         self.deferred
-            .push_back((self.cx.now + self.cx.tuning.patience, token, call));
+            .push_back((self.cx.now + self.cx.tuning.call_timeout, token, call));
         None
     }
 

@@ -81,21 +81,19 @@ impl Replica {
             ));
         }
         if self.halt.is_none() && self.archive_loss_halts() {
-            let tellers = self.alarmed(|alarms| alarms.archive_lost);
+            let reporters = self.alarmed(|alarms| alarms.archive_lost);
             return Some(format!(
-                "replicas {tellers:?} have found archived entries to be lost; their status says which"
+                "replicas {reporters:?} have found archived entries to be lost; their status says which"
             ));
         }
         Some(if self.halt? == Rejection::DataLoss {
-            let tellers = self.alarmed(|alarms| alarms.lost);
+            let reporters = self.alarmed(|alarms| alarms.lost);
             format!(
-                "replicas {tellers:?} can get no intact copy of a committed entry; their status says which"
+                "replicas {reporters:?} can get no intact copy of a committed entry; their status says which"
             )
         } else {
-            let (full, needed) = (
-                self.alarmed(|alarms| alarms.full),
-                self.cx.quorums.majority(),
-            );
+            let full = self.alarmed(|alarms| alarms.full);
+            let needed = self.cx.quorums.majority();
             format!(
                 "the disks of replicas {full:?} are full; they resume when {needed} replicas have room"
             )
@@ -119,13 +117,11 @@ impl Replica {
                  are mounted, erase none of them, and start the others"
             ));
         }
-        let (in_touch, needed) = (
-            self.peers.detector.reachable(cx).with(cx.me),
-            cx.quorums.majority(),
-        );
-        Some(if in_touch.len() < needed {
+        let reachable = self.peers.detector.reachable(cx).with(cx.me);
+        let needed = cx.quorums.majority();
+        Some(if reachable.len() < needed {
             format!(
-                "only replicas {in_touch:?} are in touch, and it takes {needed}; start or reconnect the others"
+                "only replicas {reachable:?} are in touch, and it takes {needed}; start or reconnect the others"
             )
         } else if let Some((block, position)) = self.repairer.summary().unobtainable {
             let what = self.describe(block, position);
@@ -133,13 +129,13 @@ impl Replica {
                 "{what} may have been acknowledged, and no replica in reach has an intact copy; {BRING_BACK}"
             )
         } else {
-            let advice = if in_touch != cx.quorums.everyone() {
+            let advice = if reachable != cx.quorums.everyone() {
                 "start the others"
             } else {
                 "give the empty ones their own disks back"
             };
             format!(
-                "replicas {in_touch:?} have not been able to form a view; it takes {needed} whose disks are not \
+                "replicas {reachable:?} have not been able to form a view; it takes {needed} whose disks are not \
                  empty, and hold between them all that may have been acknowledged; {advice}"
             )
         })

@@ -20,13 +20,11 @@ fn open(disk: &Arc<MemoryDisk>, config: &Config, seed: u64) -> Replica {
 fn run_for_a_second(replica: &mut Replica) {
     for _ in 0..1000 {
         let instant: Instant = replica.cx.now + Duration::from_millis(1);
-        let (now, mut effects) = (
-            Now {
-                instant,
-                wall: Timestamp(instant.0),
-            },
-            Vec::new(),
-        );
+        let now = Now {
+            instant,
+            wall: Timestamp(instant.0),
+        };
+        let mut effects = Vec::new();
         replica.poll(now, &mut effects);
         for effect in effects {
             match effect {
@@ -43,7 +41,8 @@ fn run_for_a_second(replica: &mut Replica) {
 
 /// Logs one entry as a primary would, and lets it commit.
 fn log(replica: &mut Replica, payload: &[u8]) {
-    let (head, view) = (replica.log.head(), replica.status().view);
+    let head = replica.log.head();
+    let view = replica.status().view;
     let mut writer = BatchWriter::new(replica.cx.store.ledger(), head, view, head.time, 1);
     writer.push(&[payload]);
     assert!(replica.log.accept(&mut replica.cx, &writer.finish()));
@@ -54,8 +53,10 @@ fn log(replica: &mut Replica, payload: &[u8]) {
 fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
     // Each begins with its mark. After 2, for an entry that the cluster wrote itself, comes the
     // operation.
-    let (new_mark, new_operation, new_control, new_limit) =
-        ([3, 0], [2, 7], [2, 6, 1], [2, 6, 0, 99, 0, 0]);
+    let new_mark = [3, 0];
+    let new_operation = [2, 7];
+    let new_control = [2, 6, 1];
+    let new_limit = [2, 6, 0, 99, 0, 0];
     for unknown in [&new_mark[..], &new_operation, &new_control, &new_limit] {
         let cluster = Cluster {
             name: "test".into(),

@@ -81,10 +81,12 @@ impl Unreadable {
         if self.retry_at.take_if(|&mut at| cx.due(at)).is_none() {
             return;
         }
-        let (disk, cluster, me) = (self.disk.clone(), self.config.cluster.clone(), cx.me);
-        let is_out_of_patience = self.bad_for >= UNREADABLE_TIMEOUT;
+        let disk = self.disk.clone();
+        let cluster = self.config.cluster.clone();
+        let me = cx.me;
+        let has_timed_out = self.bad_for >= UNREADABLE_TIMEOUT;
         cx.run(Lane::Superblock, "recover", move |_| {
-            let is_final = is_out_of_patience && superblock::probe(&*disk).is_ok();
+            let is_final = has_timed_out && superblock::probe(&*disk).is_ok();
             Finished::Recovered(Payload::new(Attempt {
                 found: recover(&disk, &cluster, me),
                 is_final,
@@ -115,14 +117,14 @@ impl Unreadable {
     /// Whether a replica that started with this hard state would still count, or its peers could
     /// form a view without it. The state is soon written to the superblock, and stays even if the
     /// disk later becomes readable.
-    fn can_afford(&self, cx: &Context, hard_state: HardState) -> bool {
-        let in_touch = self
+    fn is_safe_to_start(&self, cx: &Context, hard_state: HardState) -> bool {
+        let reachable = self
             .peers
             .iter()
             .flatten()
             .filter(|peer| is_recent(cx, peer.heard_at));
         let is_covered = |ceiling| {
-            in_touch
+            reachable
                 .clone()
                 .any(|peer| peer.rank >= (hard_state.log_view, ceiling))
         };
@@ -130,7 +132,7 @@ impl Unreadable {
             || hard_state.ceiling.is_some_and(is_covered)
             || cx
                 .quorums
-                .trust(in_touch.map(|peer| peer.trust_level), true)
+                .trust(reachable.map(|peer| peer.trust_level), true)
     }
 
     /// Returns the state to start with, or `None` if the disk must be read again.
@@ -142,7 +144,7 @@ impl Unreadable {
         let cause = match attempt.found {
             Ok(found) => {
                 let may_give_up =
-                    attempt.is_final && self.can_afford(cx, found.state.critical.hard_state);
+                    attempt.is_final && self.is_safe_to_start(cx, found.state.critical.hard_state);
                 let Some(cause) = found.obstacle.clone().filter(|_| !may_give_up) else {
                     return Ok(Some(found));
                 };
@@ -175,7 +177,8 @@ impl Replica {
         match unreadable.conclude(&mut self.cx, attempt) {
             Ok(None) => {}
             Ok(Some(found)) => {
-                let (config, disk) = (unreadable.config.clone(), unreadable.disk.clone());
+                let config = unreadable.config.clone();
+                let disk = unreadable.disk.clone();
                 let mut started = Self::boot(
                     config,
                     disk,

@@ -24,7 +24,7 @@ impl BatchSlots {
 
     /// Records a batch. It replaces any announced batches that are not before it, since those were
     /// from an earlier view.
-    pub fn add(&mut self, head: Head, places: SlotList) {
+    pub fn add(&mut self, head: Head, slots: SlotList) {
         while self
             .0
             .pop_back_if(|(last, _)| last.blocks >= head.blocks)
@@ -33,19 +33,19 @@ impl BatchSlots {
         if self.0.len() == MAX_TRACKED_BATCHES {
             self.0.pop_front();
         }
-        self.0.push_back((head, places));
+        self.0.push_back((head, slots));
     }
 
     /// The answers that an applied batch gives. A request that was a retry is left for the primary
     /// to look up.
-    pub fn conclude(&mut self, head: Head, verdicts: &[RequestResult]) -> Vec<(CallId, Receipt)> {
+    pub fn conclude(&mut self, head: Head, results: &[RequestResult]) -> Vec<(CallId, Receipt)> {
         let mut answers = Vec::new();
-        while let Some((placed, places)) = self
+        while let Some((placed, slots)) = self
             .0
             .pop_front_if(|(placed, _)| placed.blocks <= head.blocks)
         {
-            for (nth, call) in places.into_iter().filter(|_| placed == head) {
-                if let Some(RequestResult::Ran(receipt)) = verdicts.get(nth as usize) {
+            for (nth, call) in slots.into_iter().filter(|_| placed == head) {
+                if let Some(RequestResult::Ran(receipt)) = results.get(nth as usize) {
                     answers.push((call, receipt.clone()));
                 }
             }

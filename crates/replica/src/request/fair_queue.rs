@@ -484,7 +484,7 @@ mod tests {
     }
 
     #[test]
-    fn a_payment_waits_for_at_most_one_file_even_when_many_banks_flood_in_step() {
+    fn a_payment_waits_for_at_most_one_large_request_even_when_many_banks_flood_in_step() {
         let mut queue = Queue::default();
         for bank in 1..=48 {
             (0..3).for_each(|_| push(&mut queue, bank, 10_000));
@@ -502,7 +502,7 @@ mod tests {
     }
 
     #[test]
-    fn a_banks_payment_overtakes_its_own_files() {
+    fn a_banks_payment_overtakes_its_own_large_requests() {
         let mut queue = Queue::default();
         (0..10).for_each(|_| push(&mut queue, 1, 10_000));
         pop(&mut queue);

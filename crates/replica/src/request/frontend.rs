@@ -147,20 +147,20 @@ impl Frontend {
     }
 
     /// Records where the primary has put some of this frontend's writes.
-    pub fn on_batch_slots(&mut self, head: Head, places: SlotList) {
-        self.batch_slots.add(head, places);
+    pub fn on_batch_slots(&mut self, head: Head, slots: SlotList) {
+        self.batch_slots.add(head, slots);
     }
 
     /// Whether it needs the results of the batches that are applied here, to answer writes before
     /// the primary does.
-    pub fn expects_verdicts(&self) -> bool {
+    pub fn expects_results(&self) -> bool {
         !self.batch_slots.is_empty()
     }
 
     /// Answers the writes whose places in these batches are known.
     pub fn on_applied(&mut self, cx: &mut Context, applied: &[Applied]) {
-        for (head, verdicts) in applied {
-            for (call, receipt) in self.batch_slots.conclude(*head, verdicts) {
+        for (head, results) in applied {
+            for (call, receipt) in self.batch_slots.conclude(*head, results) {
                 cx.counters.early_answers += 1;
                 self.answer(cx, call, Ok(Reply::Written(receipt)));
             }
@@ -179,9 +179,9 @@ impl Frontend {
         cause: Unavailability,
         has_stopped: bool,
     ) {
-        let is_hopeless = has_stopped || cause == Unavailability::CutOff;
+        let reject_all = has_stopped || cause == Unavailability::CutOff;
         while let Some(Some(open)) = self.calls.front()
-            && (is_hopeless || cx.due(open.deadline))
+            && (reject_all || cx.due(open.deadline))
         {
             let reason =
                 halt.filter(|&reason| open.write.is_some() || reason == Rejection::DataLoss);
@@ -237,7 +237,7 @@ impl Frontend {
         while let Some(point) = self
             .ungranted
             .front()
-            .and_then(|&(read, ..)| node.read_point(read))
+            .and_then(|&(read, ..)| node.read_index(read))
         {
             self.unapplied.extend(
                 self.ungranted
@@ -267,7 +267,7 @@ impl Frontend {
         });
         self.calls.push_back(Some(Open {
             token,
-            deadline: cx.now + cx.tuning.patience,
+            deadline: cx.now + cx.tuning.call_timeout,
             write,
             is_cancelled: false,
         }));

@@ -43,15 +43,12 @@ impl InflightDedup {
         origin: Origin,
         request: &Request,
     ) -> impl Iterator<Item = Origin> + use<> {
-        let echoes = self
-            .of(request)
-            .is_some()
-            .then(|| self.0.remove(&request.id()))
-            .flatten();
-        echoes
-            .into_iter()
-            .flat_map(|(_, origins)| origins)
-            .chain([origin])
+        let mut duplicates = Vec::new();
+        if let Some(origins) = self.of(request) {
+            duplicates = std::mem::take(origins);
+            self.0.remove(&request.id());
+        }
+        duplicates.into_iter().chain([origin])
     }
 
     fn of(&mut self, request: &Request) -> Option<&mut Vec<Origin>> {

@@ -17,20 +17,11 @@ use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
 use super::fair_queue::{FairQueue, Size, Tenant};
 use super::{Answers, Frontend, Lookup};
 use crate::apply::CheckpointSet;
+use crate::config::{MAX_OLD_READ_JOBS, MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, SCAN_JOB_ITEMS};
 use crate::context::Context;
 use crate::job::{Finished, Generation, Payload};
 use crate::repair::{Repairer, StepId};
 use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
-
-/// The most items in a point read. A job takes reads from its queue until it has this many.
-const POINT_ITEMS: usize = 64;
-/// A scan job takes scans from its queue until it has this many items. With one statement in each
-/// job, a backlog would be served no faster than the replica can start jobs.
-const SCAN_JOB_ITEMS: usize = 512;
-/// How many jobs of point reads may run at once.
-const POINT_JOBS: usize = 6;
-/// How many old reads may run at once. Each has a job to itself, and mostly waits for the network.
-const OLD_JOBS: usize = 8;
 
 /// The rejection for a read of pruned history that the archive cannot serve. A retry that gets it
 /// has not run again.
@@ -110,7 +101,7 @@ impl Lookup {
     /// depends on the one before.
     fn kind(&self) -> Kind {
         let is_statement = matches!(self, Self::Query(_, _, Query::Statement { .. }));
-        if is_statement || self.items() > POINT_ITEMS {
+        if is_statement || self.items() > MAX_POINT_READ_ITEMS {
             Kind::Scan
         } else {
             Kind::Point
@@ -143,13 +134,13 @@ impl Lookup {
             (Self::Query(call, ..), Ok(Finding::Answer(answer))) => {
                 frontend.answer(cx, call, Ok(Reply::Read(answer)))
             }
-            (Self::OverLimit(origin, _, refusal), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
-                answers.add(origin, Err(refusal))
+            (Self::OverLimit(origin, _, rejection), Ok(Finding::Retry(RetryLookup::NeverRan))) => {
+                answers.add(origin, Err(rejection))
             }
             (Self::OverLimit(origin, request, _), finding) => {
                 Self::Retry(origin, request).conclude(cx, finding, frontend, answers)
             }
-            (Self::Query(call, ..), Err(refusal)) => frontend.answer(cx, call, Err(refusal)),
+            (Self::Query(call, ..), Err(rejection)) => frontend.answer(cx, call, Err(rejection)),
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::Same(receipt)))) => {
                 answers.add(origin, Ok(receipt))
             }
@@ -162,26 +153,26 @@ impl Lookup {
                 origin,
                 Err(Rejection::Unavailable(Unavailability::Reloading)),
             ),
-            (Self::Retry(origin, _), Err(refusal)) => answers.add(origin, Err(refusal)),
-            _ => unreachable!("an errand finds its own kind of thing"),
+            (Self::Retry(origin, _), Err(rejection)) => answers.add(origin, Err(rejection)),
+            _ => unreachable!("a look-up returns its own kind of result"),
         }
     }
 
-    fn refuse(self, cx: &mut Context, refusal: Rejection, frontend: &mut Frontend) {
+    fn refuse(self, cx: &mut Context, rejection: Rejection, frontend: &mut Frontend) {
         let mut answers = Answers::default();
-        self.conclude(cx, Err(refusal), frontend, &mut answers);
+        self.conclude(cx, Err(rejection), frontend, &mut answers);
         answers.send(cx);
     }
 }
 
 impl QueryScheduler {
     /// Queues a look-up.
-    pub fn send_on(&mut self, cx: &Context, lookup: Lookup) {
+    pub fn submit(&mut self, cx: &Context, lookup: Lookup) {
         self.enqueue(
             cx.now,
             Waiting {
                 lookup,
-                until: cx.now + cx.tuning.patience,
+                until: cx.now + cx.tuning.call_timeout,
                 is_old: false,
             },
         );
@@ -249,8 +240,8 @@ impl QueryScheduler {
         for (kind, jobs, job_items, too_late) in [
             (
                 Kind::Point,
-                POINT_JOBS,
-                POINT_ITEMS,
+                MAX_POINT_READ_JOBS,
+                MAX_POINT_READ_ITEMS,
                 Rejection::Overloaded(Overload::PointReads),
             ),
             (
@@ -259,14 +250,14 @@ impl QueryScheduler {
                 SCAN_JOB_ITEMS,
                 Rejection::Overloaded(Overload::Scans),
             ),
-            (Kind::Old, OLD_JOBS, 1, NO_ARCHIVE),
+            (Kind::Old, MAX_OLD_READ_JOBS, 1, NO_ARCHIVE),
         ] {
             let queue = self.queue(kind);
             for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
                 waiting.lookup.refuse(cx, too_late, frontend);
             }
-            while let Some((size, mut errands)) = queue.next_job(now, jobs, job_items) {
-                let cancelled: Vec<_> = errands
+            while let Some((size, mut lookups)) = queue.next_job(now, jobs, job_items) {
+                let cancelled: Vec<_> = lookups
                     .extract_if(.., |it| it.lookup.is_cancelled(frontend))
                     .collect();
                 for waiting in cancelled {
@@ -276,7 +267,7 @@ impl QueryScheduler {
                         frontend,
                     );
                 }
-                if errands.is_empty() {
+                if lookups.is_empty() {
                     continue;
                 }
                 *queue.jobs(size) += 1;
@@ -295,7 +286,7 @@ impl QueryScheduler {
                         let result = waiting.lookup.run(&state_machine);
                         (waiting, result)
                     };
-                    let results = errands.into_iter().map(run).collect();
+                    let results = lookups.into_iter().map(run).collect();
                     Finished::LookupResult(
                         generation,
                         Payload::new(LookupResult {
@@ -314,18 +305,18 @@ impl QueryScheduler {
     /// Answers the look-ups of a finished job. `checkpoints` is `None` if the state machine has
     /// been restarted since the job began. Returns the pruned blocks that the archive said it does
     /// not have.
-    pub fn on_looked(
+    pub fn on_results(
         &mut self,
         cx: &mut Context,
-        looked: LookupResult,
+        finished: LookupResult,
         checkpoints: Option<&CheckpointSet>,
         repairer: &mut Repairer,
         frontend: &mut Frontend,
     ) -> Vec<BlockRef> {
-        *self.queue(looked.kind).jobs(looked.size) -= 1;
+        *self.queue(finished.kind).jobs(finished.size) -= 1;
         let mut missing = Vec::new();
         let mut answers = Answers::default();
-        for (waiting, result) in looked.results {
+        for (waiting, result) in finished.results {
             match (result, checkpoints) {
                 (_, None) => waiting.lookup.conclude(
                     cx,
@@ -366,7 +357,7 @@ impl QueryScheduler {
                 }
                 (Err(damage), Some(checkpoints)) => {
                     // A slow job may have read the block before it was repaired.
-                    if !repairer.has_mended_since(damage.block, looked.began) {
+                    if !repairer.has_repaired_since(damage.block, finished.began) {
                         checkpoints.report(cx, repairer, damage);
                     }
                     self.blocked.push((damage.block, waiting));
@@ -430,7 +421,7 @@ impl Queue {
             .items()
             .div_ceil(limit - running)
             .clamp(1, job_items);
-        let mut errands = Vec::new();
+        let mut lookups = Vec::new();
         let mut items = 0;
         while items < wanted
             && let Some(waiting) = self
@@ -438,8 +429,8 @@ impl Queue {
                 .pop_if(now, |next| Size::of(next.lookup.items()) == size)
         {
             items += waiting.lookup.items();
-            errands.push(waiting);
+            lookups.push(waiting);
         }
-        Some((size, errands))
+        Some((size, lookups))
     }
 }

@@ -26,7 +26,7 @@ pub(super) struct RateLimits(BTreeMap<BankId, BankRates>);
 
 /// Why a request may not be logged now.
 pub(super) struct OverLimit {
-    pub refusal: Rejection,
+    pub rejection: Rejection,
     /// Whether it may be a retry of a request that has run. A retry adds nothing to the log and
     /// must get its original answer whatever the limits are, so it has to be looked up before it is
     /// rejected.
@@ -72,7 +72,7 @@ impl RateLimits {
         let transfers = request.count() as u64;
         let is_new_client = !rates.clients.contains(id.client) && !state_machine.knows_client(id);
 
-        let refusal = if is_new_client && !rates.new_clients.allows(client_rate, 1) {
+        let rejection = if is_new_client && !rates.new_clients.allows(client_rate, 1) {
             Rejection::NewClientLimit
         } else if !rates.transfers.allows(transfer_rate, transfers) {
             Rejection::TransferRateLimit
@@ -83,7 +83,7 @@ impl RateLimits {
             return Ok(());
         };
         Err(OverLimit {
-            refusal,
+            rejection,
             may_have_run: !state_machine.has_never_run(id),
         })
     }

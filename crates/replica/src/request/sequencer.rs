@@ -23,19 +23,11 @@ use super::window::{Limits, ReplicationWindow};
 use super::{Answers, ByFrontend, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
 use crate::cluster::clock::Time;
+use crate::config::{EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::{Body, CallId};
 use crate::{Event, Lane, Overload, QueueStatus, Rejection, Unavailability};
-
-/// A batch of this many transfers wastes little on padding, so it does not wait to grow.
-const FULL_TRANSFERS: usize = 2_000;
-/// A batch takes up to this many transfers, unless its first request has more. The stages of a
-/// commit work on whole batches, so larger ones would overlap less.
-const BATCH_TRANSFERS: usize = 4_000;
-/// The shortest time between two batches of expiries, so that holds that expire close together
-/// share one.
-const EXPIRY_GAP: Duration = Duration::from_millis(50);
 
 /// The writes at the primary of one view.
 pub(crate) struct Sequencer {
@@ -45,7 +37,7 @@ pub(crate) struct Sequencer {
     window: ReplicationWindow,
     /// Whether a request has found the window full since room was last freed.
     is_saturated: bool,
-    echoes: InflightDedup,
+    duplicates: InflightDedup,
     rate_limits: RateLimits,
     timer: BatchTimer,
     expiries: Expiries,
@@ -117,7 +109,7 @@ impl Sequencer {
             inflight: VecDeque::new(),
             window: ReplicationWindow::default(),
             is_saturated: false,
-            echoes: InflightDedup::default(),
+            duplicates: InflightDedup::default(),
             rate_limits: RateLimits::default(),
             timer: BatchTimer::default(),
             expiries: Expiries::NotBefore(Instant(0)),
@@ -170,7 +162,7 @@ impl Sequencer {
         state_machine: Option<&StateMachine>,
     ) -> Vec<Lookup> {
         let mut answers = Answers::default();
-        let mut recalls = Vec::new();
+        let mut lookups = Vec::new();
         for (call, request) in requests {
             let origin = Origin {
                 replica,
@@ -183,15 +175,15 @@ impl Sequencer {
             if request.count() > 1
                 && state_machine.is_some_and(|state_machine| state_machine.has_run(request.id()))
             {
-                recalls.push(Lookup::Retry(origin, request));
+                lookups.push(Lookup::Retry(origin, request));
                 continue;
             }
-            if self.echoes.absorb(origin, &request) {
+            if self.duplicates.absorb(origin, &request) {
                 continue;
             }
             match self.rate_limits.charge(cx.now, state_machine, &request) {
                 Ok(()) => {
-                    self.echoes.expect(&request);
+                    self.duplicates.expect(&request);
                     self.queue.push(
                         cx.now,
                         Tenant::of(&request),
@@ -200,19 +192,19 @@ impl Sequencer {
                     );
                 }
                 Err(over) if over.may_have_run => {
-                    recalls.push(Lookup::OverLimit(origin, request, over.refusal))
+                    lookups.push(Lookup::OverLimit(origin, request, over.rejection))
                 }
-                Err(over) => answers.add(origin, Err(over.refusal)),
+                Err(over) => answers.add(origin, Err(over.rejection)),
             }
         }
         answers.send(cx);
-        recalls
+        lookups
     }
 
     /// Rejects every queued request.
-    pub fn refuse(&mut self, cx: &mut Context, refusal: Rejection) {
+    pub fn refuse(&mut self, cx: &mut Context, rejection: Rejection) {
         let waiting = self.queue.drain(cx.now);
-        self.dismiss(cx, waiting, Some(refusal));
+        self.dismiss(cx, waiting, Some(rejection));
     }
 
     /// Removes the requests that have waited too long. They are rejected as overloaded if the
@@ -232,44 +224,45 @@ impl Sequencer {
         &mut self,
         cx: &mut Context,
         requests: impl IntoIterator<Item = (Origin, Request)>,
-        refusal: Option<Rejection>,
+        rejection: Option<Rejection>,
     ) {
         let mut answers = Answers::default();
         for (origin, request) in requests {
-            let origins = self.echoes.conclude(origin, &request);
-            if let Some(refusal) = refusal {
-                origins.for_each(|origin| answers.add(origin, Err(refusal)));
+            let origins = self.duplicates.conclude(origin, &request);
+            if let Some(rejection) = rejection {
+                origins.for_each(|origin| answers.add(origin, Err(rejection)));
             }
         }
         answers.send(cx);
     }
 
     /// Seals the next batch, if one is due.
-    pub fn seal(&mut self, cx: &mut Context, lead: &PrimaryState) -> Option<Batch> {
+    pub fn seal(&mut self, cx: &mut Context, primary: &PrimaryState) -> Option<Batch> {
         self.time = self
             .time
-            .max(lead.time.latest.unwrap_or(lead.time.earliest))
-            .max(lead.head.time);
-        self.weigh_doubt(cx, lead.time);
-        let closed = is_closed(cx, lead)?.then_some(Rejection::Unavailable(Unavailability::Closed));
-        let controls_only = lead.controls_only.or(closed);
+            .max(primary.time.latest.unwrap_or(primary.time.earliest))
+            .max(primary.head.time);
+        self.update_clock_doubt(cx, primary.time);
+        let closed =
+            is_closed(cx, primary)?.then_some(Rejection::Unavailable(Unavailability::Closed));
+        let controls_only = primary.controls_only.or(closed);
         if controls_only.is_none() {
-            self.seek_expiries(cx, lead);
+            self.seek_expiries(cx, primary);
         } else if matches!(self.expiries, Expiries::Found(_)) {
             self.expiries = Expiries::NotBefore(cx.now);
         }
-        self.forget_skipped(cx, lead.applied);
-        if let Some(batch) = self.seal_control(cx, lead) {
+        self.forget_skipped(cx, primary.applied);
+        if let Some(batch) = self.seal_control(cx, primary) {
             return Some(batch);
         }
-        if !self.is_batch_due(cx, lead) {
+        if !self.is_batch_due(cx, primary) {
             return None;
         }
         let mut taken = self.take_batch(cx);
         if let Some(rejection) = controls_only {
             taken = self.only_controls(cx, taken, rejection);
         }
-        let (origins, requests) = if lead.time.latest.is_none() {
+        let (origins, requests) = if primary.time.latest.is_none() {
             self.without_holds(cx, taken)
         } else {
             taken
@@ -284,7 +277,7 @@ impl Sequencer {
         }
         let batch = seal(
             cx.store.ledger(),
-            lead.head,
+            primary.head,
             self.view,
             self.time,
             &requests,
@@ -292,7 +285,11 @@ impl Sequencer {
         );
         if !expiries.is_empty() {
             let more = expiries.len() == mendlog_state::MAX_EXPIRIES;
-            self.expiries = Expiries::NotBefore(if more { cx.now } else { cx.now + EXPIRY_GAP });
+            self.expiries = Expiries::NotBefore(if more {
+                cx.now
+            } else {
+                cx.now + EXPIRY_BATCH_INTERVAL
+            });
             self.seek_from = batch.head().blocks;
         }
         self.timer.on_sealed(cx.now, &batch);
@@ -309,13 +306,21 @@ impl Sequencer {
     /// Gives the cluster's own control a batch to itself. None is logged until the last one and the
     /// view's starting log have been applied, since the state that calls for it may not show their
     /// effect yet.
-    fn seal_control(&mut self, cx: &mut Context, lead: &PrimaryState) -> Option<Batch> {
-        let is_current = lead.applied.blocks >= self.control_end.max(lead.start.blocks);
+    fn seal_control(&mut self, cx: &mut Context, primary: &PrimaryState) -> Option<Batch> {
+        let is_current = primary.applied.blocks >= self.control_end.max(primary.start.blocks);
         if !is_current {
             return None;
         }
-        let control = lead.control.or_else(|| self.id_window_control(lead))?;
-        let batch = seal_control(cx.store.ledger(), lead.head, self.view, self.time, control);
+        let control = primary
+            .control
+            .or_else(|| self.id_window_control(primary))?;
+        let batch = seal_control(
+            cx.store.ledger(),
+            primary.head,
+            self.view,
+            self.time,
+            control,
+        );
         self.control_end = batch.head().blocks;
         let inflight_batch = InflightBatch {
             head: batch.head(),
@@ -329,14 +334,14 @@ impl Sequencer {
     }
 
     /// The entry that would next change the ID window's size or move its horizon.
-    fn id_window_control(&self, lead: &PrimaryState) -> Option<Control> {
-        let position = lead.head.position + 1;
-        let window = lead.state_machine.stats().window;
+    fn id_window_control(&self, primary: &PrimaryState) -> Option<Control> {
+        let position = primary.head.position + 1;
+        let window = primary.state_machine.stats().window;
         let is_due = |&new: &IdWindow| new != window.policy && window.allows_policy(new, position);
-        if let Some(policy) = lead.id_window.filter(is_due) {
+        if let Some(policy) = primary.id_window.filter(is_due) {
             return Some(Control::SetIdWindow(policy));
         }
-        let horizon = lead.state_machine.next_horizon(position, self.time);
+        let horizon = primary.state_machine.next_horizon(position, self.time);
         horizon.map(Control::MoveHorizon)
     }
 
@@ -352,13 +357,13 @@ impl Sequencer {
         {
             frontends.push(origin, (nth, origin.call));
         }
-        for (replica, frontend, places) in frontends.0 {
+        for (replica, frontend, slots) in frontends.0 {
             cx.send(
                 replica,
                 Body::BatchSlots {
                     frontend,
                     head: inflight_batch.head,
-                    places,
+                    slots,
                 },
             );
         }
@@ -373,15 +378,15 @@ impl Sequencer {
         queries: &mut QueryScheduler,
     ) {
         let mut answers = Answers::default();
-        for (head, verdicts) in applied {
+        for (head, results) in applied {
             // A batch that was skipped by a state transfer has no results. Its frontends will send
             // its requests again.
             while let Some(inflight_batch) = self
                 .inflight
                 .pop_front_if(|inflight_batch| inflight_batch.head.blocks <= head.blocks)
             {
-                let verdicts = if inflight_batch.head == head {
-                    &verdicts[..]
+                let results = if inflight_batch.head == head {
+                    &results[..]
                 } else {
                     &[]
                 };
@@ -394,13 +399,13 @@ impl Sequencer {
                     .zip(inflight_batch.requests)
                     .enumerate()
                 {
-                    for origin in self.echoes.conclude(origin, &request) {
-                        match verdicts.get(nth) {
+                    for origin in self.duplicates.conclude(origin, &request) {
+                        match results.get(nth) {
                             Some(RequestResult::Ran(receipt)) => {
                                 answers.add(origin, Ok(receipt.clone()))
                             }
                             Some(RequestResult::Repeated) => {
-                                queries.send_on(cx, Lookup::Retry(origin, request.clone()))
+                                queries.submit(cx, Lookup::Retry(origin, request.clone()))
                             }
                             None => {}
                         }
@@ -451,15 +456,15 @@ impl Sequencer {
     /// Takes the result of a search for expired holds.
     pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {
         self.expiries = if found.is_empty() {
-            Expiries::NotBefore(cx.now + EXPIRY_GAP)
+            Expiries::NotBefore(cx.now + EXPIRY_BATCH_INTERVAL)
         } else {
             Expiries::Found(found)
         };
     }
 
-    fn weigh_doubt(&mut self, cx: &mut Context, time: Time) {
+    fn update_clock_doubt(&mut self, cx: &mut Context, time: Time) {
         let span = cx.tuning.clock_doubt_timeout();
-        self.doubt.take_if(|(_, felt_at)| cx.now - *felt_at > span);
+        self.doubt.take_if(|(_, seen_at)| cx.now - *seen_at > span);
         if time.latest.is_some() {
             return;
         }
@@ -503,14 +508,15 @@ impl Sequencer {
                     || transfer.created_at > Some(latest_date)
             })
         };
-        let (mut kept, mut refusals) = (Taken::default(), Answers::default());
+        let mut kept = Taken::default();
+        let mut rejections = Answers::default();
         for (origin, request) in origins.into_iter().zip(requests) {
             if request.operations().any(needs_time) {
                 self.window.release(&request);
-                let waiting = self.echoes.conclude(origin, &request);
+                let waiting = self.duplicates.conclude(origin, &request);
                 if matches!(self.doubt, Some((Doubt::Lasting, _))) {
                     waiting.for_each(|origin| {
-                        refusals.add(
+                        rejections.add(
                             origin,
                             Err(Rejection::Unavailable(Unavailability::ClockInDoubt)),
                         )
@@ -520,12 +526,12 @@ impl Sequencer {
                 kept.extend([(origin, request)]);
             }
         }
-        refusals.send(cx);
+        rejections.send(cx);
         kept
     }
 
     /// Whether there is something that may be sealed, and it is not worth waiting for more.
-    fn is_batch_due(&mut self, cx: &mut Context, lead: &PrimaryState) -> bool {
+    fn is_batch_due(&mut self, cx: &mut Context, primary: &PrimaryState) -> bool {
         let limits = self.window.limits(&cx.tuning);
         let next = if self.all_fit(limits) {
             None
@@ -541,17 +547,17 @@ impl Sequencer {
         } else {
             limits.all.saturating_sub(self.window.in_flight())
         };
-        let is_full = self.queue.items().min(room) >= FULL_TRANSFERS;
+        let is_full = self.queue.items().min(room) >= FULL_BATCH_TRANSFERS;
         let has_requests = !self.queue.is_empty() && !is_blocked;
         if !has_requests && !matches!(self.expiries, Expiries::Found(_)) {
             return false;
         }
-        is_full || cx.due(self.timer.due_at(&cx.tuning, lead.disk))
+        is_full || cx.due(self.timer.due_at(&cx.tuning, primary.disk))
     }
 
     /// Whether everything that waits can go in one batch, as it usually can.
     fn all_fit(&self, limits: Limits) -> bool {
-        self.queue.items() <= BATCH_TRANSFERS
+        self.queue.items() <= MAX_BATCH_TRANSFERS
             && self.window.has_room_for_all(limits, self.queue.items())
     }
 
@@ -569,7 +575,7 @@ impl Sequencer {
         }
         let mut transfers = 0;
         while let Some((origin, request)) = self.queue.pop_if(cx.now, |(_, next)| {
-            let fits_batch = transfers == 0 || transfers + next.count() <= BATCH_TRANSFERS;
+            let fits_batch = transfers == 0 || transfers + next.count() <= MAX_BATCH_TRANSFERS;
             fits_batch && self.window.has_room(limits, next)
         }) {
             self.window.reserve(&request);
@@ -579,25 +585,26 @@ impl Sequencer {
         taken
     }
 
-    fn seek_expiries(&mut self, cx: &mut Context, lead: &PrimaryState) {
+    fn seek_expiries(&mut self, cx: &mut Context, primary: &PrimaryState) {
         self.seek_from = self
             .seek_from
-            .max(lead.start.blocks)
-            .max(lead.applied.blocks);
+            .max(primary.start.blocks)
+            .max(primary.applied.blocks);
         let Expiries::NotBefore(at) = self.expiries else {
             return;
         };
-        let caught_up = lead.applied.blocks == self.seek_from;
+        let caught_up = primary.applied.blocks == self.seek_from;
         if caught_up
-            && lead
+            && primary
                 .state_machine
                 .stats()
                 .next_deadline
-                .is_some_and(|deadline| deadline <= lead.time.earliest)
+                .is_some_and(|deadline| deadline <= primary.time.earliest)
             && cx.due(at)
         {
-            let (state_machine, view, time) =
-                (lead.state_machine.clone(), self.view, lead.time.earliest);
+            let state_machine = primary.state_machine.clone();
+            let view = self.view;
+            let time = primary.time.earliest;
             self.expiries = Expiries::Seeking;
             cx.run(Lane::Read, "seek expiries", move |_| {
                 Finished::Expiries(view, state_machine.expiries(time))
@@ -608,11 +615,11 @@ impl Sequencer {
 
 /// Whether the ledger is closed after a restore. `None` if the primary cannot tell yet, because a
 /// `Restored` entry could be in the part of the log that it has not applied.
-fn is_closed(cx: &Context, lead: &PrimaryState) -> Option<bool> {
-    let applied = lead.state_machine.stats();
+fn is_closed(cx: &Context, primary: &PrimaryState) -> Option<bool> {
+    let applied = primary.state_machine.stats();
     let has_applied_restore = cx
         .founding
         .is_some_and(|it| it.incarnation == applied.incarnation);
     let is_known_open = has_applied_restore && !applied.closed;
-    (is_known_open || lead.applied.blocks >= lead.start.blocks).then_some(applied.closed)
+    (is_known_open || primary.applied.blocks >= primary.start.blocks).then_some(applied.closed)
 }

@@ -146,7 +146,8 @@ impl Plan {
     }
 
     fn archives(&self, sources: &Sources, incarnation: u64) -> Vec<Archive> {
-        let (ledger, geometry) = (self.founding.ledger, self.cluster.geometry);
+        let ledger = self.founding.ledger;
+        let geometry = self.cluster.geometry;
         let buckets = sources.buckets.iter().cloned();
         buckets
             .map(|bucket| Archive::new(bucket, ledger, incarnation, geometry))

@@ -451,7 +451,7 @@ impl Tail {
                     return Ok(tail);
                 }
                 for (block, index) in survey(store, first, &file)?.into_iter().zip(first..) {
-                    let Some(block) = tail.event(index, block.map(LogBlock::parse)) else {
+                    let Some(block) = tail.observe(index, block.map(LogBlock::parse)) else {
                         continue;
                     };
                     let follows = index == chain.blocks && block.block().parent() == chain.hash;
@@ -459,7 +459,8 @@ impl Tail {
                     if follows || in_doubt && view == hard_state.log_view && view == tail.log_view {
                         chain = block.head();
                         if block.ends_batch() && may_adopt(hard_state, view) {
-                            (tail.head, tail.log_view) = (chain, view);
+                            tail.head = chain;
+                            tail.log_view = view;
                         }
                     }
                 }
@@ -469,7 +470,7 @@ impl Tail {
     }
 
     /// Records a block that is damaged or unreadable. Returns the block if it is intact.
-    fn event(&mut self, index: u64, found: Result<Option<LogBlock>, Flaw>) -> Option<LogBlock> {
+    fn observe(&mut self, index: u64, found: Result<Option<LogBlock>, Flaw>) -> Option<LogBlock> {
         match found {
             Err(Flaw::Unreadable) => {
                 (self.damage_end, self.last_unreadable) = (index + 1, Some(index))

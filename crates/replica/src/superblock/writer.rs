@@ -122,7 +122,7 @@ impl SuperblockWriter {
             self.busy = true;
             self.checking = true;
             self.check_at = cx.now + SUPERBLOCK_CHECK_PERIOD;
-            return cx.run(Lane::Superblock, "check record", move |store| {
+            return cx.run(Lane::Superblock, "check superblock", move |store| {
                 let reading = writer.check(store.disk());
                 Finished::SuperblockChecked(writer, reading)
             });
@@ -153,13 +153,13 @@ impl SuperblockWriter {
             "a start would refuse this superblock: {superblock:?}"
         );
         if change == Change::Growth {
-            let data =
-                writer.begin_growth(&borsh::to_vec(&superblock).expect("a record can be encoded"));
+            let data = writer
+                .begin_growth(&borsh::to_vec(&superblock).expect("a superblock can be encoded"));
             return cx.write(data, Purpose::Superblock(writer));
         }
         // A superblock that also goes to the spare file takes several writes in sequence, so it
         // needs a job.
-        cx.run(Lane::Superblock, "write record", move |store| {
+        cx.run(Lane::Superblock, "write superblock", move |store| {
             let result = superblock.write(store.disk(), &mut writer, change);
             Finished::SuperblockWritten(writer, result)
         });
@@ -190,7 +190,7 @@ impl SuperblockWriter {
             self.not_before = cx.write_failed(&error);
             return;
         }
-        let (state, change) = self.attempt.take().expect("a record was being written");
+        let (state, change) = self.attempt.take().expect("a superblock was being written");
         self.durable.state = state;
         self.spare = (change == Change::Other)
             .then_some(writer.sequence())

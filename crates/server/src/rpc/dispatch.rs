@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use mendlog_ledger::AccountState;
 use mendlog_replica::{Call, Overload, Rejection, Reply, Unavailability};
 use mendlog_state::{BankLimits, Entry, Query};
+
 use parking_lot::Mutex;
 use tokio::runtime;
 use tokio::sync::{Notify, oneshot};
@@ -104,7 +105,7 @@ impl Dispatcher {
 
     /// How long the replica lets a call wait before rejecting it.
     pub(super) fn call_deadline(&self) -> Duration {
-        self.shared.config.tuning.patience
+        self.shared.config.tuning.call_timeout
     }
 
     /// Makes one call to the replica, and waits for its reply.

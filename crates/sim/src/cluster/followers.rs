@@ -179,7 +179,7 @@ impl Follower {
             Some(Ok(Reply::Read(answer))) => {
                 let page = self.cursor.on_answer(answer).expect("it asked for a page");
                 self.cursor
-                    .fit_to_deadline(world.now() - self.asked_at, world.setup.tuning.patience);
+                    .fit_to_deadline(world.now() - self.asked_at, world.setup.tuning.call_timeout);
                 self.receive(world, page, rng);
             }
             Some(_) => {

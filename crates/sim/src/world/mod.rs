@@ -19,15 +19,16 @@ use std::fmt::Arguments;
 use std::sync::Arc;
 use std::time::Duration;
 
-use archive_checker::ArchiveChecker;
-pub use bucket::{BucketLie, Service, SimulatedBucket};
-pub use machine::{CrashKind, DiskCondition, Image, Machine};
 use mendlog_base::{Head, ReplicaId, ReplicaSet};
 use mendlog_replica::{
     Call, CallToken, Done, Effect, Event, Founding, Job, Lane, Message, Rejection, Role,
     StopReason, Unavailability,
 };
 use mendlog_store::{ClusterId, FileName, TableKind};
+
+use archive_checker::ArchiveChecker;
+pub use bucket::{BucketLie, Service, SimulatedBucket};
+pub use machine::{CrashKind, DiskCondition, Image, Machine};
 pub use network::{Link, MessageFaultRates, Messages, Network, Packet, RuleAction};
 use pruning_checker::PruningChecker;
 
@@ -250,7 +251,7 @@ impl World {
     /// How long a replica may take to answer a call: its own deadline, plus a margin for a slow
     /// clock.
     fn time_limit(&self) -> Duration {
-        self.setup.tuning.patience * 9 / 8 + millis(100)
+        self.setup.tuning.call_timeout * 9 / 8 + millis(100)
     }
 
     fn schedule(&mut self, delay: Duration, me: ReplicaId, world_event: WorldEvent) {

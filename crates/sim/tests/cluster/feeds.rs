@@ -178,7 +178,7 @@ fn first_page(cluster: &mut Cluster, replica: u8, feed: Caller) -> Vec<Position>
 #[test]
 fn a_follower_gets_through_history_on_disks_too_slow_for_a_full_page() {
     let mut setup = Setup::of(6);
-    setup.tuning.patience = seconds(1);
+    setup.tuning.call_timeout = seconds(1);
     let mut cluster = with_three_banks(setup);
     // Alternate the banks' entries, so that no two of bank 2's are in adjacent blocks and each
     // costs a separate read.

@@ -60,7 +60,7 @@ fn a_new_primary_whose_disk_hangs_before_it_is_confirmed_resigns() {
 #[test]
 fn a_primary_whose_reads_hang_resigns_though_it_still_commits() {
     let mut cluster = six();
-    let patience = cluster.world.setup.tuning.patience;
+    let patience = cluster.world.setup.tuning.call_timeout;
 
     cluster
         .stall([A], Lane::Read)
@@ -74,7 +74,7 @@ fn a_primary_whose_acks_come_too_late_to_be_of_use_is_replaced() {
     // that it is too slow.
     for (timeout, steps) in [(130, 200), (700, 500)] {
         let mut setup = Setup::of(6);
-        (setup.tuning.patience, setup.tuning.timeout) = (seconds(1), millis(timeout));
+        (setup.tuning.call_timeout, setup.tuning.timeout) = (seconds(1), millis(timeout));
         let mut cluster = Cluster::led_by(A, setup);
 
         // Increase the delay gradually, so that the primary never seems unreachable.
@@ -139,7 +139,7 @@ fn a_primary_that_is_more_than_a_timeout_away_from_the_rest_resigns() {
 #[test]
 fn a_primary_whose_acks_come_in_bursts_between_long_stalls_resigns() {
     let mut setup = Setup::of(6);
-    setup.tuning.patience = seconds(1);
+    setup.tuning.call_timeout = seconds(1);
     let mut cluster = Cluster::led_by(A, setup);
     let pay_for = |cluster: &mut Cluster, tenths| {
         for _ in 0..tenths {

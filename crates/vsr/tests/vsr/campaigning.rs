@@ -7,7 +7,7 @@ fn gives_up(rig: &mut Rig) -> bool {
 }
 
 #[test]
-fn it_stands_only_with_the_fresh_support_of_a_majority() {
+fn a_node_campaigns_only_with_recent_pre_votes_from_a_majority() {
     let mut rig = Rig::new();
     assert_eq!(
         rig.supported_by([2, 3], head(0))
@@ -23,7 +23,7 @@ fn it_stands_only_with_the_fresh_support_of_a_majority() {
 }
 
 #[test]
-fn it_leaves_the_lead_to_others_if_it_is_too_far_behind() {
+fn a_node_that_is_too_far_behind_does_not_campaign() {
     assert_eq!(
         Rig::new()
             .supported_by([2, 3, 4], head(5 + REACH))
@@ -48,21 +48,28 @@ fn it_leaves_the_lead_to_others_if_it_is_too_far_behind() {
 }
 
 #[test]
-fn it_canvasses_in_its_turn_after_the_last_leader_and_later_if_it_is_reluctant() {
-    let canvasses = |rig: &mut Rig| !rig.sent("pre-vote").is_empty();
+fn a_node_asks_for_pre_votes_in_its_turn_and_later_if_it_is_unfit_to_lead() {
+    let asks_for_pre_votes = |rig: &mut Rig| !rig.sent("pre-vote").is_empty();
     // Replicas 3, 4, 5 and 0 come between replica 2 and this one.
-    assert_eq!(Rig::backup().time_until(canvasses), TIMEOUT + 4 * HEARTBEAT);
+    assert_eq!(
+        Rig::backup().time_until(asks_for_pre_votes),
+        TIMEOUT + 4 * HEARTBEAT
+    );
 
     let mut rig = Rig::backup();
     rig.log_state.unfit_to_lead = true;
-    assert_eq!(rig.time_until(canvasses), 7 * TIMEOUT + 4 * HEARTBEAT);
-    assert_eq!(rig.time_until(canvasses), HEARTBEAT);
+    assert_eq!(
+        rig.time_until(asks_for_pre_votes),
+        7 * TIMEOUT + 4 * HEARTBEAT
+    );
+    assert_eq!(rig.time_until(asks_for_pre_votes), HEARTBEAT);
     assert_eq!(rig.wait(3).poll(), Duration::from_millis(HEARTBEAT - 3));
 }
 
 #[test]
 fn answers_about_another_view_count_in_neither_round() {
-    let (mut rig, same) = (Rig::candidate(), |replica| report(replica, 5));
+    let mut rig = Rig::candidate();
+    let same = |replica| report(replica, 5);
     assert!(
         rig.promised(View(1), same)
             .sent("confirm-view-change")
@@ -88,7 +95,8 @@ fn answers_about_another_view_count_in_neither_round() {
 
 #[test]
 fn a_report_that_has_changed_by_round_two_ends_the_attempt_even_its_own() {
-    let (same, longer) = (|replica| report(replica, 5), |replica| report(replica, 6));
+    let same = |replica| report(replica, 5);
+    let longer = |replica| report(replica, 6);
     assert!(gives_up(
         Rig::candidate()
             .promised(OURS, same)
@@ -101,7 +109,7 @@ fn a_report_that_has_changed_by_round_two_ends_the_attempt_even_its_own() {
 }
 
 #[test]
-fn it_will_not_start_from_less_than_someone_knows_to_be_committed() {
+fn a_view_never_starts_from_less_than_a_voters_commit_point() {
     let later_but_short = |replica| match replica {
         2 => Report {
             commit: head(5),
@@ -119,7 +127,7 @@ fn it_will_not_start_from_less_than_someone_knows_to_be_committed() {
 }
 
 #[test]
-fn an_attempt_lasts_a_timeout_or_with_a_majority_the_grace_as_well() {
+fn a_view_change_lasts_a_timeout_and_with_a_majority_the_grace_period_too() {
     assert_eq!(Rig::candidate().time_until(gives_up), TIMEOUT);
 
     let empty = |replica| Report {
@@ -181,7 +189,7 @@ fn a_refusal_of_its_own_view_ends_the_attempt_and_the_next_is_higher_than_any_se
 }
 
 #[test]
-fn it_grows_more_patient_as_attempts_fail_until_some_view_works() {
+fn the_timeout_grows_as_view_changes_fail_until_one_succeeds() {
     let mut rig = Rig::new();
     let lengths = [0; 5].map(|_| {
         rig.wait(10 * TIMEOUT)
@@ -198,7 +206,7 @@ fn it_grows_more_patient_as_attempts_fail_until_some_view_works() {
 }
 
 #[test]
-fn a_node_that_has_retired_resigns_and_never_stands_again() {
+fn a_node_that_has_retired_resigns_and_never_campaigns_again() {
     let mut rig = Rig::primary();
     rig.node.retire();
 

@@ -5,7 +5,7 @@ use crate::*;
 const CANDIDATE: BootId = BootId(2);
 
 #[test]
-fn only_a_views_owner_can_propose_it_or_lead_it() {
+fn only_a_views_owner_can_start_it_or_lead_it() {
     let mut rig = Rig::new();
     rig.hear(
         3,
@@ -20,14 +20,12 @@ fn only_a_views_owner_can_propose_it_or_lead_it() {
 }
 
 #[test]
-fn a_promise_is_repeated_and_rechecked_only_for_the_very_request_that_got_it() {
-    let (mut rig, start_view_change) = (
-        Rig::new(),
-        Message::StartViewChange {
-            asker: CANDIDATE,
-            view: THEIRS,
-        },
-    );
+fn a_promise_is_repeated_and_confirmed_only_for_the_process_that_got_it() {
+    let mut rig = Rig::new();
+    let start_view_change = Message::StartViewChange {
+        asker: CANDIDATE,
+        view: THEIRS,
+    };
     assert_eq!(
         rig.hear(2, start_view_change.clone())
             .wait(HEARTBEAT)
@@ -66,7 +64,7 @@ fn a_promise_is_repeated_and_rechecked_only_for_the_very_request_that_got_it() {
 }
 
 #[test]
-fn a_promise_waits_both_for_its_flush_and_for_the_log_to_come_to_rest() {
+fn a_promise_waits_for_its_flush_and_for_pending_log_writes() {
     let mut rig = Rig::new();
     rig.node.receive(
         ReplicaId(2),
@@ -86,11 +84,11 @@ fn a_promise_waits_both_for_its_flush_and_for_the_log_to_come_to_rest() {
 }
 
 #[test]
-fn a_backup_heeds_only_its_own_view_and_moves_on_only_to_a_later_one() {
+fn a_backup_ignores_earlier_views_and_follows_later_ones() {
     let mut rig = Rig::backup();
     assert!(
-        !rig.node.hear_prepare(View(6), head(9), head(9))
-            && rig.node.hear_prepare(THEIRS, head(7), head(6))
+        !rig.node.on_prepare(View(6), head(9), head(9))
+            && rig.node.on_prepare(THEIRS, head(7), head(6))
     );
     let read = rig.node.begin_read();
     rig.hear(
@@ -119,14 +117,14 @@ fn a_backup_heeds_only_its_own_view_and_moves_on_only_to_a_later_one() {
         RoleInfo::Backup {
             view: THEIRS,
             primary: ReplicaId(2),
-            goal: head(7)
+            target: head(7)
         }
     );
     assert_eq!(rig.hear(3, lead(View(9))).node.active_view(), Some(View(9)));
 }
 
 #[test]
-fn a_backup_gives_its_primary_up_after_a_timeout_or_at_once_if_that_one_is_gone() {
+fn a_backup_suspects_its_primary_after_a_timeout_or_at_once_if_it_disconnects() {
     let lost = |rig: &mut Rig| rig.node.active_view().is_none();
     assert_eq!(Rig::backup().time_until(lost), TIMEOUT);
 
@@ -140,7 +138,7 @@ fn a_backup_gives_its_primary_up_after_a_timeout_or_at_once_if_that_one_is_gone(
 }
 
 #[test]
-fn a_backup_supports_nobody_until_its_primary_is_nearly_overdue() {
+fn a_backup_grants_no_pre_vote_until_its_primary_is_nearly_overdue() {
     let pre_vote = || Message::PreVote {
         asker: CANDIDATE,
         sent: 0,
@@ -152,7 +150,7 @@ fn a_backup_supports_nobody_until_its_primary_is_nearly_overdue() {
 }
 
 #[test]
-fn time_that_a_node_spent_frozen_is_not_held_against_its_primary() {
+fn time_that_a_node_spent_paused_does_not_count_toward_its_timeout() {
     let mut rig = Rig::backup();
     rig.now = rig.now + Duration::from_secs(60);
 
@@ -163,7 +161,7 @@ fn time_that_a_node_spent_frozen_is_not_held_against_its_primary() {
 }
 
 #[test]
-fn an_empty_node_counts_only_once_the_mark_is_off_its_disk() {
+fn an_empty_node_is_confirmed_only_once_its_superblock_no_longer_says_empty() {
     let mut rig = Rig::new();
     rig.log_state.durable.hard_state = HardState {
         view: THEIRS,
@@ -180,7 +178,7 @@ fn an_empty_node_counts_only_once_the_mark_is_off_its_disk() {
 }
 
 #[test]
-fn reads_share_a_question_which_is_asked_again_until_it_is_answered() {
+fn reads_share_a_read_index_request_which_is_repeated_until_it_is_answered() {
     let mut rig = Rig::backup();
     let read = rig.wait(5).node.begin_read();
     assert_eq!(rig.node.begin_read(), read);
@@ -210,7 +208,7 @@ fn reads_share_a_question_which_is_asked_again_until_it_is_answered() {
         .hear(3, grant(read, 5))
         .hear(3, grant(read, 4));
     assert_eq!(
-        (rig.node.read_point(read), rig.node.read_point(later)),
+        (rig.node.read_index(read), rig.node.read_index(later)),
         (Some(head(5)), None)
     );
 

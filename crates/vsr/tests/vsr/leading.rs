@@ -43,7 +43,7 @@ fn acks_for_another_view_commit_nothing() {
 }
 
 #[test]
-fn it_is_established_only_by_acks_of_the_whole_starting_log_and_once_it_counts_itself() {
+fn a_view_is_established_once_its_starting_log_is_acked_and_its_primary_is_confirmed() {
     let established = |rig: &Rig| {
         matches!(
             rig.role_info(),
@@ -70,7 +70,7 @@ fn it_is_established_only_by_acks_of_the_whole_starting_log_and_once_it_counts_i
 }
 
 #[test]
-fn it_goes_when_too_few_are_in_touch() {
+fn a_primary_resigns_when_it_hears_no_majority() {
     let mut rig = Rig::primary();
     assert_eq!(
         rig.time_until(|rig| has_resigned(rig.acked_by([2, 3], OURS, 5))),
@@ -79,7 +79,7 @@ fn it_goes_when_too_few_are_in_touch() {
 }
 
 #[test]
-fn it_goes_when_too_few_are_confirmed_to_confirm_the_rest() {
+fn a_primary_resigns_when_too_few_are_confirmed_to_confirm_the_rest() {
     let restarted = Message::PrepareOk {
         view: OURS,
         received: 5,
@@ -99,7 +99,7 @@ fn it_goes_when_too_few_are_confirmed_to_confirm_the_rest() {
 }
 
 #[test]
-fn it_goes_when_nothing_commits_unless_writes_are_halted_or_backups_are_catching_up() {
+fn a_primary_resigns_when_nothing_commits_unless_writes_are_halted_or_backups_are_catching_up() {
     assert_eq!(
         tenure(Rig::primary(), |_| (5, acking(5))),
         Some(6 * TIMEOUT + 1)
@@ -122,7 +122,7 @@ fn it_goes_when_nothing_commits_unless_writes_are_halted_or_backups_are_catching
 }
 
 #[test]
-fn it_goes_for_a_refusal_only_if_the_refuser_has_seen_a_later_view() {
+fn a_refusal_deposes_a_primary_only_if_its_sender_has_seen_a_later_view() {
     let mut rig = Rig::primary();
     assert!(!has_resigned(rig.hear(
         2,
@@ -141,7 +141,7 @@ fn it_goes_for_a_refusal_only_if_the_refuser_has_seen_a_later_view() {
 }
 
 #[test]
-fn it_sends_batches_only_to_backups_that_could_use_them() {
+fn a_primary_sends_batches_only_to_backups_that_could_use_them() {
     let mut rig = Rig::primary();
     rig.wait(TIMEOUT - 1)
         .acked_by([2, 3], OURS, 5)
@@ -151,7 +151,7 @@ fn it_sends_batches_only_to_backups_that_could_use_them() {
     // 0 and 5 are silent, but were not behind when last heard. 4 is too far behind to use the next
     // batch.
     assert_eq!(
-        rig.node.audience(5),
+        rig.node.backups_with(5),
         [0, 2, 3, 5].map(ReplicaId).into_iter().collect()
     );
 }
@@ -159,9 +159,8 @@ fn it_sends_batches_only_to_backups_that_could_use_them() {
 #[test]
 fn a_read_brings_the_next_round_forward_once() {
     let mut rig = Rig::primary();
-    let (read, rounds) = (rig.node.begin_read(), |rig: &mut Rig| {
-        rig.sent("heartbeat").len()
-    });
+    let read = rig.node.begin_read();
+    let rounds = |rig: &mut Rig| rig.sent("heartbeat").len();
     rig.hear(
         2,
         Message::ReadIndex {

@@ -34,7 +34,8 @@ fn head(blocks: u64) -> Head {
 }
 
 fn report(replica: u8, blocks: u64) -> Report {
-    let (boot, trust_level) = (BootId(replica.into()), TrustLevel::Confirmed);
+    let boot = BootId(replica.into());
+    let trust_level = TrustLevel::Confirmed;
     Report {
         boot,
         trust_level,
@@ -56,18 +57,16 @@ impl Rig {
     fn new() -> Self {
         let [heartbeat, timeout, grace, read_gap] =
             [HEARTBEAT, TIMEOUT, GRACE, 1].map(Duration::from_millis);
-        let (timing, now) = (
-            Timing {
-                heartbeat,
-                timeout,
-                grace,
-                read_gap,
-                far: timeout,
-                far_after_timeouts: 4,
-                reach: REACH,
-            },
-            Instant(0),
-        );
+        let timing = Timing {
+            heartbeat,
+            timeout,
+            grace,
+            read_gap,
+            far: timeout,
+            far_after_timeouts: 4,
+            max_lag_blocks: REACH,
+        };
+        let now = Instant(0);
         let hard_state = HardState {
             view: View(6),
             log_view: View(6),
@@ -176,9 +175,9 @@ impl Rig {
     }
 
     /// Advances time until a condition holds, and returns how many milliseconds that took.
-    fn time_until(&mut self, has_come: impl Fn(&mut Self) -> bool) -> u64 {
+    fn time_until(&mut self, condition: impl Fn(&mut Self) -> bool) -> u64 {
         (1..10_000)
-            .find(|_| has_come(self.wait(1)))
+            .find(|_| condition(self.wait(1)))
             .expect("it never came about")
     }
 
