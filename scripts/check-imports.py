@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Fails if the modules of a crate import each other in a cycle.
 
-    scripts/check-imports.py            every crate that is not in EXEMPT
+    scripts/check-imports.py            every crate
     scripts/check-imports.py vsr sim    the named crates
 
 The check compares sibling modules, each with everything below it: `log` and `repair` in a crate's
@@ -16,9 +16,6 @@ from collections import defaultdict
 from pathlib import Path
 
 CRATES = Path(__file__).resolve().parent.parent / "crates"
-
-# Crates that still have cycles. Remove a name when its crate is clean.
-EXEMPT = {"sim"}
 
 COMMENT_OR_LITERAL = re.compile(r"""//[^\n]*|r(#*)".*?"\1|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])'""", re.S)
 UNIT_TESTS = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod \w+ \{.*?^\}", re.S | re.M)
@@ -114,7 +111,7 @@ def shortest_cycle(edges, start):
 
 
 def main():
-    names = sys.argv[1:] or sorted(it.name for it in CRATES.iterdir() if it.name not in EXEMPT)
+    names = sys.argv[1:] or sorted(it.name for it in CRATES.iterdir())
     has_cycles = False
     for name in names:
         edges = Crate(CRATES / name / "src").sibling_imports()

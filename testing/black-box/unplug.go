@@ -18,7 +18,7 @@ const (
 )
 
 func unplugCommand(flags *flag.FlagSet) func() error {
-	path := flags.String("mount", "", "where an ext4 image is mounted; it must be mounted anew afterwards")
+	path := flags.String("mount", "", "where an ext4 image is mounted; it must be mounted again afterwards")
 	return func() error {
 		directory, err := os.Open(*path)
 		if err != nil {

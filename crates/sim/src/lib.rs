@@ -22,6 +22,7 @@ mod coverage;
 mod disk;
 pub mod evaluation;
 pub mod flow;
+mod operations;
 mod random;
 mod rng;
 mod setup;
@@ -32,13 +33,14 @@ use std::time::Duration;
 
 pub use check::{GroundTruth, Guarantee, History, Loss, Response};
 pub use clock::Clock;
-pub use cluster::{Cluster, Corruption, FollowerSpec, Paid, account, hold, transfer};
+pub use cluster::{Cluster, Corruption, FollowerSpec, Paid};
 pub use coverage::{Coverage, Fault, Mark};
 pub use disk::{
     ArmedFault, BlockLocation, Drive, Files, Medium, Outage, SECTOR_SIZE, SimulatedDisk,
     is_superblock,
 };
 use mendlog_base::{ReplicaId, ReplicaSet};
+pub use operations::{account, hold, transfer};
 pub use random::{Run, simulate, simulate_disaster};
 pub use rng::Rng;
 pub use setup::Setup;

@@ -1,7 +1,7 @@
 //! The ID window as `ledger.proto` describes it, for the model.
 //!
 //! The model cannot see epochs, so it does not predict when the horizon moves. It follows the log,
-//! and checks that each move keeps the promises.
+//! and checks that each move respects the window's guarantees.
 
 use std::collections::BTreeMap;
 

@@ -9,7 +9,7 @@ use mendlog_state::Query;
 
 use crate::{Rng, Setup, millis, seconds};
 
-/// Keeps the clients that do come back from being too few.
+/// The most clients that a run creates. With more, each client would send too rarely.
 const MAX_CLIENTS: usize = 60;
 
 /// Changes some of the requests and reads that the workload has drawn.

@@ -7,8 +7,9 @@ use mendlog_ledger::{AccountId, Caller, Operation, Outcome};
 use mendlog_replica::{Call, Place, Reply, Role, ScrubReport, Status, Verification};
 use mendlog_state::{Found, Query};
 
-use super::{Cluster, Paid, transfer};
+use super::{Cluster, Paid};
 use crate::check::{Brief, Guarantee, ensure};
+use crate::operations::transfer;
 use crate::{Rng, SimulatedDisk, millis, replicas, seconds};
 
 impl Cluster {

@@ -1,11 +1,11 @@
-//! Client calls for scripted tests, and constructors for the accounts and transfers that they send.
+//! Client calls for scripted tests: building requests, sending them, and waiting for the responses.
 
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Outcome,
-    Reference, Request, RequestId, Transfer, TransferId, TransferKind,
+    AccountId, Caller, ClientId, MAX_ITEMS, Operation, Outcome, Request, RequestId, Transfer,
+    TransferId,
 };
 use mendlog_replica::{Call, CallToken, Reply};
 use mendlog_state::{Entry, Found, Query, Receipt};
@@ -13,38 +13,6 @@ use mendlog_state::{Entry, Found, Query, Receipt};
 use super::Cluster;
 use crate::check::{Brief, Guarantee, ensure};
 use crate::{Response, millis};
-
-/// An account at bank 1, with an overdraft limit that no test reaches.
-pub fn account(id: u64) -> Account {
-    Account {
-        id: AccountId(id),
-        bank: BankId(1),
-        currency: Currency(*b"GBP"),
-        overdraft_limit: 1 << 50,
-    }
-}
-
-/// An immediate transfer. It is given a fresh ID when it is put in a request.
-pub fn transfer(debit: u64, credit: u64, amount: u64) -> Transfer {
-    Transfer {
-        id: TransferId::NIL,
-        kind: TransferKind::Immediate,
-        debit: AccountId(debit),
-        credit: AccountId(credit),
-        amount,
-        linked: false,
-        created_at: None,
-        reference: Reference::EMPTY,
-    }
-}
-
-/// A hold. It is given a fresh ID when it is put in a request.
-pub fn hold(debit: u64, credit: u64, amount: u64, timeout_seconds: u32) -> Transfer {
-    Transfer {
-        kind: TransferKind::Hold { timeout_seconds },
-        ..transfer(debit, credit, amount)
-    }
-}
 
 /// A transfer and its position in the log, for checking later that it is still there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

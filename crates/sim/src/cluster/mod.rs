@@ -26,7 +26,7 @@ mod scenarios;
 
 use std::time::Duration;
 
-pub use calls::{Paid, account, hold, transfer};
+pub use calls::Paid;
 pub use faults::Corruption;
 pub use followers::FollowerSpec;
 use followers::Followers;
@@ -36,6 +36,7 @@ use mendlog_replica::{Event, Role, Status};
 
 use crate::check::{Guarantee, ensure};
 use crate::clients::Clients;
+use crate::operations::account;
 use crate::{Machine, Setup, World, millis, numbers, seconds};
 
 /// A simulated cluster, with chainable operations for injecting faults, making calls and asserting.

@@ -8,8 +8,9 @@ use mendlog_ledger::{Caller, Transfer, TransferId};
 use mendlog_replica::{Call, CallToken, Event};
 use mendlog_state::{Found, Query};
 
-use super::{Cluster, Paid, transfer};
+use super::{Cluster, Paid};
 use crate::check::{Brief, Guarantee, ensure};
+use crate::operations::transfer;
 use crate::{Messages, Setup};
 
 impl Cluster {

@@ -1,7 +1,7 @@
 //! The archive in random runs: which seeds have one, and how its buckets misbehave.
 //!
-//! Outages and lies are not ended by a liveness check, because payments must not depend on the archive. They
-//! end only when a run is about to check that everything has been archived.
+//! Outages and lies are not ended by a liveness check, because payments must not depend on the
+//! archive. They end only when a run is about to check that everything has been archived.
 
 use std::time::Duration;
 
@@ -80,7 +80,7 @@ impl BucketFaults {
         let nth = self.rng.below(world.buckets.len());
         let bucket = world.buckets[nth].clone();
         if !bucket.service().heals_when_needed {
-            // It has been needed.
+            // A replica has had to replay pruned history from this bucket, so it stays healthy.
             return;
         }
         let fault = match self.rng.below(12) {

@@ -83,7 +83,7 @@ impl Nemesis {
         let response = cluster.ask(self.rng.of(&cluster.all()), Call::Write(request));
 
         // Some replica may have had the block in its cache, and repaired the others from that.
-        // Or the archive may have had it.
+        // A block that has been pruned is still in the archive, so it is not lost either.
         let losses = cluster.world.losses(&block, everyone);
         if losses.is_empty() || position <= cluster.world.truth.pruned() {
             return;

@@ -44,8 +44,8 @@ impl World {
         );
     }
 
-    /// History may be removed only below a floor that has been flushed, and only if every bucket has it. A bucket that
-    /// was harmed after it had been read back is excused.
+    /// History may be removed only below a floor that has been flushed, and only if every bucket
+    /// has it. A bucket that was harmed after it had been read back is excused.
     pub(super) fn check_removal(&self, replica: ReplicaId, file: FileName) {
         let geometry = self.setup.geometry;
         let is_history = match file {
@@ -64,7 +64,7 @@ impl World {
             .get(&replica)
             .copied()
             .unwrap_or_default();
-        // A disk that lies may not have flushed what it was asked to.
+        // A disk with injected faults may have dropped the superblock write that raised the floor.
         ensure!(
             floor.covers_file(file, geometry) || self.drive(replica).medium.tampered,
             Guarantee::Durable,

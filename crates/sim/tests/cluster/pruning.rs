@@ -1,6 +1,7 @@
 //! Deleting archived history from the replicas' own disks, and all that must still work afterwards.
 //!
-//! The world itself checks each removal against the superblock and the buckets, so the stories assert only the rest.
+//! The simulator checks each removal against the superblock and the buckets, so these tests do not
+//! repeat that.
 
 use std::time::Duration;
 
