@@ -13,6 +13,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [judging-a-disk.md](judging-a-disk.md) | Failed reads, stray sectors, missing files and destroyed writes, as a start sees them |
 | [mixed-disks.md](mixed-disks.md) | A review of those rules against restored files, copied clusters and faults in pairs |
 | [duplicate-processes.md](duplicate-processes.md) | Cloned replicas and copied clusters: what can be survived, and what no protocol can |
+| [replica-structure.md](replica-structure.md) | One place for timeouts, one failure detector, no import cycles, and invariants in release builds |
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [archive-upload.md](archive-upload.md) | Uploading to the archive without electing an uploader, and who reads it back |
 | [recover.md](recover.md) | A way out when too few disks can vouch for the log |

@@ -231,7 +231,8 @@ impl ApplyPipeline {
         let end = log.commit().blocks.min(from + MAX_BATCH_BLOCKS as u64);
         let names = log.tail().names(from..end);
         if names.is_empty() || from + (names.len() as u64) < end {
-            return; // The check of the log has yet to come this far back.
+            // The check of the log after a start has not learned these hashes yet.
+            return;
         }
         self.loading = true;
         let generation = self.generation;

@@ -1,5 +1,5 @@
-//! When committed blocks began to wait for upload. This drives the upload period and the reported
-//! lag.
+//! Tracks how long committed blocks have been waiting for upload. That decides when the next upload
+//! is due, and is the reported lag.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,8 +12,8 @@ use crate::message::LogEnd;
 /// A bounded history of the commit point.
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// Oldest first. Each has a commit point, and when the blocks since the sample before were
-    /// first seen committed.
+    /// Samples of the commit point, oldest first. Each has the time at which the blocks since the
+    /// previous sample were first seen to be committed.
     samples: VecDeque<(Instant, Head)>,
     /// The commit point when this process first looked.
     at_start: Option<Head>,

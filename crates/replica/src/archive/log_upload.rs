@@ -1,9 +1,9 @@
-//! Uploading the committed log to one bucket.
+//! Uploads the committed log to one bucket.
 //!
 //! The replica whose turn it is uploads whatever has waited for [`UPLOAD_PERIOD`], or a whole part
-//! as soon as there is one. If the end of the bucket's log stops advancing, the next in rank
-//! uploads too, and so on. Catching up after an outage, or on a ledger that had no archive, is the
-//! same work with more waiting.
+//! as soon as there is one. If the end of the bucket's log stops advancing, the next replica in
+//! rank uploads too, and so on. A backlog, after an outage or on a ledger that had no archive, is
+//! uploaded in the same way.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -26,7 +26,8 @@ use crate::message::LogEnd;
 pub(super) struct LogUpload {
     end: LogEnd,
     advanced_at: Instant,
-    /// In order of their blocks. One that has finished stays until all before it have.
+    /// The uploads in flight, in order of their blocks. One that has finished stays until all
+    /// earlier ones have.
     puts: Vec<Put>,
     /// How long this replica's uploads have lately taken.
     latency: Duration,
@@ -49,13 +50,13 @@ impl LogUpload {
         self.end
     }
 
-    /// When the end last moved.
+    /// When the end of the bucket's log last advanced.
     pub fn advanced_at(&self) -> Instant {
         self.advanced_at
     }
 
-    /// Starts again with a bucket that has just been identified. Puts that are in flight were for
-    /// another.
+    /// Starts again with a bucket that has just got a new ID. Uploads still in flight were for the
+    /// old one, and are forgotten.
     pub fn reset(&mut self, now: Instant, end: LogEnd) {
         *self = Self {
             end,
@@ -64,7 +65,7 @@ impl LogUpload {
         };
     }
 
-    /// Takes a peer's word, or our own, for how far the log goes.
+    /// Records how far the bucket's log goes, according to this replica or a peer.
     pub fn advance(&mut self, now: Instant, end: LogEnd) {
         if end.blocks > self.end.blocks {
             self.end = end;
@@ -94,14 +95,14 @@ impl LogUpload {
             .any(|put| put.finished.is_none() && cx.now - put.started_at > self.patience(cx))
     }
 
-    /// Lets a latency that is no longer being measured fade, so that this replica is quick to step
-    /// in again.
+    /// Halves the latency estimate. Without this, a replica that has stopped uploading would keep
+    /// an old, high estimate, and be slow to take over again.
     pub fn forget_latency(&mut self) {
         self.latency /= 2;
     }
 
-    /// How long to give another replica. It grows with the latency, or else a bucket that is slow
-    /// for everyone would be sent each block by all of them.
+    /// How long another replica gets to upload before this one takes over. It grows with the
+    /// latency, or every replica would send each block to a bucket that is slow for all of them.
     fn patience(&self, cx: &Context) -> Duration {
         cx.tuning.gossip_period() + MIN_UPLOAD_TAKEOVER.max(self.latency * 2)
     }
@@ -180,7 +181,8 @@ impl LogUpload {
 }
 
 impl Upload {
-    /// As many of these committed blocks, from the first, as have their hashes in one place.
+    /// The longest prefix of these committed blocks whose hashes are all in the tail, or all in one
+    /// segment index.
     fn find(around: Surroundings, blocks: Range<u64>) -> Option<Self> {
         if blocks.start >= around.log.tail().base() {
             let names = around.log.tail().names(blocks);
@@ -203,7 +205,7 @@ impl Upload {
     }
 
     /// Reads the blocks, uploads them and reads them back. A restore stops at the first bad block,
-    /// so one that a bucket has garbled cannot wait for the epoch's read-back to find it.
+    /// so corruption in the bucket must be found now, and not only when the epoch is read back.
     pub fn run(self, store: &Store, archive: &Archive) -> Result<LogEnd, Failure> {
         let end = self.blocks().end;
         let names = match self {

@@ -1,25 +1,33 @@
-//! Keeping a verified copy of the ledger in the archive's buckets.
+//! The archiver, which keeps a verified copy of the ledger in one or two object storage buckets.
 //!
-//! No payment waits for anything here. All calls to a bucket are jobs on
-//! [`Lane::Archive`](crate::Lane::Archive), each bucket has its own small allowance of them, and
-//! their data is read from the disk when they start. So a bucket that hangs holds a bounded amount
-//! of memory, and delays nothing but itself.
+//! No payment waits for it. Every call to a bucket is a job on
+//! [`Lane::Archive`](crate::Lane::Archive). Each bucket may have only a few such jobs, and they
+//! read their data from the disk when they start. So a bucket that hangs holds a bounded amount of
+//! memory, and delays nothing else.
 //!
-//! | Module | Does |
+//! - An *epoch* is a fixed number of segments, and ends with a *base checkpoint*.
+//! - A *seal* is an object which says that a base checkpoint and all history before it are in the
+//!   bucket. It is identified by its number of epochs.
+//! - A *read-back statement* is an object which says that one replica has downloaded and verified
+//!   all that a seal covers. Seals and statements are both called *markers*.
+//! - A *pass* goes through the blocks of some epochs, to seal them, read them back or scrub them.
+//! - A *part* is an aligned range of blocks. No object spans two parts.
+//!
+//! | Module | Purpose |
 //! |---|---|
-//! | `target` | Tracks one bucket's health, and drives the parts below for it |
-//! | `probe` | Checks whose bucket it is, and lists what is new there |
+//! | `target` | Tracks one bucket's health, and drives the modules below for it |
+//! | `probe` | Checks which ledger a bucket belongs to, and lists what is new in it |
 //! | `log_upload` | Uploads the committed log, a few times a second |
-//! | `seals` | Knows which base checkpoints are in the bucket, and who has read them back |
-//! | `passes` | Decides when this replica seals an epoch, reads one back, or scrubs one |
+//! | `seals` | Tracks a bucket's seals, and which replicas have read them back |
+//! | `passes` | Decides when this replica makes a pass |
 //! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
-//! | `turns` | Shares all of that among the replicas, by gossip |
-//! | `backlog` | Knows how long committed blocks have been waiting |
+//! | `turns` | Shares the work among the replicas, by gossip |
+//! | `backlog` | Tracks how long committed blocks have been waiting for upload |
 //!
 //! All replicas hold the same bytes, so any of them may upload anything, and doing it twice is only
-//! wasteful. Progress is kept in the buckets themselves, and nothing here is in the superblock.
-//! `docs/design/archive.md` has the reasons.
+//! wasteful. Progress is kept in the buckets themselves, and not in the superblock. See
+//! `docs/design/archive.md`.
 
 mod backlog;
 mod log_upload;
@@ -88,11 +96,11 @@ pub(crate) struct Surroundings<'a> {
     pub checkpoints: &'a CheckpointSet,
     pub peers: &'a Peers,
     pub primary: Option<ReplicaId>,
-    /// Whether this replica's log is known to be the cluster's. Until then it writes nothing to a
-    /// bucket.
+    /// Whether this replica's log has been shown to be the cluster's. Until then it writes nothing
+    /// to a bucket.
     pub is_trusted: bool,
-    /// The rate for passes and catching up, in bytes a second, if there is live traffic to give way
-    /// to.
+    /// The rate limit for passes and for uploading a backlog, in bytes a second. It is `None`
+    /// without client traffic.
     pub rate: Option<f64>,
 }
 
@@ -116,7 +124,7 @@ fn marks(checkpoints: &CheckpointSet) -> ArchiveMarks {
 
 /// A finished job of the archiver's.
 pub(crate) struct ArchiveJob {
-    /// Which bucket it was for.
+    /// The index of the bucket that it was for.
     target: usize,
     outcome: Outcome,
 }
@@ -158,7 +166,7 @@ impl Archiver {
         Some(&connected.sources.store)
     }
 
-    /// Each bucket's handle, and whether it is worth waiting for.
+    /// Each bucket, and whether its calls are succeeding.
     pub fn buckets(&self) -> impl Iterator<Item = (&Archive, bool)> + Clone {
         self.targets()
             .iter()
@@ -180,12 +188,12 @@ impl Archiver {
         self.connected.as_ref()?.loss
     }
 
-    /// The `Archived` entry that a primary should log, if the archive is ahead of what the log
+    /// The `Archived` entry that a primary should log, if more epochs are verified than the log
     /// says.
     ///
-    /// A peer's word is taken too, so that a primary which cannot reach a bucket does not make the
-    /// disks fill. That is safe, because each replica checks the buckets for itself before it
-    /// deletes anything.
+    /// A peer's report counts too, so that the disks do not fill because the primary cannot reach a
+    /// bucket. That is safe, because each replica checks the buckets itself before it deletes
+    /// anything.
     pub fn control(
         &self,
         cx: &Context,
@@ -243,7 +251,7 @@ impl Archiver {
         self.connected.as_mut()?.targets[job.target].on_finished(cx, job.outcome)
     }
 
-    /// What to tell the other replicas.
+    /// The archive's part of this replica's gossip.
     pub fn gossip(&self, cx: &Context) -> ArchiveGossip {
         let mut gossip = ArchiveGossip {
             configured: self.config.buckets.len() as u8,
@@ -257,7 +265,7 @@ impl Archiver {
         gossip
     }
 
-    /// `None` if there is no archive.
+    /// The archive's status, or `None` if there is no archive.
     pub fn status(&self, cx: &Context, checkpoints: &CheckpointSet) -> Option<ArchiveStatus> {
         let buckets: Vec<BucketStatus> = match &self.connected {
             Some(it) => it
@@ -367,9 +375,9 @@ impl Connected {
             .find_map(|target| target.passes.missing())
     }
 
-    /// Checks a block that a read or a peer cannot find. This replica may still have it, and then
-    /// puts it back. If not, it learns of the loss too, so that the loss is not forgotten when that
-    /// peer restarts.
+    /// Checks a block that a read or a peer could not find in the archive. If this replica still
+    /// has it, it uploads it again. Otherwise it records the loss too, so that the loss is not
+    /// forgotten when that peer restarts.
     fn inspect_missing(&mut self, cx: &Context, around: Surroundings) {
         let missing = around
             .peers
@@ -391,7 +399,7 @@ fn pruned_epochs(cx: &Context) -> u32 {
     cx.store.floor().epochs(cx.store.geometry())
 }
 
-/// A number that differs between replicas, starts, moments and values of `salt`.
+/// A pseudo-random number, which differs between replicas, starts, times and values of `salt`.
 fn draw(cx: &Context, salt: usize) -> u64 {
     Hash::of(
         [cx.boot.0, cx.now.0, salt as u64]
@@ -404,12 +412,13 @@ fn draw(cx: &Context, salt: usize) -> u64 {
 /// Limits a rate of bytes, allowing a burst of one review period.
 #[derive(Default)]
 struct Pacer {
-    /// When the bytes spent so far will have been paid for.
+    /// When the rate limit will have caught up with the bytes sent so far.
     paid_at: Instant,
 }
 
 impl Pacer {
-    /// Spends some blocks if the rate allows. A rate of `None` allows everything.
+    /// Charges some blocks and returns true, if the rate allows. A rate of `None` allows
+    /// everything.
     fn try_spend(&mut self, now: Instant, blocks: u64, bytes_per_second: Option<f64>) -> bool {
         let Some(rate) = bytes_per_second else {
             return true;

@@ -12,14 +12,14 @@ use crate::config::{CONCLUSIVE_TRIES, MAX_PASS_RETRY_WAIT, PASS_RETRY_STEP, PASS
 
 /// A pass that is under way.
 pub(super) struct Pass {
-    /// Tells its steps from those of a pass that was abandoned.
+    /// Distinguishes its steps from those of a pass that was abandoned.
     pub id: u64,
-    /// It ends with the base checkpoint after so many epochs.
+    /// The pass ends with the base checkpoint after this many epochs.
     pub epochs: u32,
     /// If set, it checks only the part with this block, and writes no seal or statement.
     pub only: Option<Address>,
-    /// Whether it covers only log that no seal covers yet. `epochs` is then the next seal, which
-    /// makes it needless.
+    /// Whether it covers only log that is not sealed yet. `epochs` is then the next seal, whose
+    /// arrival makes the pass unnecessary.
     pub is_for_unsealed_log: bool,
     tasks: VecDeque<Task>,
     running: usize,
@@ -40,13 +40,13 @@ pub(super) struct Pass {
 pub(super) struct Obstacle {
     pub epoch: Epoch,
     pub damage: Damage,
-    /// Whether entries are missing, and not only something that was computed from them.
+    /// Whether log entries are missing, rather than only a table derived from them.
     pub has_entries: bool,
     tries: u32,
 }
 
 impl Obstacle {
-    /// Whether it has been looked for often enough to be given up.
+    /// Whether the block has been looked for often enough to be considered lost.
     pub fn is_conclusive(&self) -> bool {
         self.tries >= CONCLUSIVE_TRIES
     }
@@ -58,8 +58,8 @@ impl Pass {
     pub fn new(id: u64, now: Instant, me: ReplicaId, epochs: &[Epoch], from: u32) -> Self {
         let base: Checkpoint = epochs[epochs.len() - 1].base;
         let earlier = from.checked_sub(1).map(|last| epochs[last as usize].base);
-        // The checkpoint's files come first. If they are gone, little has been wasted when the pass
-        // gives up.
+        // The checkpoint's tables come first, so that little work is wasted if they have been
+        // deleted and the pass must give up.
         let list_base = Task {
             epoch: None,
             work: Work::ListBase { base, earlier },
@@ -129,12 +129,12 @@ impl Pass {
             && self.finish.is_none()
     }
 
-    /// Whether it is getting somewhere, so that other replicas need not do the same.
+    /// Whether the pass is making progress, so that other replicas need not do the same work.
     pub fn is_progressing(&self, now: Instant) -> bool {
         self.failures < 2 && now - self.progressed_at < PASS_STALL_TIMEOUT
     }
 
-    /// What it is stuck on, if it is.
+    /// The missing block that the pass is stuck on, if any.
     pub fn obstacle(&self) -> Option<Obstacle> {
         self.obstacle
     }
@@ -159,7 +159,7 @@ impl Pass {
         task
     }
 
-    /// Takes a step that succeeded, with the further steps that it found.
+    /// Records a step that succeeded, and queues the further steps that it found.
     pub fn on_success(&mut self, now: Instant, mut found: Vec<Task>) {
         self.running -= 1;
         self.progressed_at = now;
@@ -174,7 +174,7 @@ impl Pass {
             .for_each(|task| self.tasks.push_front(task));
     }
 
-    /// Takes a step that failed. It will be tried again.
+    /// Records a step that failed, to be retried.
     pub fn on_failure(&mut self, now: Instant, task: Task, failure: &Failure) {
         self.running -= 1;
         if !std::mem::take(&mut self.is_retrying) && !self.failed.is_empty() {
@@ -201,14 +201,15 @@ impl Pass {
                     tries,
                 })
             }
-            // An outage is not a loss. But neither does it undo one that has been established.
+            // An outage does not show that a block is lost, but it does not clear a loss that is
+            // already established.
             None => self.obstacle.filter(Obstacle::is_conclusive),
         };
         self.failed.push_front(task);
     }
 
-    /// Gives up the step that it is stuck on, and returns whether it did. It cannot while that step
-    /// is running.
+    /// Skips the step that the pass is stuck on. Returns false if that step is running, and so
+    /// cannot be skipped.
     pub fn skip(&mut self, now: Instant) -> bool {
         if self.is_retrying {
             return false;

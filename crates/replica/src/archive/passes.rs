@@ -1,9 +1,9 @@
 //! Decides which passes this replica makes over one bucket: to seal an epoch, to read one back, and
 //! to scrub.
 //!
-//! A base checkpoint is sealed by one replica and read back by two. Each starts when its turn comes
-//! and too few others say that they are at it, so a replica that dies or stalls is replaced without
-//! anyone noticing that it has.
+//! A base checkpoint is sealed by one replica and read back by two. A replica starts a pass when
+//! its turn comes and too few others say that they are making it. So one that dies or stalls is
+//! replaced without any explicit handover.
 
 use std::ops::Range;
 
@@ -26,19 +26,20 @@ pub(super) struct Passes {
     /// One for each [`Goal`].
     slots: [Slot; 3],
     numbered: u64,
-    /// The scrub goes on with the first seal after this one. `None` until it has drawn a place to
-    /// start.
+    /// The scrub continues with the first seal after this one. It is `None` until a random starting
+    /// point has been chosen.
     scrubbed: Option<u32>,
     scrub_at: Instant,
-    /// Whether an operator has asked for a round, which then starts at the first epoch and does not
-    /// rest.
+    /// Whether an operator has requested a scrub, which starts at the first epoch and runs without
+    /// pauses.
     is_scrub_requested: bool,
     scrub_pacer: Pacer,
     /// A block that a peer cannot find, with its epoch.
     to_inspect: Option<(u32, Address)>,
     /// Log blocks that were uploaded, and of which a listing has since left some out.
     to_patch: Option<Range<u64>>,
-    /// The first obstacle that is not on this replica's own disk.
+    /// The first block that a pass could not find, and that this replica has pruned. It comes with
+    /// its epoch.
     missing: Option<(u32, Address)>,
 }
 
@@ -47,11 +48,11 @@ struct Slot {
     pass: Option<Pass>,
     /// Steps in flight, including those of passes that were abandoned.
     jobs: usize,
-    /// Since when the goal has needed another replica.
+    /// Since when this goal has needed one more replica to work on it.
     needed_since: Option<Instant>,
-    /// The newest base checkpoint that was given up because its own files could not be had.
+    /// The newest base checkpoint that was abandoned because its own tables could not be found.
     given_up: u32,
-    /// Whether the pass has just failed to get such a file.
+    /// Whether the pass has just failed to find one of the base checkpoint's own tables.
     lacks_base: bool,
 }
 
@@ -67,7 +68,7 @@ pub(super) struct Step {
 pub(super) struct Prospect<'a> {
     pub seals: &'a Seals,
     pub team: &'a Team,
-    /// How far its log goes.
+    /// How many blocks the bucket's log has.
     pub log_blocks: u64,
     /// Whether `seals` may be missing something that a peer has announced.
     pub is_stale: bool,
@@ -130,8 +131,8 @@ impl Passes {
             .map(|pass| pass.epochs)
     }
 
-    /// A block that a pass needs, that this replica has deleted, and that no bucket has. With its
-    /// epoch.
+    /// A block that a pass needs, that this replica has pruned, and that no bucket has. It comes
+    /// with its epoch.
     pub fn missing(&self) -> Option<(u32, Address)> {
         self.missing
     }
@@ -156,8 +157,8 @@ impl Passes {
     /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
     pub fn plan(&mut self, cx: &mut Context, around: Surroundings, prospect: Prospect) {
         self.retire(cx, around, prospect.seals);
-        // A replica that is still fetching history would read it from the archive, and check that
-        // against itself.
+        // A replica that is still fetching history makes no passes. It would read the history from
+        // the archive, and so only check the archive against itself.
         if prospect.is_stale
             || around.checkpoints.gap.is_some()
             || around.epochs().len() < prospect.seals.sealed() as usize
@@ -207,7 +208,7 @@ impl Passes {
         }
     }
 
-    /// The seal that this replica could write next, if no other replica is at it.
+    /// The seal that this replica could write next, if no other replica is working on one.
     fn seal_wanted(&self, around: Surroundings, prospect: Prospect) -> Option<Wanted> {
         let Prospect { seals, team, .. } = prospect;
         if seals.has_later() || team.peers.iter().any(|(_, peer)| peer.sealing.is_some()) {
@@ -223,7 +224,8 @@ impl Passes {
             } else {
                 1
             };
-        // The log is being uploaded anyway, and the pass would send the same blocks.
+        // Wait until the log upload has passed the epoch, or the pass would send the same blocks
+        // again.
         if around.epochs()[epochs as usize - 1].end.blocks > prospect.log_blocks {
             return None;
         }
@@ -264,7 +266,7 @@ impl Passes {
         let needed = Seals::readers_needed(cx)
             .checked_sub(readers.len())
             .filter(|&needed| needed > 0)?;
-        // The turn after the sealer's, to spread the work.
+        // Use the turn after the sealer's, so that different replicas seal and read back.
         let rank = team.rank(u64::from(epochs) + 1, readers);
         Some(Wanted {
             from,
@@ -292,9 +294,9 @@ impl Passes {
         }
     }
 
-    /// Every replica goes round the verified seals and the log after them on its own, from a place
-    /// that it draws when it starts. So nothing need be remembered across restarts, and no epoch
-    /// depends on one replica.
+    /// Starts the next pass of the scrub. Each replica cycles through the verified seals and the
+    /// log after them, from a random starting point. So nothing has to be remembered across
+    /// restarts, and no epoch depends on one replica.
     fn plan_scrub(&mut self, cx: &Context, around: Surroundings, prospect: Prospect) {
         let seals = prospect.seals;
         let current = self.slots[Goal::Scrub as usize].pass.as_ref();
@@ -435,7 +437,7 @@ impl Passes {
 
 /// A pass that some replica should make.
 struct Wanted {
-    /// The epochs that it need not cover.
+    /// How many epochs at the start it need not cover.
     from: u32,
     /// The seal that it is for.
     epochs: u32,
@@ -448,7 +450,7 @@ fn is_local(around: Surroundings, obstacle: &Obstacle) -> bool {
     !around.checkpoints.is_pruned(obstacle.damage.block.address)
 }
 
-/// Whether no bucket has the block, and no replica in reach has kept its epoch.
+/// Whether no bucket has the block, and every reachable replica has pruned its epoch.
 fn is_lost(cx: &Context, around: Surroundings, obstacle: &Obstacle) -> bool {
     let is_kept = around
         .peers

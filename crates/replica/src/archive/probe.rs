@@ -16,7 +16,7 @@ use crate::message::LogEnd;
 
 /// What a probe found.
 pub(super) enum Probed {
-    /// The bucket has no identity, and this replica may not give it one yet.
+    /// The bucket has no identity object, and this replica may not write one yet.
     Unclaimed,
     Superseded(u64),
     Ours {
@@ -24,9 +24,10 @@ pub(super) enum Probed {
         /// The seals from this number of epochs on.
         from: u32,
         seals: Vec<SealedEpoch>,
-        /// How far its log goes. This is looked up only if the ID is new.
+        /// How far the bucket's log goes. It is looked up only if the ID is new.
         log_end: Option<LogEnd>,
-        /// Log blocks that were uploaded, from the first that it no longer lists.
+        /// Uploaded log blocks to check again, starting with the first that the bucket no longer
+        /// lists.
         unlisted: Option<Range<u64>>,
     },
 }
@@ -103,10 +104,11 @@ impl ProbeRequest {
         })
     }
 
-    /// Finds the newest seal of an earlier incarnation that is one of our own base checkpoints.
+    /// Finds the newest seal of an earlier incarnation that matches one of this replica's base
+    /// checkpoints.
     ///
-    /// `mendlog recover` begins an incarnation without touching the archive. If that could not
-    /// inherit the history, it would have to upload all of it again before any more could be
+    /// `mendlog recover` starts a new incarnation without touching the archive. Unless it inherits
+    /// the archived history, it would have to upload all of it again before any more could be
     /// pruned.
     fn find_parent(
         &self,
@@ -145,7 +147,8 @@ fn find_log_end(store: &Store, archive: &Archive, seals: &[SealedEpoch]) -> Resu
         _ => Head::GENESIS,
     };
     let blocks = archive.log_end(sealed.blocks.max(store.floor().blocks))?;
-    // These blocks are not verified, since they only label the result.
+    // These blocks need no verification, since they only supply the position and time for the
+    // status.
     let own = |index| {
         store
             .survey(Address::Log(index), 1)

@@ -1,18 +1,19 @@
-//! Deciding how much history this replica deletes from its own disk.
+//! Decides how much archived history this replica deletes from its own disk.
 //!
-//! Two things are decided apart. The *floor* says what the replica no longer repairs, scrubs or
-//! fetches, and is kept in its superblock. The files below the floor are *removed* only once that
-//! record is durable, and only while this replica itself sees their epochs verified in every
-//! bucket. So no file is ever removed on a peer's word alone.
+//! There are two separate decisions. The *floor*, which is kept in the superblock, says what the
+//! replica no longer repairs, scrubs or fetches. The files below the floor are *removed* only once
+//! that superblock is durable, and only while this replica itself sees their epochs verified in
+//! every bucket. So a peer's report alone never causes a file to be deleted.
 //!
-//! | The floor rises past an epoch that the log calls archived, when | [`PruneReason`] |
+//! | The floor rises past an epoch that the log has declared archived, when | [`PruneReason`] |
 //! |---|---|
-//! | the buckets have it, both checkpoints say so, and it is older than `--keep` | `Age` |
-//! | the buckets have it, both checkpoints are past it, and the disk is short of room | `Room` |
-//! | this replica lacks some of it, and every peer has pruned it | `Peers` |
+//! | The buckets have it, both checkpoints record that, and it is older than `--keep` | `Age` |
+//! | The buckets have it, both checkpoints are past it, and the disk is short of room | `Room` |
+//! | This replica lacks some of it, and every peer has pruned it | `Peers` |
 //!
-//! `Room` does not wait for the checkpoints to say so, since a full disk makes no more of them.
-//! `Peers` lets an empty or far-behind replica finish catching up without the archive.
+//! `Room` does not wait for the checkpoints to record it, since a full disk makes no more
+//! checkpoints. `Peers` lets a replica that is empty or far behind finish catching up without the
+//! archive.
 
 use std::time::Duration;
 
@@ -25,9 +26,9 @@ use crate::apply::{Applier, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
 
-/// Room is short with less free than the reserve and so many times an epoch's log. An epoch takes
-/// about one and a half times its log, and its largest merge a third more, so pruning stays an
-/// epoch ahead of a full disk.
+/// The disk is short of room if its free space is less than the reserve plus this many times an
+/// epoch's log. An epoch takes about one and a half times its log, and its largest compaction a
+/// third more, so pruning stays an epoch ahead of a full disk.
 const SPARE_EPOCH_LOGS: u64 = 4;
 
 /// What pruning depends on, apart from the checkpoints and the peers.
@@ -36,18 +37,18 @@ pub(crate) struct Conditions {
     /// How many epochs this replica sees as verified in all of its buckets, at present. Zero if it
     /// has none.
     pub verified_epochs: u32,
-    /// `None` until it has been measured.
+    /// The disk's free space, or `None` until it has been measured.
     pub free_bytes: Option<u64>,
-    /// By this replica's own clock. A wrong one can only prune archived history sooner or later
-    /// than was asked.
+    /// The time by this replica's own clock. A wrong clock can only make archived history be pruned
+    /// earlier or later than was asked.
     pub time: Timestamp,
 }
 
 /// Decides when the floor rises.
 pub(crate) struct Pruner {
     keep: Duration,
-    /// When files were last waiting to be removed. Until room has been measured since, it may seem
-    /// shorter than it is.
+    /// When files were last waiting to be removed. Free space is understated until it has been
+    /// measured again.
     removing_at: Instant,
 }
 
@@ -96,7 +97,8 @@ impl Pruner {
         safe[..safe.partition_point(is_old)].last()
     }
 
-    /// One epoch at a time, so that no more goes than must.
+    /// The epoch to prune for lack of room, if any. Only one is pruned at a time, so that no more
+    /// is deleted than necessary.
     fn for_room<'a>(
         &self,
         cx: &Context,
@@ -138,7 +140,7 @@ fn for_peers<'a>(cx: &Context, checkpoints: &'a CheckpointSet, peers: &Peers) ->
     let first_lacking = checkpoints
         .first_lacking()
         .filter(|_| peers.detector.has_majority(cx))?;
-    // A peer that is catching up too has no more to give than this replica has.
+    // Ignore peers that are catching up too, since they cannot supply the history either.
     let sources = peers
         .gossip(cx)
         .filter(|(_, gossip)| gossip.checkpoints[0].is_some());

@@ -19,7 +19,8 @@ use crate::context::Context;
 pub(super) struct Seals {
     /// Those that match this replica's own base checkpoints, with their readers.
     matched: BTreeMap<u32, ReplicaSet>,
-    /// Those of epochs that have not ended here yet, by their root hashes too.
+    /// The seals of epochs that this replica has not reached yet, by number of epochs and root
+    /// hash.
     ahead: BTreeMap<(u32, Hash), ReplicaSet>,
     verified: u32,
     /// How many listings in a row have left out the newest verified seal.
@@ -52,8 +53,8 @@ impl Seals {
         *known = known.iter().chain(readers.iter()).collect();
     }
 
-    /// Compares the new seals with this replica's own epochs. One with another hash was written by
-    /// a copy of the cluster, or by a replica whose state had gone wrong, and counts for nothing.
+    /// Compares the new seals with this replica's own base checkpoints. A seal with another hash is
+    /// ignored: it was written by a copy of the cluster, or by a replica whose state had diverged.
     pub fn match_with(&mut self, cx: &Context, own: &[Epoch]) {
         while let Some(entry) = self
             .ahead
@@ -92,7 +93,7 @@ impl Seals {
         !self.ahead.is_empty()
     }
 
-    /// The newest seal of fewer than so many epochs, or 0.
+    /// The newest seal that covers fewer than this many epochs, or 0.
     pub fn before(&self, epochs: u32) -> u32 {
         self.matched
             .range(..epochs)
@@ -100,7 +101,7 @@ impl Seals {
             .map_or(0, |(&epochs, _)| epochs)
     }
 
-    /// The seals of more than so many epochs, oldest first, with their readers.
+    /// The seals that cover more than this many epochs, oldest first, with their readers.
     pub fn after(&self, epochs: u32) -> impl DoubleEndedIterator<Item = (u32, ReplicaSet)> + Clone {
         self.matched
             .range(epochs.saturating_add(1)..)

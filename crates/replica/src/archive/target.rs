@@ -1,9 +1,9 @@
-//! One bucket, as one replica deals with it.
+//! This replica's state for one bucket: its health, its log upload and its passes.
 //!
 //! A periodic *probe* reads the bucket's identity and lists its seals. Nothing is written until a
-//! probe has shown that the bucket is this ledger's. A bucket that has been emptied gets a new
-//! identity with a new ID, and all that was known of the old one is then dropped, so it is filled
-//! again like any new bucket.
+//! probe has shown that the bucket belongs to this ledger. A bucket that has been emptied gets an
+//! identity with a new ID. Everything known about the old one is then dropped, so it is filled
+//! again like a new bucket.
 
 use std::time::Duration;
 
@@ -30,17 +30,17 @@ use crate::{BucketCounters, BucketHealth, BucketStatus, Event, Lane};
 
 /// One bucket.
 pub(super) struct Target {
-    /// Its place among the configured buckets.
+    /// The bucket's index in the configuration.
     nth: usize,
     archive: Archive,
     /// What to write if it has no identity.
     identity: Identity,
-    /// `None` unless it is known to be this ledger's.
+    /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
     probe: Probing,
     relist_at: Instant,
     probes: Streak,
-    /// Of uploads and of passes' steps.
+    /// The consecutive failures of uploads and of passes' steps.
     writes: Streak,
     health: BucketHealth,
     is_fit: bool,
@@ -64,8 +64,8 @@ pub(super) struct Target {
 struct Probing {
     due_at: Instant,
     started_at: Option<Instant>,
-    /// Whether a peer has announced a marker since the last probe began, and whether that probe was
-    /// for such a reason.
+    /// Whether a peer has announced a new marker since the last probe began. The next field says
+    /// whether that probe was itself started for a new marker.
     has_news: bool,
     is_for_news: bool,
 }
@@ -88,7 +88,8 @@ impl Streak {
                 .min(MAX_BUCKET_RETRY_WAIT);
     }
 
-    /// The outage to report, if it has lasted or leaves no doubt.
+    /// The outage to report, once it has lasted for several calls or the bucket is another
+    /// ledger's.
     fn outage(&self) -> Option<&Outage> {
         let (outage, _) = self.last.as_ref()?;
         (self.count >= BUCKET_FAILURES_TO_REPORT || outage.cause == OutageCause::Foreign)
@@ -216,8 +217,8 @@ impl Target {
     }
 
     fn update_health(&mut self, cx: &mut Context) {
-        // A replica whose turn has passed makes no more writes, so only their success elsewhere can
-        // clear its failure.
+        // A replica whose turn has passed makes no more writes, so its write failure is cleared
+        // when another replica's upload succeeds.
         let has_recovered = |(_, at): &(Outage, Instant)| {
             cx.now - *at > BUCKET_PROBE_PERIOD && self.log.advanced_at() > *at
         };
@@ -236,7 +237,7 @@ impl Target {
             .or(is_hung.then(|| Outage::new(OutageCause::Unreachable, "it does not answer")))
         {
             Some(outage) => BucketHealth::Failing(outage),
-            // After a call that hung has given up, the next may hang as well.
+            // Keep the old health. A hung call has timed out, and the next may hang as well.
             None if self.probes.count > 0 => return,
             None if self.id.is_some() => BucketHealth::Healthy,
             None => BucketHealth::Unknown,
@@ -285,7 +286,8 @@ impl Target {
     }
 
     fn poll_probe(&mut self, cx: &mut Context, around: Surroundings) {
-        // The first probe that writes must know this replica's epochs, to find where it comes from.
+        // The first probe that writes must know this replica's epochs, to find the parent
+        // incarnation's matching seal.
         let knows_epochs =
             around.checkpoints.current.is_none() || around.checkpoints.manifest().is_some();
         let may_write = around.is_trusted && knows_epochs;
@@ -446,7 +448,8 @@ impl Target {
                     }
                     self.forget();
                     self.id = Some(id);
-                    // Peers may be about to say that the log goes further than it now does.
+                    // List the log again soon, since a peer's stale gossip may claim that it goes
+                    // further than it now does.
                     self.relist_at = cx.now;
                     self.log.reset(cx.now, log_end);
                 }

@@ -1,10 +1,9 @@
-//! The steps of a [pass](super::pass). Each is one job, which handles at most one part's worth of
-//! blocks.
+//! The steps of a [pass](super::pass). Each is one job, which handles at most one part.
 //!
-//! Sealing, reading back and scrubbing are the same steps. A step learns the hashes that some
-//! blocks must have from this replica's own checkpoint, sees which of them the bucket lacks, and
-//! uploads those from the local disk or from the other bucket. Sealing goes by the bucket's
-//! listing. The other two download and check every block.
+//! Sealing, reading back and scrubbing use the same steps. A step learns the hashes that some
+//! blocks must have from this replica's own checkpoint, finds which of them the bucket lacks, and
+//! uploads those from the local disk or the other bucket. Sealing relies on the bucket's listing.
+//! The other two download and verify every block.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -24,11 +23,11 @@ pub(super) enum Goal {
     Seal,
     /// Check all that a seal covers, and then say so in the bucket.
     ReadBack,
-    /// Check it again, long afterwards.
+    /// Verify what a seal covers again, long afterwards.
     Scrub,
 }
 
-/// One step.
+/// One step of a pass.
 #[derive(Clone, Debug)]
 pub(super) struct Task {
     /// The epoch whose history this is. `None` for the files of a base checkpoint, and for the log
@@ -47,11 +46,11 @@ pub(super) enum Work {
     },
     /// Lists an epoch's tables and log.
     ListEpoch(Epoch),
-    /// Some blocks of a table.
+    /// Checks some blocks of a table.
     Table(Table, Range<u64>),
-    /// Some of a segment's log.
+    /// Checks some blocks of a segment's log.
     Log(SegmentIndex, Range<u64>),
-    /// Some of the log after the newest checkpoint.
+    /// Checks some blocks of the log after the newest checkpoint.
     Tail(Vec<BlockRef>),
     /// Writes the seal or the read-back statement, once every other step has succeeded.
     Finish(Checkpoint, ReplicaId),
@@ -74,9 +73,9 @@ pub(super) struct Progress {
 pub(super) enum Failure {
     /// The bucket did not answer.
     Outage(Outage),
-    /// A block could not be had. For a pass, that is from neither the local disk nor any bucket.
+    /// A block could not be read. For a pass, it is neither on the local disk nor in any bucket.
     Damage(Damage),
-    /// Likewise, and entries are missing with it, so it cannot be computed again.
+    /// A block could not be read, and log entries are missing with it, so it cannot be recomputed.
     MissingEntries(Damage),
 }
 
@@ -166,8 +165,8 @@ impl Task {
         Ok(())
     }
 
-    /// Tells a lost table from lost entries. Without an epoch's tables its log cannot be checked by
-    /// hash, so this goes by whether any bucket still lists that log.
+    /// Distinguishes a lost table from lost entries. Without an epoch's tables its log cannot be
+    /// verified by hash, so this relies on whether any bucket still lists that log.
     fn classify(&self, damage: Damage, tools: &Tools) -> Failure {
         let Some(epoch) = self.epoch else {
             return Failure::Damage(damage);
@@ -203,7 +202,8 @@ fn list_base(
             .into_iter()
             .map(|(table, _)| (table.name, table.root))
             .collect(),
-        // Without it nothing can be left out, which is slower and no less safe.
+        // If the earlier manifest cannot be read, no table is skipped. That is slower, but just as
+        // safe.
         _ => BTreeSet::new(),
     };
     let new = tables(&manifest)
@@ -280,13 +280,13 @@ pub(super) fn list_log(around: Surroundings, part_blocks: u64, blocks: Range<u64
         .collect()
 }
 
-/// Cuts a range of blocks where parts end.
+/// Splits a range of blocks at the boundaries between parts.
 fn parts(size: u64, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
     let numbers = blocks.start / size..blocks.end.div_ceil(size);
     numbers.map(move |part| blocks.start.max(part * size)..blocks.end.min((part + 1) * size))
 }
 
-/// Uploads those of some consecutive blocks that the bucket lacks. If some cannot be had, it still
+/// Uploads whichever of some consecutive blocks the bucket lacks. If some cannot be read, it still
 /// uploads the rest.
 fn fill(
     goal: Goal,

@@ -1,9 +1,9 @@
-//! How replicas share the archive's work without electing anyone.
+//! Shares the archive's work among the replicas without an election.
 //!
 //! Each replica ranks those that say they are fit, in an order that rotates from turn to turn. The
-//! first does the work, and each later one steps in after a longer wait. Replicas may rank
+//! first does the work, and each later one takes over after a longer wait. Replicas may rank
 //! differently, since they hear different peers. That causes only a delay or a duplicate upload, so
-//! nothing that is safe depends on this gossip.
+//! safety does not depend on this gossip.
 
 use mendlog_archive::BucketId;
 use mendlog_base::{ReplicaId, ReplicaSet};
@@ -14,7 +14,7 @@ use crate::message::BucketGossip;
 
 /// The other replicas that use one bucket, and this replica's place among them.
 pub(super) struct Team {
-    /// What each one that is in touch last said.
+    /// What each reachable one last said about the bucket.
     pub peers: Vec<(ReplicaId, BucketGossip)>,
     me: ReplicaId,
     fit: ReplicaSet,

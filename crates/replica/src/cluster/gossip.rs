@@ -36,7 +36,7 @@ impl Peers {
     /// Records that a message of any kind has arrived from a peer.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         if !self.detector.reachable(cx).contains(from) {
-            // The peer has missed our gossip, and may need our clock sample before it can lead.
+            // The peer has missed this replica's gossip, and may need its clock sample to lead.
             self.gossip_due_at = cx.now;
         }
         self.detector.hear(cx, from);

@@ -1,8 +1,8 @@
 //! Offline recovery of a cluster that cannot form a view: the logic behind `mendlog recover`.
 //!
-//! The running protocol refuses to start a view unless enough replicas can vouch for the log. When
-//! too many have lost their superblocks or their disks, only an operator can decide to go on with
-//! what is left. That takes three steps, which may run on different machines:
+//! The running protocol refuses to start a view unless enough replicas can prove what they
+//! acknowledged. When too many have lost their superblocks or their disks, only an operator can
+//! decide to go on with what is left. That takes three steps, which may run on different machines:
 //!
 //! 1. [`Survey::take`] reads one stopped disk, and summarizes the end of its log.
 //! 2. [`Plan::new`] is a pure function of some surveys. It chooses the log to keep, and gives a

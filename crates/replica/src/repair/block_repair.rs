@@ -250,7 +250,8 @@ impl BlockRepair {
         self.stage = Stage::ToAsk(RepairPhase::DamagedCopies);
         self.first_lost = examined.first;
         let Address::Log(_) = examined.block.address else {
-            self.tried = cx.peers(); // Only entries can be spliced.
+            // A table's block cannot be spliced, so do not ask peers for damaged copies.
+            self.tried = cx.peers();
             return Vec::new();
         };
         // Just after a start, the peer with an intact copy may not have connected yet. Wait briefly

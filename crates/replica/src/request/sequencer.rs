@@ -272,7 +272,8 @@ impl Sequencer {
             _ => Vec::new(),
         };
         if requests.is_empty() && expiries.is_empty() {
-            cx.wake = cx.now; // They were all holds, and others may be waiting.
+            // Every request taken was turned away, so poll again for those behind them.
+            cx.wake = cx.now;
             return None;
         }
         let batch = seal(

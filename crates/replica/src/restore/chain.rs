@@ -1,7 +1,7 @@
-//! The log after a base checkpoint: finding how far it goes, and where to cut it.
+//! Finds how far the log goes after a base checkpoint, and where to cut it for a restore.
 //!
-//! No table vouches for these blocks, so they are followed from the checkpoint by their parents'
-//! hashes. The archive holds only committed blocks, so any chain in it is a committed log.
+//! No table has these blocks' hashes, so they are followed forward from the checkpoint by their
+//! parent hashes. The archive holds only committed blocks, so any chain in it is a committed log.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -18,7 +18,7 @@ use super::{Host, PARTS_AT_ONCE, RestoreError, Stage, map_all};
 /// How much of the log to keep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Target {
-    /// All that can be had.
+    /// All of the log that can be found.
     #[default]
     End,
     /// Every request whose entries are all at or before this position.
@@ -43,7 +43,7 @@ impl Target {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Chain {
     start: Head,
-    /// In order. The blocks between one and the next lie in one part.
+    /// The head at the end of each part, in order.
     waypoints: Vec<Head>,
 }
 
@@ -55,10 +55,12 @@ pub(super) struct Run {
 }
 
 impl Run {
+    /// How many blocks it has.
     pub fn blocks(&self) -> u64 {
         self.end.blocks - self.first
     }
 
+    /// Reads and verifies its blocks.
     pub fn read(&self, source: &Source) -> Result<Vec<Block>, RestoreError> {
         source.log_run(self.first, self.end)
     }
@@ -103,11 +105,12 @@ impl Chain {
         }
     }
 
+    /// The head from which the chain starts.
     pub fn start(&self) -> Head {
         self.start
     }
 
-    /// Its last block, which need not end a batch.
+    /// The head at its last block, which need not end a batch.
     pub fn end(&self) -> Head {
         self.waypoints.last().copied().unwrap_or(self.start)
     }
@@ -119,7 +122,7 @@ impl Chain {
         }
     }
 
-    /// Its blocks from `from` on, a part at a time.
+    /// The chain's blocks from index `from` on, split by part.
     pub fn runs(&self, from: u64) -> Vec<Run> {
         let starts = std::iter::once(&self.start).chain(&self.waypoints);
         let runs = starts

@@ -1,4 +1,5 @@
-//! The blocks that a checkpoint vouches for, in pieces that can be read or copied independently.
+//! Splits the blocks that a checkpoint refers to into extents, which can be read or copied
+//! independently.
 
 use std::ops::Range;
 
@@ -44,6 +45,7 @@ impl Extent {
         parts(indexes, source.part_blocks()).map(move |indexes| Self { owner, indexes })
     }
 
+    /// How many blocks it has.
     pub fn blocks(&self) -> u64 {
         self.indexes.end - self.indexes.start
     }

@@ -25,11 +25,11 @@ use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
 use crate::founding::Membership;
 use crate::superblock::{State, Superblock, read_own_superblock};
 
-/// Begins a marker, and is its flag too.
+/// The first bytes of a marker. They are also the contents of its flag block.
 const MAGIC: &[u8] = b"mendlog restore\n";
 /// The marker's block that says that the restore is finished. The plan follows it.
 const FLAG_BLOCK: u64 = 0;
-/// More than any plan takes.
+/// The most blocks that are read from a marker, which is more than any plan needs.
 const MAX_MARKER_BLOCKS: usize = 2048;
 
 /// A disk to restore to.
@@ -60,7 +60,8 @@ struct Marker {
 }
 
 impl Marker {
-    /// `None` if it is absent or damaged, or the file is a recovery's.
+    /// Reads a marker. Returns `None` if it is absent or damaged, or if the file is from
+    /// `mendlog recover`.
     fn read(disk: &dyn Disk, file: FileName) -> io::Result<Option<Self>> {
         disk.check_access(file)?;
         let bytes = disk
@@ -133,7 +134,8 @@ impl Plan {
                 unclaimed.push(destination);
             }
         }
-        // Such a disk would deny, as an old one does, whatever its replica has acknowledged since.
+        // Refuse a new disk once the restored cluster has run. Like an old disk, it would deny
+        // whatever its replica has acknowledged since.
         if !unclaimed.is_empty() && self.has_run(sources)? {
             return Err(RestoreError::HasRun);
         }
@@ -220,7 +222,8 @@ impl Plan {
         Ok(installed)
     }
 
-    /// A recovery's file, so that a disk which later loses its superblock can still rejoin.
+    /// The marker has the name of a recovery's file, so that a disk which later loses its
+    /// superblock can still rejoin.
     fn marker_file(&self) -> FileName {
         FileName::Recovery(self.founding.incarnation)
     }
@@ -297,7 +300,7 @@ impl Plan {
     }
 }
 
-/// Copies a checkpoint's tables and history, and gives the log blocks that could not be had.
+/// Copies a checkpoint's tables and history, and returns the log blocks that could not be found.
 fn copy_checkpoint(
     source: &Source,
     host: &dyn Host,

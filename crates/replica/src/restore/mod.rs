@@ -46,7 +46,8 @@ use mendlog_state::Manifest;
 /// hide the latency of a distant store.
 const PARTS_AT_ONCE: usize = 16;
 
-/// What a restore needs from the world besides disks and buckets.
+/// What a restore needs from its caller besides disks and buckets: threads, and a display of
+/// progress.
 pub trait Host: Sync {
     /// Calls `task` with each number below `count`, on any threads, and waits for them all.
     fn run_all(&self, count: usize, task: &(dyn Fn(usize) + Sync)) {
@@ -67,9 +68,9 @@ impl Host for Sequential {}
 pub enum Stage {
     /// Reading a base checkpoint, to see that it is whole.
     CheckingCheckpoint,
-    /// Following the log from there.
+    /// Following the log forward from that checkpoint.
     FollowingLog,
-    /// Following it back from the end of the surviving disks.
+    /// Following the log back from its end on the surviving disks.
     Salvaging,
     /// Putting salvaged blocks in the archive.
     Publishing,
@@ -95,7 +96,7 @@ pub enum RestoreError {
     /// The stores, or the stores and the disks, are of different ledgers.
     #[error("the stores and disks that were given do not all hold the same ledger")]
     MixedLedgers,
-    /// The newest incarnations are rivals, and nothing says which is wanted.
+    /// Several incarnations are equally new, and the operator has not said which to restore.
     #[error("the archive has several newest incarnations: {0:?}")]
     Ambiguous(Vec<u64>),
     /// The archive has no such incarnation, or no plan for it.
@@ -108,7 +109,7 @@ pub enum RestoreError {
     /// disk, if one alone is to blame.
     #[error("{1}")]
     Salvage(Option<usize>, RecoveryError),
-    /// Two different logs claim to be committed, which takes a copy of the cluster.
+    /// Two different logs are both committed, so a copy of the cluster must have run.
     #[error("there are two different committed logs, at or before position {0}")]
     Forked(Position),
     /// The log ends before the position that was asked for.

@@ -43,9 +43,9 @@ pub struct Plan {
     pub founding: Founding,
     /// The incarnation that is restored.
     pub parent: u64,
-    /// What was asked for.
+    /// How much of the log the operator asked to keep.
     pub target: Target,
-    /// Whether this is only a drill.
+    /// Whether this is only a rehearsal.
     pub is_rehearsal: bool,
     /// Whether it was planned with an archive. Otherwise it depends on the salvaged disks alone.
     pub has_archive: bool,
@@ -53,7 +53,8 @@ pub struct Plan {
     pub base: Option<Checkpoint>,
     /// The position and time of the last entry that is kept.
     pub kept: Head,
-    /// How much of that the parent's objects in the archive hold. The rest is uploaded anew.
+    /// How much of the kept log the parent incarnation has in the archive. The rest is uploaded for
+    /// the new one.
     pub fork: Head,
     /// How many blocks the sources have beyond a hole in the log. They cannot be restored.
     pub stranded_blocks: u64,
@@ -61,7 +62,8 @@ pub struct Plan {
     pub salvage: Option<SalvageReport>,
     /// The parent's whole batches after the base.
     chain: Chain,
-    /// What follows them: perhaps the first requests of one more batch, and then `Restored`.
+    /// The batches after those: perhaps the first requests of one more batch, and then the
+    /// `Restored` entry.
     new_batches: Vec<Batch>,
 }
 
@@ -75,7 +77,7 @@ struct Parent {
 }
 
 impl Plan {
-    /// Plans a restore, reading all that it cannot do without. It writes nothing.
+    /// Plans a restore, and checks that everything essential can be read. It writes nothing.
     pub fn new(
         sources: &Sources,
         settings: &Settings,
@@ -216,7 +218,8 @@ impl Parent {
             replicas: identity.replicas,
             geometry: identity.geometry,
         };
-        // The identity describes the first cluster, and each restore may have changed that.
+        // The bucket's identity describes the original cluster, whose name and size each restore
+        // may have changed.
         let mut cluster = first_cluster;
         let earlier = contents
             .foundings()

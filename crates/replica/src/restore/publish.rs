@@ -30,6 +30,7 @@ impl Plan {
         )
     }
 
+    /// Reads an incarnation's plan from the archive.
     pub(super) fn read(
         sources: &Sources,
         founding: Founding,

@@ -48,7 +48,8 @@ pub(super) fn survey(
             survey => surveys.push((nth, survey.map_err(blame(nth))?)),
         }
     }
-    // Such a disk is never a witness, so it does not matter which number it gets.
+    // A disk without a superblock is never a witness, so it does not matter which replica number it
+    // gets.
     if let Some(cluster) = surveys
         .first()
         .map(|(_, it)| it.cluster().clone())
@@ -153,8 +154,8 @@ fn extend_to_end(
     Ok(continues)
 }
 
-/// No hash from the end reaches back past a lost block. So this goes forward instead, for as long as
-/// the disks have just one block that continues the chain.
+/// Extends the chain forward for as long as the disks have exactly one block that continues it. It
+/// cannot be verified backward from the end, since a lost block hides the hashes before it.
 fn extend_to_hole(chain: &mut Chain, source: &Source, lost: u64) {
     for part in parts(chain.end().blocks..lost, source.part_blocks()) {
         let read =

@@ -20,10 +20,12 @@ use parking_lot::Mutex;
 use super::RestoreError;
 use crate::Founding;
 
-/// How often a store is asked before its "no" is believed, since one read or listing may be wrong.
+/// How many times a store is asked for something before it is taken to lack it, since one read or
+/// listing may be wrong.
 pub(super) const ATTEMPTS: usize = 3;
 
-/// Enough for the trees and directories of the tables that are being read.
+/// The size of the block cache, which is enough for the Merkle trees and directories of the tables
+/// being read.
 const CACHE_BLOCKS: usize = 6 * 1024;
 
 /// How many damaged blocks before a wanted one are spliced with it, in case their headers are gone.
@@ -196,24 +198,28 @@ impl Source {
         })
     }
 
+    /// A block store that reads through to all the sources.
     pub fn store(&self) -> &Store {
         &self.store
     }
 
-    /// A store on `disk` that asks this source for the blocks which that lacks.
+    /// A block store on `disk` that gets any block which the disk lacks from this source.
     pub fn behind(&self, disk: Arc<dyn Disk>) -> Store {
         let local = Store::new(disk, self.store.ledger(), self.store.geometry(), 0);
         local.read_through(self.fetcher.clone(), CACHE_BLOCKS)
     }
 
+    /// The archives that it reads from.
     pub fn archives(&self) -> &[Archive] {
         self.fetcher.reader.archives()
     }
 
+    /// The surviving disks that it reads from.
     pub fn disks(&self) -> &[Store] {
         &self.fetcher.disks
     }
 
+    /// How many blocks a part has.
     pub fn part_blocks(&self) -> u64 {
         part_blocks(self.store.geometry())
     }
@@ -251,7 +257,7 @@ impl Source {
     }
 
     /// Reads the log from block `first` to `end`, which must be in one part. The hash in `end`
-    /// vouches for them all, since each block holds its parent's.
+    /// verifies them all, since each block holds its parent's hash.
     pub fn log_run(&self, first: u64, end: Head) -> Result<Vec<Block>, RestoreError> {
         let count = (end.blocks - first) as usize;
         let from_disks = self.disks().iter().map(|disk| {
@@ -276,7 +282,8 @@ impl Source {
                 hash,
             };
             while !candidates.contains_key(&name) {
-                // An outage is reported by the read by name, if the block is still wanted then.
+                // Ignore an outage here. If the block is still needed, reading it by name will
+                // report that.
                 let found = match guesses.next() {
                     Some(found) => found.unwrap_or_default(),
                     None => self

@@ -1,8 +1,8 @@
-//! Reading back all that an archive holds, with no more than read access.
+//! Reads back and verifies everything in an archive. It needs only read access.
 //!
-//! The newest base checkpoint vouches for every epoch before it, so each can be checked alone, and
-//! a check that is interrupted can go on from any of them. The log after that checkpoint is
-//! followed by its hashes, as a restore would.
+//! The newest base checkpoint has the hashes of every epoch before it, so each epoch can be checked
+//! alone, and an interrupted check can resume from any of them. The log after that checkpoint is
+//! followed by its hashes, as in a restore.
 
 use std::sync::Arc;
 
@@ -36,7 +36,7 @@ pub struct Checked {
 /// Consecutive blocks of which the stores have no intact copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MissingBlocks {
-    /// The first of them.
+    /// The address of the first missing block.
     pub first: Address,
     /// How many there are.
     pub count: u64,
@@ -52,7 +52,7 @@ impl Checked {
         }
     }
 
-    /// Gives the value, or notes the block for want of which there is none.
+    /// Returns the value, or records the missing block that caused the error.
     fn note<T>(&mut self, result: Result<T, RestoreError>) -> Result<Option<T>, RestoreError> {
         if let Err(RestoreError::Missing(first)) = result {
             self.add_missing(MissingBlocks { first, count: 1 });
@@ -162,7 +162,7 @@ impl ArchiveCheck {
     fn read_extent(&self, extent: &Extent) -> Result<Checked, RestoreError> {
         let mut checked = Checked::default();
         let names = match extent.names(&self.source) {
-            // Nothing vouches for these blocks, so they are no use even if they are there.
+            // The hashes of these blocks are unknown, so they are useless even if they are there.
             Err(RestoreError::Missing(_)) => {
                 checked.add_missing(MissingBlocks {
                     first: extent.start(),
