@@ -168,12 +168,6 @@ impl Server {
             monitor_runtime.spawn(observe::serve(monitor, listener));
         }
         spawn_prefaulters()?;
-        let log_file_blocks = config.cluster.geometry.log_file_blocks.into();
-        crate::disk::spawn_log_preparer(
-            disk.clone(),
-            log_file_blocks,
-            config.tuning.reserve_bytes,
-        )?;
         spawn_space_keeper(disk, config.tuning.reserve_bytes)?;
         crate::heap::spawn_trimmer(handle.clone(), connections)?;
         Driver::new(

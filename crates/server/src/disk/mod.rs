@@ -8,7 +8,6 @@
 mod ballast;
 mod directory;
 mod file;
-mod next_log_file;
 mod page_cache;
 mod prezero;
 mod recycled_files;
@@ -30,7 +29,6 @@ use ballast::Ballast;
 use directory::Directory;
 pub use directory::DirectoryError;
 use file::{Access, OpenFile, RingFile};
-use next_log_file::NextLogFile;
 use recycled_files::RecycledFiles;
 use unflushed::Unflushed;
 
@@ -47,7 +45,6 @@ pub struct FileDisk {
     unflushed: Unflushed,
     recycled: RecycledFiles,
     ballast: Ballast,
-    next_log_file: NextLogFile,
 }
 
 impl FileDisk {
@@ -104,7 +101,6 @@ impl FileDisk {
             unflushed: Unflushed::default(),
             recycled: RecycledFiles::default(),
             ballast: Ballast::default(),
-            next_log_file: NextLogFile::default(),
         }
     }
 
@@ -249,11 +245,6 @@ impl Disk for FileDisk {
         if let (FileName::Table(table), 0) = (name, first_block) {
             self.recycled.reuse(&self.directory, table);
         }
-        if let (FileName::LogFile(_), 0) = (name, first_block)
-            && self.find(name)?.is_none()
-        {
-            self.next_log_file.install(&self.directory, name)?;
-        }
         let write = || self.write_file(name, first_block, blocks);
         match name {
             FileName::Table(_) => write(),
@@ -333,31 +324,5 @@ pub(crate) fn spawn_space_keeper(disk: Arc<FileDisk>, reserve_bytes: u64) -> io:
     std::thread::Builder::new()
         .name("space-keeper".into())
         .spawn(keep_space)
-        .map(drop)
-}
-
-/// Starts the thread that fills each log file with zeros before it is needed, while the disk has
-/// plenty of room.
-pub(crate) fn spawn_log_preparer(
-    disk: Arc<FileDisk>,
-    blocks: u64,
-    reserve_bytes: u64,
-) -> io::Result<()> {
-    let prepare = move || {
-        loop {
-            if disk
-                .directory
-                .free_bytes()
-                .is_ok_and(|free| free / 2 > reserve_bytes)
-            {
-                // Only speed depends on it.
-                disk.next_log_file.prepare(&disk.directory, blocks).ok();
-            }
-            std::thread::sleep(std::time::Duration::from_millis(250));
-        }
-    };
-    std::thread::Builder::new()
-        .name("log-preparer".into())
-        .spawn(prepare)
         .map(drop)
 }
