@@ -5,6 +5,7 @@
 //! returns [`error::Result`]. This file only parses the command line, and turns the result into an
 //! exit code.
 
+mod allocator;
 mod archive;
 mod commands;
 mod connect;
@@ -34,6 +35,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     abort_on_panic();
+    allocator::configure();
     let cli = settings::parse::<Cli>();
     match cli.and_then(|cli| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,

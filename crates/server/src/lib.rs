@@ -28,7 +28,6 @@ mod archive;
 mod config;
 mod disk;
 pub mod event_names;
-mod heap;
 mod inbox;
 mod log_rate_limiter;
 mod metrics;

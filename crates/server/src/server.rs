@@ -169,7 +169,6 @@ impl Server {
         }
         spawn_prefaulters()?;
         spawn_space_keeper(disk, config.tuning.reserve_bytes)?;
-        crate::heap::spawn_trimmer(handle.clone(), connections)?;
         Driver::new(
             replica,
             clock,

@@ -47,7 +47,6 @@ pub struct Connections {
     capacity: usize,
     banks_pool: Arc<MemoryPool>,
     operator_pool: Arc<MemoryPool>,
-    recent_bank_memory: AtomicUsize,
     register: Mutex<Registry>,
 }
 
@@ -106,7 +105,6 @@ impl Connections {
             capacity: MAX_CONNECTIONS.min(open_files / 3) as usize,
             banks_pool: MemoryPool::new(BANKS_POOL_BYTES),
             operator_pool: MemoryPool::new(OPERATOR_POOL_BYTES),
-            recent_bank_memory: 0.into(),
             register: Mutex::default(),
         })
     }
@@ -114,12 +112,6 @@ impl Connections {
     /// The number of open connections.
     pub fn count(&self) -> usize {
         self.register.lock().count
-    }
-
-    /// The recent peak of the memory that all banks hold together. The peak decays with a half-life
-    /// of about half a minute.
-    pub fn recent_bank_memory(&self) -> usize {
-        self.recent_bank_memory.load(Relaxed)
     }
 
     /// The current usage of every caller that has ever connected.
@@ -221,9 +213,6 @@ impl Connections {
     pub async fn keep_reclaiming(self: Arc<Self>) {
         loop {
             tokio::time::sleep(RECLAIM_PERIOD).await;
-            let faded = self.recent_bank_memory() / 1024 * 1023;
-            self.recent_bank_memory
-                .store(faded.max(self.banks_pool.used()), Relaxed);
             self.reclaim();
         }
     }

@@ -1,0 +1,38 @@
+//! The memory allocator of the `mendlog` binary, which is mimalloc.
+//!
+//! A replica's buffers move among some forty threads. glibc keeps an arena for each thread at its
+//! peak size, and the only way to shrink them, `malloc_trim`, blocks the threads for 30 to 90 ms.
+//! mimalloc shares free pages between threads, and returns them to the system a little at a time.
+//! `journal/allocator.md` has the measurements.
+
+use std::ffi::c_long;
+
+use mimalloc::MiMalloc;
+
+#[global_allocator]
+static ALLOCATOR: MiMalloc = MiMalloc;
+
+/// How long free memory is kept before it is returned to the system, in milliseconds. This is long
+/// enough for the next batches to reuse it. The default of a second adds 40 MiB to the peak.
+const PURGE_DELAY_MS: c_long = 100;
+
+/// Applies the allocator's settings. Call it once, before any other thread starts.
+pub fn configure() {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    // The `no_thp` feature keeps huge pages out of the general heap, where they would add about
+    // 100 MiB. But it also turns them off for the whole process, and the account table needs them.
+    // A refusal costs only speed.
+    rustix::thread::disable_transparent_huge_pages(false).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use std::hint::black_box;
+
+    #[test]
+    fn huge_pages_stay_available_to_the_account_table() {
+        super::configure();
+        drop(black_box(vec![1_u8; 8 << 20]));
+        assert!(!rustix::thread::transparent_huge_pages_are_disabled().unwrap());
+    }
+}
