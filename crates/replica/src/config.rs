@@ -445,10 +445,11 @@ impl Tuning {
         self.linger.max(self.heartbeat / 3)
     }
 
-    /// The shortest time between two messages that forward writes to the primary. It is a few for
-    /// each batch.
+    /// The shortest time between two messages that forward writes to the primary. It only bounds
+    /// the primary's rate of messages: under load, calls already arrive in groups that are further
+    /// apart.
     pub(crate) fn forward_interval(&self) -> Duration {
-        self.linger / 3
+        self.linger / 6
     }
 
     /// A forwarded write is sent again after this long without an answer. By then the primary's

@@ -313,16 +313,17 @@ pub const OFFLOAD_ITEMS: usize = 256;
 /// of requests.
 pub const STREAM_YIELD_BYTES: usize = 128 << 10;
 
-/// The least time between two polls of a busy client thread's sockets. A request is delayed by less
-/// than half of it on average.
-pub const COALESCE_GAP: Duration = Duration::from_micros(250);
+/// The least time between two polls of a busy client thread's sockets. It is about half the time
+/// between two batches, which a write must wait for anyway. So writes are gathered here, where that
+/// saves the most wake-ups, and are then forwarded at once.
+pub const COALESCE_GAP: Duration = Duration::from_micros(700);
 
 /// The period over which a client thread measures its rate of calls, to decide whether to coalesce.
 pub const COALESCE_PERIOD: Duration = Duration::from_millis(10);
 
 /// The fewest calls per period for which a client thread coalesces. With fewer, a pause would
 /// seldom collect two requests, and would only add a wake-up.
-pub const COALESCE_MIN_CALLS: usize = 50;
+pub const COALESCE_MIN_CALLS: usize = 25;
 
 // -------------------------------------------------------------------------------------------------
 // Feeds

@@ -224,11 +224,6 @@ impl Frontend {
             self.forward_at = cx.now + cx.tuning.forward_interval();
             send(cx, view, outgoing);
         }
-        // More calls will probably arrive by then. With a poll already scheduled, the server need
-        // not wake this thread for each of them.
-        if cx.quorums.owner(view) != cx.me && cx.now < self.forward_at {
-            cx.wake_by(Some(self.forward_at));
-        }
     }
 
     /// Takes the next read whose read index has been applied. `applied` is `None` while this
