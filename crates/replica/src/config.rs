@@ -665,8 +665,9 @@ pub(crate) const MAX_LOADING_JOBS: usize = 8;
 /// The most blocks in one write to the log, unless a single batch has more.
 pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
 /// A batch of this many blocks does not join a smaller write, so that single payments do not wait
-/// for a bulk request that was sealed after them.
-pub(crate) const LARGE_BATCH_BLOCKS: usize = 48;
+/// for a bulk request that was sealed after them. It is more than a full batch of smaller requests
+/// takes, since under overload nearly every batch is full, and extra writes would cost throughput.
+pub(crate) const LARGE_BATCH_BLOCKS: usize = 80;
 /// How often the superblock is read back. No peer can repair it, so damaged copies must be
 /// rewritten before more go bad.
 pub(crate) const SUPERBLOCK_CHECK_PERIOD: Duration = Duration::from_secs(5);

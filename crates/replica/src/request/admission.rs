@@ -12,6 +12,9 @@
 //! them then has requests in the primary's [fair queue](super::fair_queue), which divides the
 //! throughput across all replicas.
 //!
+//! The limit falls when answers slow down, and can then be below what is already in flight. So the
+//! small writes of a *light* bank, one with very little in flight, may go somewhat beyond it.
+//!
 //! There is one rule for refusing: a request that has waited in a queue for
 //! `Tuning::max_queue_delay`.
 
@@ -28,6 +31,13 @@ use crate::{QueueStatus, Tuning};
 /// A bank may have this many times the free room in flight. Alone, it gets four fifths of the
 /// limit.
 const FREE_ROOM_MULTIPLE: usize = 4;
+
+/// A bank is light while it has less than the limit divided by this in flight. Its requests go
+/// first at the primary and are soon answered, so that is enough for a bank without a backlog.
+const LIGHT_BANK_DIVISOR: usize = 16;
+
+/// Light banks may together exceed the limit by the limit divided by this.
+const HEADROOM_DIVISOR: usize = 2;
 
 /// The writes that are in flight to one view's primary, and those that wait for room.
 #[derive(Default)]
@@ -145,9 +155,9 @@ impl Pool {
     }
 
     fn offer(&mut self, now: Instant, tuning: &Tuning, write: Admitted) -> Option<Admitted> {
-        let free = self.limit(now, tuning).saturating_sub(self.in_flight);
+        let limit = self.limit(now, tuning);
         let flow = self.flows.entry(write.tenant).or_default();
-        if flow.waiting.is_empty() && flow.has_room(free) {
+        if flow.waiting.is_empty() && flow.has_room(write, self.in_flight, limit) {
             flow.in_flight += write.transfers;
             self.in_flight += write.transfers;
             return Some(write);
@@ -206,7 +216,7 @@ impl Pool {
             while let Some(&(write, since)) = flow.waiting.front() {
                 if now - since >= tuning.max_queue_delay {
                     released.shed.push(write.call);
-                } else if flow.has_room(limit.saturating_sub(self.in_flight)) {
+                } else if flow.has_room(write, self.in_flight, limit) {
                     flow.in_flight += write.transfers;
                     self.in_flight += write.transfers;
                     released.admitted.push(write);
@@ -227,8 +237,13 @@ impl Pool {
 }
 
 impl Flow {
-    fn has_room(&self, free: usize) -> bool {
+    /// Whether a write may be admitted, when all banks together have `total` transfers in flight.
+    fn has_room(&self, write: Admitted, total: usize, limit: usize) -> bool {
+        let free = limit.saturating_sub(total);
+        let headroom = (limit + limit / HEADROOM_DIVISOR).saturating_sub(total);
+        let is_light = self.in_flight < headroom.min(limit / LIGHT_BANK_DIVISOR);
         self.in_flight < free * FREE_ROOM_MULTIPLE
+            || is_light && Size::of(write.transfers) == Size::Small
     }
 
     fn is_idle(&self) -> bool {
@@ -266,5 +281,43 @@ impl RecentTotal {
             1 => (0, self.current),
             _ => (0, 0),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_ledger::{BankId, Caller};
+
+    use super::*;
+
+    /// Offers small writes of one bank until one has to wait, and returns those that were admitted.
+    fn fill(pool: &mut Pool, now: Instant, bank: u32) -> Vec<Admitted> {
+        let write = Admitted {
+            call: CallId(0),
+            tenant: Tenant::of_reader(Caller::Bank(BankId(bank))),
+            transfers: 100,
+        };
+        std::iter::from_fn(|| pool.offer(now, &Tuning::default(), write)).collect()
+    }
+
+    #[test]
+    fn a_light_bank_is_admitted_although_the_limit_has_fallen_below_what_is_in_flight() {
+        let (mut pool, tuning) = (Pool::default(), Tuning::default());
+        pool.answered
+            .add(Instant(0), tuning.admission_horizon(), 10_000);
+        fill(&mut pool, Instant(0), 1);
+
+        let later = Instant(0) + tuning.admission_horizon() * 2;
+        assert!(pool.in_flight > pool.limit(later, &tuning));
+        assert!(!fill(&mut pool, later, 2).is_empty());
+    }
+
+    #[test]
+    fn any_number_of_light_banks_stay_within_the_headroom() {
+        let mut pool = Pool::default();
+        for bank in 1..=900 {
+            fill(&mut pool, Instant(0), bank);
+        }
+        assert!(pool.in_flight <= pool.limit(Instant(0), &Tuning::default()) * 3 / 2);
     }
 }

@@ -9,7 +9,8 @@
 //!   [`linger`](Tuning::linger).
 //! - The backups can commit without the primary's disk, so the wait for it is limited. A disk that
 //!   is always slow gets longer than one that has stalled, because the backups' disks are then
-//!   probably as slow.
+//!   probably as slow. While the replication window is full they certainly are, so the wait may be
+//!   longer still, and fewer tiny batches take the disks' time with their padding.
 
 use std::time::Duration;
 
@@ -27,6 +28,10 @@ const SMOOTHING: usize = 8;
 /// The log counts as stalled after this many times its usual write. The margin allows for a batch
 /// that must first wait for a superblock.
 const STALL_FACTOR: u32 = 3;
+
+/// While the replication window is full, at most this many batches that are not full are sealed in
+/// the time of one write to the log.
+const SATURATED_BATCHES_PER_WRITE: u32 = 3;
 
 /// How far the primary's own disk has got with the batches that have been sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,8 +67,8 @@ pub(super) struct BatchTimer {
 
 impl BatchTimer {
     /// When the next batch that is not full should be sealed.
-    pub fn due_at(&self, tuning: &Tuning, disk: DiskActivity) -> Instant {
-        self.sealed_at + self.gap(tuning, disk)
+    pub fn due_at(&self, tuning: &Tuning, disk: DiskActivity, is_saturated: bool) -> Instant {
+        self.sealed_at + self.gap(tuning, disk, is_saturated)
     }
 
     /// Records a batch's time and padding.
@@ -79,12 +84,17 @@ impl BatchTimer {
         self.sealed_at = now;
     }
 
-    fn gap(&self, tuning: &Tuning, disk: DiskActivity) -> Duration {
+    fn gap(&self, tuning: &Tuning, disk: DiskActivity, is_saturated: bool) -> Duration {
         match disk {
             DiskActivity::Idle => tuning.linger * self.padding as u32 / BLOCK_SIZE as u32,
             DiskActivity::Recording => tuning.linger,
             DiskActivity::Appending(usual) => {
-                (usual * STALL_FACTOR).clamp(tuning.linger, tuning.busy_linger())
+                let gap = (usual * STALL_FACTOR).clamp(tuning.linger, tuning.busy_linger());
+                if is_saturated {
+                    gap.max(usual / SATURATED_BATCHES_PER_WRITE)
+                } else {
+                    gap
+                }
             }
         }
     }

@@ -553,7 +553,11 @@ impl Sequencer {
         if !has_requests && !matches!(self.expiries, Expiries::Found(_)) {
             return false;
         }
-        is_full || cx.due(self.timer.due_at(&cx.tuning, primary.disk))
+        is_full
+            || cx.due(
+                self.timer
+                    .due_at(&cx.tuning, primary.disk, self.is_saturated),
+            )
     }
 
     /// Whether everything that waits can go in one batch, as it usually can.

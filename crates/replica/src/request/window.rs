@@ -28,7 +28,7 @@ use crate::Tuning;
 /// that leaves room to catch up after a stall.
 const WHOLE: Span = Span {
     round_trips: 3,
-    processing: Duration::from_millis(30),
+    processing: Duration::from_millis(25),
 };
 /// The span for one bank's large requests, which is just enough for its rate to grow.
 const ONE_BANK: Span = Span {
@@ -112,7 +112,14 @@ impl ReplicationWindow {
             Size::Small => self.in_flight < limits.all || self.small < limits.small_reserve,
             Size::Large => {
                 let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
-                self.in_flight < limits.all && own < limits.one_bank
+                // Counting half of it keeps the window full on average, and not overfull. A request
+                // that is larger than the whole window must still be able to go alone.
+                let overshoot = if self.large.is_empty() {
+                    0
+                } else {
+                    request.count() / 2
+                };
+                self.in_flight + overshoot < limits.all && own < limits.one_bank
             }
         }
     }
