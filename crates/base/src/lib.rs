@@ -4,6 +4,7 @@
 #![warn(missing_docs)]
 
 mod few;
+pub mod hash_table;
 mod head;
 pub mod memory;
 mod replicas;

@@ -2,8 +2,9 @@
 //! the order in which they were opened, which is the same on every replica.
 
 use mendlog_base::Position;
+use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot};
+use mendlog_base::memory::Burst;
 
-use crate::hash_table::{Burst, Hasher, Index, Pages, Slab, Slot};
 use crate::{
     Account, AccountHead, AccountId, AccountState, BankId, Link, PackedLink, Side, StatementLink,
 };

@@ -5,9 +5,10 @@
 //! no result may depend on slots: both expiries and snapshots use the order of [`ExpiryKey`].
 
 use mendlog_base::Timestamp;
+use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
+use mendlog_base::memory::Burst;
 
 use crate::expiry::{ExpiryKey, ExpiryQueues};
-use crate::hash_table::{Burst, Hasher, Index, Pages, Slab, Slot, Tag};
 use crate::{Caller, TransferId};
 
 /// An open hold: funds reserved on the debit account until the hold is posted, voided or expired.

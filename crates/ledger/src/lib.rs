@@ -16,7 +16,6 @@ mod clients;
 mod codec;
 mod control;
 mod expiry;
-mod hash_table;
 mod holds;
 mod ids;
 mod ledger;

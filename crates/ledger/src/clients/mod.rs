@@ -22,9 +22,11 @@ mod snapshot;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use mendlog_base::hash_table::{Hasher, Index, Pages, Slot, Tag};
+use mendlog_base::memory::Burst;
+
 use self::numbers::{Numbers, Span};
 pub use self::snapshot::{ClientsLoader, ClientsScan};
-use crate::hash_table::{Burst, Hasher, Index, Pages, Slot, Tag};
 use crate::{Caller, ClientId, RequestId};
 
 const GROUP: usize = 128;

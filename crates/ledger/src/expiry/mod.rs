@@ -10,9 +10,9 @@ mod tournament;
 
 use std::collections::BTreeMap;
 
+use mendlog_base::hash_table::{Hasher, Index, Pages, Slot};
 use mendlog_base::{Position, Timestamp};
 
-use crate::hash_table::{Hasher, Index, Pages, Slot};
 use crate::{BankId, Caller};
 use queue::{Key, Queue};
 use tournament::Tournament;

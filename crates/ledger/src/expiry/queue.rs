@@ -8,9 +8,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
+use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp};
-
-use crate::hash_table::Slot;
 
 /// A hold's deadline, and the position of the entry that opened it.
 pub(super) type Key = (Timestamp, Position);

@@ -5,13 +5,13 @@ mod snapshot;
 
 use std::sync::Arc;
 
+use mendlog_base::memory::Burst;
 use mendlog_base::{Position, Timestamp};
 
 use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader};
 use crate::accounts::Accounts;
-use crate::hash_table::Burst;
 use crate::holds::Holds;
 use crate::{
     AccountHead, AccountId, BankId, Caller, Control, Limits, Operation, Outcome, Posting,

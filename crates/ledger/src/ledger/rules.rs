@@ -7,11 +7,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp};
 
 use crate::accounts::{Balances, Record};
 use crate::expiry::{ExpiryKey, QueueId};
-use crate::hash_table::Slot;
 use crate::holds::Hold;
 use crate::{
     Account, BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Operation, Outcome, Posting,

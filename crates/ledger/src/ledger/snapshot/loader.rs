@@ -6,12 +6,14 @@
 
 use std::sync::Arc;
 
+use mendlog_base::hash_table::Slot;
+use mendlog_base::memory::Burst;
+
 use super::records::{Counts, Digest, take_balances, take_hold, take_window};
 use crate::accounts::{Balances, Record};
 use crate::chunks::{BadSnapshot, ChunkBuffer, require};
 use crate::codec::take_u32;
 use crate::expiry::ExpiryKey;
-use crate::hash_table::{Burst, Slot};
 use crate::restores::Fork;
 use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp, varint};
 
 use crate::accounts::Balances;
 use crate::codec::{take_array, take_transfer_id, take_u32};
 use crate::expiry::{ExpiryKey, QueueId};
-use crate::hash_table::Slot;
 use crate::holds::Hold;
 use crate::{
     Account, BankId, Caller, Horizon, IdWindow, Limits, MAX_DATE_LEAD, PackedLink, WindowState,

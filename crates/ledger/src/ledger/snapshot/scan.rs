@@ -11,13 +11,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_base::Position;
+use mendlog_base::hash_table::Slot;
 
 use super::records::{
     ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_balances, put_hold, put_limits, put_window,
 };
 use crate::accounts::{Accounts, Balances};
 use crate::expiry::ExpiryKey;
-use crate::hash_table::Slot;
 use crate::holds::{Hold, Holds};
 use crate::ledger::rules::Change;
 use crate::{Ledger, Limits, PackedLink, Restores, WindowState};

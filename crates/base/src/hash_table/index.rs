@@ -5,14 +5,15 @@
 //! into the next. A full page splits in two, which takes microseconds however large the table is.
 //! Buckets store whole tags, so a split never has to read the records.
 
-use super::{Burst, Pages, Slab, Slot, Tag};
+use super::{Pages, Slab, Slot, Tag};
+use crate::memory::Burst;
 
 const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
 const BUCKET_SIZE: usize = 7;
 
 /// A multimap from [`Tag`] to [`Slot`]. The caller compares the actual keys.
-pub(crate) struct Index {
+pub struct Index {
     /// Page numbers, indexed by as many low bits of the tag as the deepest page needs.
     directory: Vec<u32>,
     pages: Slab<Page>,

@@ -6,10 +6,10 @@
 //! for each transfer.
 
 /// A key's 32-bit hash, which is all that the index stores about the key.
-pub(crate) type Tag = u32;
+pub type Tag = u32;
 
 /// Hashes keys of `N` words.
-pub(crate) struct Hasher<const N: usize> {
+pub struct Hasher<const N: usize> {
     factors: [u128; N],
     offset: u128,
 }

@@ -3,16 +3,16 @@
 //!
 //! An ordinary hash map stores records in hash order, and moves them all when it grows. Here
 //! records stay in insertion order, which is the same on every replica, and only the index depends
-//! on the hash seed.
+//! on the hash seed. The ledger's accounts, holds and clients use it, and so does the ID index's
+//! memtable.
 
 mod hasher;
 mod index;
 mod slab;
 
-pub(crate) use hasher::{Hasher, Tag};
-pub(crate) use index::Index;
-pub(crate) use mendlog_base::memory::Burst;
-pub(crate) use slab::{Pages, Slab};
+pub use hasher::{Hasher, Tag};
+pub use index::Index;
+pub use slab::{Pages, Slab};
 
 /// The index of a record in its [`Slab`].
-pub(crate) type Slot = u32;
+pub type Slot = u32;

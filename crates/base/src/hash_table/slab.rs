@@ -6,16 +6,15 @@
 
 use std::ops;
 
-use mendlog_base::memory::{HUGE_PAGE, prefer_huge_pages, will_write};
-
 use super::Slot;
+use crate::memory::{HUGE_PAGE, prefer_huge_pages, will_write};
 
 /// How far beyond its last element a large slab prefaults memory, in bytes.
 const LEAD: usize = 8 * HUGE_PAGE;
 
 /// Which kind of memory pages a table uses.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Pages {
+pub enum Pages {
     /// Huge pages. Look-ups are faster, but the first write to each page can take milliseconds.
     Huge,
     /// Ordinary pages, for a table that grows with the traffic and must not pause to do so.
@@ -23,7 +22,7 @@ pub(crate) enum Pages {
 }
 
 /// An append-only array, indexed by [`Slot`].
-pub(crate) struct Slab<T> {
+pub struct Slab<T> {
     pages: Pages,
     /// The storage. Chunk `k` has room for 2^k elements.
     chunks: Vec<Vec<T>>,
@@ -46,6 +45,11 @@ impl<T> Slab<T> {
     /// Returns the number of elements.
     pub fn len(&self) -> Slot {
         self.len
+    }
+
+    /// Returns whether there are no elements.
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
     }
 
     /// Returns the bytes of memory used by the elements.
