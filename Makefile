@@ -8,7 +8,7 @@ export CARGO_INCREMENTAL ?= 0
 export CARGO_PROFILE_DEV_DEBUG ?= false
 export CARGO_PROFILE_DEV_CODEGEN_UNITS ?= 1
 
-.PHONY: build test attacks soak evaluation flow-control planted-bugs patches imports docs fmt clippy proto rust python alerts console binary
+.PHONY: build test attacks soak evaluation flow-control planted-bugs patches imports docs reference fmt clippy proto rust python alerts console binary
 .NOTPARALLEL:
 
 build:
@@ -51,6 +51,10 @@ imports:
 docs:
 	scripts/need.sh python3
 	scripts/check-docs.py
+
+# Regenerates the tables of flags, metrics and events in docs/reference.md.
+reference:
+	UPDATE_REFERENCE=1 cargo test --workspace --locked the_reference_lists
 
 fmt:
 	cargo fmt --all --check

@@ -17,6 +17,8 @@ mod logging;
 mod once;
 mod output;
 mod payment;
+#[cfg(test)]
+mod reference;
 mod settings;
 mod signals;
 mod tuning;

@@ -25,6 +25,7 @@ mod permissions;
 mod power_cuts;
 mod readme;
 mod recover;
+mod reference;
 mod s3;
 mod simulate;
 mod soak;
