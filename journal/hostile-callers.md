@@ -32,6 +32,11 @@ bank's turns and frame scanning at the peak was not measured.
 600 KiB, which is less than one large request. Shrinking quotas alone fail too, since those who came first keep what they
 took. So quotas shrink, and the largest holders are disconnected.
 
+**A peer that stops reading: wait for an overdraft, or time the socket.** At first a bank was disconnected only when its
+answers overdrew its quota. If the quota refused its calls first, it kept the memory for ever, and which came first was a
+race. One short write timeout would cut off a client that is only paused. So there are two: 5 seconds while the bank is short
+of memory, and a minute otherwise. Any byte accepted restarts both, so a slow reader stays.
+
 **Processor time: a rate for each kind of frame, or turns.** Rates name the attacker, but each covers one attack. Turns cover
 those that nobody has thought of, and cost an honest bank nothing while the thread has room. There are both.
 
