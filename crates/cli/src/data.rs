@@ -152,14 +152,12 @@ impl Member {
         let OpenError::Mismatch { cluster, replica } = error else {
             return unreadable(&self.data, error);
         };
-        let (owner, me) = (
-            format!(
-                "{} belongs to replica {replica} of {:?}",
-                self.data.display(),
-                cluster.name
-            ),
-            self.replica,
+        let owner = format!(
+            "{} belongs to replica {replica} of {:?}",
+            self.data.display(),
+            cluster.name
         );
+        let me = self.replica;
         let or_rebuild =
             format!("or give replica {me} an empty directory to rebuild from its peers");
         if cluster.name != wanted.name {

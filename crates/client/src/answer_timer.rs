@@ -63,8 +63,9 @@ mod tests {
             ..Options::default()
         };
         let mut batcher = Batcher::new(Arc::new(Numbering::new()), &options);
-        let (mut timer, mut in_flight, mut callers) =
-            (AnswerTimer::default(), VecDeque::new(), Vec::new());
+        let mut timer = AnswerTimer::default();
+        let mut in_flight = VecDeque::new();
+        let mut callers = Vec::new();
         for tick in 0..1300 {
             let now = Instant::now();
             batcher.expire(now, &Error::Unavailable("too late".to_owned()));

@@ -135,7 +135,8 @@ impl Feed {
                 .open
                 .as_ref()
                 .map_or_else(|| self.route.link(), |(link, _)| link.clone());
-            let (route, deadline) = (self.route.clone(), self.deadline);
+            let route = self.route.clone();
+            let deadline = self.deadline;
             let failure = tokio::select! {
                 biased;
                 read = self.read(&link) => match read {

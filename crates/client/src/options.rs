@@ -60,7 +60,9 @@ impl Tls {
         cert: impl AsRef<Path>,
         key: impl AsRef<Path>,
     ) -> Result<Self> {
-        let (ca, cert, key) = (ca.as_ref(), cert.as_ref(), key.as_ref());
+        let ca = ca.as_ref();
+        let cert = cert.as_ref();
+        let key = key.as_ref();
         let mut roots = rustls::RootCertStore::empty();
         for root in certificates(ca)? {
             roots.add(root).map_err(|error| unusable(ca, error))?;

@@ -79,7 +79,8 @@ impl Pipeline {
                 };
                 self.batcher.push(command);
             }
-            let (returns, link) = (self.route.returns(), self.route.link());
+            let returns = self.route.returns();
+            let link = self.route.link();
             let failure = match self.stream(&link, returns).await {
                 Ok(()) => continue,
                 Err(Stop::Failed(failure)) => failure,
@@ -111,14 +112,16 @@ impl Pipeline {
     /// Opens a stream over `link`, and serves it until it fails or the client has returned to its
     /// home replica.
     async fn stream(&mut self, link: &Arc<Link>, returns: u64) -> Result<(), Stop> {
-        let (attempt_timeout, route) = (self.attempt_timeout(0), self.route.clone());
+        let attempt_timeout = self.attempt_timeout(0);
+        let route = self.route.clone();
         let opened = self
             .wait_for(timeout(attempt_timeout, route.open(link)))
             .await?;
         let services = opened.map_err(|_| Failure::Silent(attempt_timeout))??;
         let (outbox, mut answers) = outbox::open(&services).await?;
 
-        let (mut silent_since, mut timer) = (Instant::now(), AnswerTimer::default());
+        let mut silent_since = Instant::now();
+        let mut timer = AnswerTimer::default();
         let mut stall_timer = pin!(Fuse::terminated());
         loop {
             let now = Instant::now();
@@ -142,25 +145,26 @@ impl Pipeline {
             self.set_timer(half_timeout.map(|half| silent_since + half));
 
             tokio::select! {
-                biased;
-                answer = answers.message() => {
-                    let ended = || Failure::Unreachable("it ended the stream".to_owned());
-                    let (answer, now) = (answer?.ok_or_else(ended)?, Instant::now());
-                    self.batcher.answer(answer.view())?;
-                    timer.on_answer(answer.view().request_number, now);
-                    self.latency.record(now - std::mem::replace(&mut silent_since, now));
-                    self.retries = Retries::default();
-                    stall_timer.set(Fuse::terminated());
-                }
-                () = &mut stall_timer => return Err(Failure::Silent(silent_since.elapsed()).into()),
-                () = &mut self.timer => {
-                    let now = self.expire();
-                    if let Some(half) = half_timeout.filter(|&half| now >= silent_since + half) {
-                        stall_timer.set(Box::pin(route.write_timeout(&services, half)).fuse());
-                    }
-                }
-                command = self.commands.recv() => self.receive_commands(command)?,
-            }
+                            biased;
+                            answer = answers.message() => {
+                                let ended = || Failure::Unreachable("it ended the stream".to_owned());
+            let answer = answer?.ok_or_else(ended)?;
+            let now = Instant::now();
+                                self.batcher.answer(answer.view())?;
+                                timer.on_answer(answer.view().request_number, now);
+                                self.latency.record(now - std::mem::replace(&mut silent_since, now));
+                                self.retries = Retries::default();
+                                stall_timer.set(Fuse::terminated());
+                            }
+                            () = &mut stall_timer => return Err(Failure::Silent(silent_since.elapsed()).into()),
+                            () = &mut self.timer => {
+                                let now = self.expire();
+                                if let Some(half) = half_timeout.filter(|&half| now >= silent_since + half) {
+                                    stall_timer.set(Box::pin(route.write_timeout(&services, half)).fuse());
+                                }
+                            }
+                            command = self.commands.recv() => self.receive_commands(command)?,
+                        }
         }
     }
 

@@ -24,7 +24,8 @@ impl Replica {
     /// A client of the replica whose client port is at `address`. It uses only `deadline` and `tls`
     /// from `options`.
     pub fn new(address: &str, options: &Options) -> Result<Self> {
-        let (tls, deadline) = (options.tls.clone(), options.deadline);
+        let tls = options.tls.clone();
+        let deadline = options.deadline;
         Ok(Self {
             address: Address::parse(address)?,
             tls,

@@ -353,10 +353,12 @@ impl Route {
     where
         F: Future<Output = Result<T, Failure>>,
     {
-        let (mut retries, mut may_have_run) = (Retries::default(), false);
+        let mut retries = Retries::default();
+        let mut may_have_run = false;
         let mut overdue = FuturesUnordered::new();
         loop {
-            let (link, began) = (self.link(), Instant::now());
+            let link = self.link();
+            let began = Instant::now();
             let limit = deadline.min(began + retries.attempt_timeout(self, &self.latency, items));
             let silence = Failure::Silent(limit.saturating_duration_since(began));
             let failure = match wait(self.open(&link), limit, &mut overdue).await {

@@ -82,7 +82,8 @@ pub struct Transfer {
 impl Transfer {
     /// A transfer that moves `amount` at once.
     pub fn new(debit: AccountId, credit: AccountId, amount: u64) -> Self {
-        let (id, kind) = (Uuid::new_v4(), TransferKind::Immediate);
+        let id = Uuid::new_v4();
+        let kind = TransferKind::Immediate;
         Self {
             id,
             kind,

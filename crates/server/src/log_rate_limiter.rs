@@ -25,7 +25,8 @@ struct KindState {
 /// Permission to log one line.
 #[derive(Debug, PartialEq)]
 pub struct LogPermit {
-    /// How many lines of this kind were skipped since the last one. `None` if there were none, which leaves the field out of the line.
+    /// How many lines of this kind were skipped since the last one. `None` if there were none,
+    /// which leaves the field out of the line.
     pub skipped: Option<u64>,
 }
 
@@ -71,7 +72,8 @@ mod tests {
 
     #[test]
     fn a_flood_is_cut_short_and_counted_and_does_not_hide_other_kinds() {
-        let (second, now) = (Duration::from_secs(1), Instant::now());
+        let second = Duration::from_secs(1);
+        let now = Instant::now();
         let mut log_limiter = LogRateLimiter::new(3, second);
 
         assert_eq!(
@@ -93,7 +95,8 @@ mod tests {
 
     #[test]
     fn a_flood_of_new_kinds_is_cut_short_too_and_then_forgotten() {
-        let (second, now) = (Duration::from_secs(1), Instant::now());
+        let second = Duration::from_secs(1);
+        let now = Instant::now();
         let mut log_limiter = LogRateLimiter::new(1, second);
 
         assert!((0..MOST_KINDS).all(|kind| log_limiter.admit(kind, now).is_some()));

@@ -115,7 +115,8 @@ impl MemoryQuota {
     /// Whether a request of any size would probably fit. While this is false, a stream with
     /// requests in flight should wait for their replies instead of reading more.
     pub fn has_room(&self) -> bool {
-        let (used, pool_used) = (self.used(), self.pool.used());
+        let used = self.used();
+        let pool_used = self.pool.used();
         let quota = self.pool.quota_at(pool_used);
         // Unread request data is mostly left out, because only reading it can free it. The last
         // condition slows streams down before the pool's last eighth, where they would be refused.
@@ -159,7 +160,8 @@ impl Reservation {
 
     /// Adds `bytes` to the reservation if they fit. Otherwise counts a refusal and returns false.
     pub fn grow(&mut self, bytes: usize) -> bool {
-        let (quota, total) = (&self.quota, self.bytes + bytes);
+        let quota = &self.quota;
+        let total = self.bytes + bytes;
         let usable = |limit: usize| {
             if total <= SMALL_RESERVATION {
                 limit
@@ -227,7 +229,8 @@ mod tests {
     #[test]
     fn huge_calls_exhaust_their_own_quota_first_and_never_deny_list_small_ones() {
         let pool = MemoryPool::new(OPERATOR_POOL_BYTES);
-        let (greedy, caller) = (pool.quota(Arc::default()), || pool.quota(Arc::default()));
+        let greedy = pool.quota(Arc::default());
+        let caller = || pool.quota(Arc::default());
         let mut charges = exhaust(&greedy, HUGE);
         assert_eq!(greedy.metrics().refusals(), [("memory_quota", 1)]);
         assert!(greedy.charge(SMALL_RESERVATION).is_some());

@@ -49,7 +49,8 @@ impl StatusCache {
 
     /// A status that was computed at most `age` before this call began.
     pub async fn no_older_than(&self, age: Duration) -> Arc<Status> {
-        let (began, mut latest) = (Instant::now(), self.latest.clone());
+        let began = Instant::now();
+        let mut latest = self.latest.clone();
         loop {
             if let Some((asked, status)) = &*latest.borrow_and_update()
                 && *asked + age >= began

@@ -58,6 +58,7 @@ Examples:
   mendlog account show 1 2
   mendlog account show 1 --json | jq .balance")]
 struct Show {
+    /// The accounts' numbers
     #[arg(required = true, value_name = "ACCOUNT", value_parser = parse_account)]
     ids: Vec<AccountId>,
     #[command(flatten)]

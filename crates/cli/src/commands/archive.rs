@@ -152,7 +152,8 @@ impl Verify {
     fn check_store(&self, bucket: &Arc<dyn Bucket>) -> Result<bool> {
         let check =
             ArchiveCheck::open(std::slice::from_ref(bucket), self.incarnation).map_err(explain)?;
-        let (store, founding) = (bucket.name(), check.founding());
+        let store = bucket.name();
+        let founding = check.founding();
         let heading = json!({"store": store, "ledger": founding.ledger.to_string(), "incarnation": founding.incarnation});
         self.format.print_one(&heading, || {
             format!(
@@ -236,13 +237,15 @@ impl Verify {
     fn replay(&self, buckets: &[Arc<dyn Bucket>], scratch: &Path) -> Result {
         let check = ArchiveCheck::open(buckets, self.incarnation).map_err(explain)?;
         let disk = FileDisk::open(scratch).map_err(|error| data::unusable(scratch, error))?;
-        let (first, progress) = (self.first_epoch(&check), Progress::default());
+        let first = self.first_epoch(&check);
+        let progress = Progress::default();
         let mut replay = Replay::start(&check, first, Arc::new(disk), rand::random(), &progress)
             .map_err(explain)?;
         for epoch in &check.epochs()[first..] {
             replay.replay_epoch(epoch, &progress).map_err(explain)?;
             progress.clear();
-            let (number, position) = (epoch.number, epoch.end.position);
+            let number = epoch.number;
+            let position = epoch.end.position;
             self.format.print_one(&json!({"replayed_epoch": number, "through_position": position.0}), || {
                 format!("replayed epoch {number}, through position {position}: the outcomes and balances agree")
             })?;

@@ -177,10 +177,8 @@ impl Args {
         // Give each CA a unique name. During a rotation two are trusted, and some TLS libraries
         // distinguish them only by name.
         let name = format!("mendlog CA {:08x}", rand::random::<u32>());
-        let (key, mut params) = (
-            KeyPair::generate_for(ALGORITHM)?,
-            self.params(&name, Vec::new(), CA_LIFE)?,
-        );
+        let key = KeyPair::generate_for(ALGORITHM)?;
+        let mut params = self.params(&name, Vec::new(), CA_LIFE)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         save(&path, &params.self_signed(&key)?.pem(), &key)?;
@@ -212,10 +210,8 @@ impl Args {
         } else {
             Vec::new()
         };
-        let (key, mut params) = (
-            KeyPair::generate_for(ALGORITHM)?,
-            self.params(&holder.to_string(), hosts, self.valid_for)?,
-        );
+        let key = KeyPair::generate_for(ALGORITHM)?;
+        let mut params = self.params(&holder.to_string(), hosts, self.valid_for)?;
         params
             .subject_alt_names
             .push(SanType::URI(holder.uri(&self.cluster).try_into()?));
@@ -232,7 +228,8 @@ impl Args {
     }
 
     fn params(&self, name: &str, hosts: Vec<String>, life: Duration) -> Result<CertificateParams> {
-        let (mut params, now) = (CertificateParams::new(hosts)?, SystemTime::now());
+        let mut params = CertificateParams::new(hosts)?;
+        let now = SystemTime::now();
         params.not_before = (now - BACKDATE).into();
         params.not_after = (now + life).into();
         params.distinguished_name = DistinguishedName::new();

@@ -21,6 +21,7 @@ Examples:
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --json | jq -r .outcome")]
 pub struct Args {
+    /// The transfers' IDs
     #[arg(required = true, value_name = "UUID", value_parser = parse_id)]
     ids: Vec<Uuid>,
     #[command(flatten)]

@@ -37,7 +37,8 @@ struct Scrubbed<'a> {
 /// Runs `mendlog scrub`.
 pub async fn run(args: Args) -> Result {
     let replicas = args.cluster.replicas()?;
-    let (mut scrubbed, mut failures) = (Vec::new(), Vec::new());
+    let mut scrubbed = Vec::new();
+    let mut failures = Vec::new();
     for (replica, result) in replicas
         .iter()
         .zip(join_all(replicas.iter().map(Replica::scrub)).await)

@@ -131,7 +131,8 @@ fn run_all(args: &Args, first: u64) -> Totals {
     } else {
         mendlog_sim::simulate
     };
-    let (next, totals) = (AtomicU64::new(0), Mutex::new(Totals::default()));
+    let next = AtomicU64::new(0);
+    let totals = Mutex::new(Totals::default());
     let work = || {
         let numbers = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
         for seed in numbers
@@ -194,7 +195,8 @@ impl Totals {
 
 fn tables(coverage: &Coverage) -> String {
     let cells = |(name, count): (&str, u64)| [name.replace('_', " "), count.to_string()];
-    let (mut faults, mut marks) = (coverage.faults().map(cells), coverage.marks().map(cells));
+    let mut faults = coverage.faults().map(cells);
+    let mut marks = coverage.marks().map(cells);
     let rows = std::iter::from_fn(|| match (faults.next(), marks.next()) {
         (None, None) => None,
         (fault, mark) => {

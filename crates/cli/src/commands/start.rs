@@ -94,9 +94,13 @@ pub async fn run(args: Args) -> Result {
     let server = Server::start(options)
         .await
         .map_err(|error| explain(&args, &cluster, error))?;
-    let (version, listen) = (env!("CARGO_PKG_VERSION"), server.address());
-    let (replica, http, tls) = (args.member.replica, args.http, !args.security.insecure);
-    let (boot_id, io) = (server.boot_id(), server.io().to_string());
+    let version = env!("CARGO_PKG_VERSION");
+    let listen = server.address();
+    let replica = args.member.replica;
+    let http = args.http;
+    let tls = !args.security.insecure;
+    let boot_id = server.boot_id();
+    let io = server.io().to_string();
     tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, boot_id, io, "started");
 
     tokio::select! {
@@ -131,10 +135,8 @@ impl Args {
     }
 
     fn options(&self) -> Result<Options> {
-        let (cluster, me) = (
-            self.member.cluster(self.peers.len(), "--peers")?,
-            self.member.id(),
-        );
+        let cluster = self.member.cluster(self.peers.len(), "--peers")?;
+        let me = self.member.id();
         let peer_listen = self
             .peer_listen
             .as_ref()

@@ -45,7 +45,8 @@ fn assert_refused(error: Value, code: &str, beginning: &str) {
 async fn a_malformed_request_is_told_its_field_and_uses_up_nothing() {
     let cluster = Cluster::of(1).await;
     open_accounts(&cluster.client()).await;
-    let (client, id) = (Uuid::from_u128(1), Uuid::from_u128(2));
+    let client = Uuid::from_u128(1);
+    let id = Uuid::from_u128(2);
     let good = json!({"id": id, "debit_account": 1, "credit_account": 2, "amount": 5});
     let pay = |transfers: Vec<Value>| {
         ledger(
@@ -126,7 +127,8 @@ async fn the_log_is_read_from_anywhere_and_up_to_any_limit_across_pages() {
         (4000, 20_000, 10_013),
         (20_000, 9, 20_000),
     ] {
-        let (mut feed, mut positions) = (client.read_log(after).limit(limit), Vec::new());
+        let mut feed = client.read_log(after).limit(limit);
+        let mut positions = Vec::new();
         while let Some(page) = feed.next().await.unwrap() {
             positions.extend(page.iter().map(|entry| entry.position));
         }

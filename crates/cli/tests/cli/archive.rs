@@ -171,7 +171,8 @@ async fn six_disks_wiped_under_load_are_restored_from_s3() {
 
     let paid = Arc::new(Mutex::new(Vec::new()));
     let paying = tokio::spawn({
-        let (client, paid) = (cluster.client(), paid.clone());
+        let client = cluster.client();
+        let paid = paid.clone();
         async move {
             for transfer in std::iter::repeat_with(|| payments(1).remove(0)) {
                 let position = client.pay(transfer.clone()).await.unwrap();

@@ -42,10 +42,8 @@ pub fn get(url: &str) -> Result<(u16, String), String> {
 /// Makes a call with one request. Returns the first response, or else the error's code or `curl`'s
 /// error message.
 pub fn call(mut curl: Command, url: &str, request: &Value) -> Result<Value, String> {
-    let (streams, request) = (
-        url.ends_with("StreamTransfers") || url.ends_with("ReadLog"),
-        request.to_string(),
-    );
+    let streams = url.ends_with("StreamTransfers") || url.ends_with("ReadLog");
+    let request = request.to_string();
     let (kind, envelope) = match streams {
         true => (
             "connect+json",

@@ -154,11 +154,9 @@ async fn a_stray_sector_of_a_peers_superblock_is_repaired_but_a_peers_directory_
         pay(&cluster).await;
     }
     cluster.kill([1]);
-    let (own, peers, aside) = (
-        cluster.data(2),
-        cluster.data(1),
-        cluster.root().join("aside"),
-    );
+    let own = cluster.data(2);
+    let peers = cluster.data(1);
+    let aside = cluster.root().join("aside");
 
     // The peer's directory with one sector of our superblock in it must be refused.
     fs::rename(&own, &aside).unwrap();

@@ -57,10 +57,8 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
     let mut cluster = Cluster::of(3).await;
     let load = Load::start(&cluster).await;
     let primary = cluster.settle().await;
-    let (reader, payment) = (
-        cluster.client_of(primary),
-        Transfer::new(AccountId(1), AccountId(2), 1),
-    );
+    let reader = cluster.client_of(primary);
+    let payment = Transfer::new(AccountId(1), AccountId(2), 1);
     assert_eq!(reader.transfer(payment.id).await.unwrap(), None);
 
     cluster.signal(primary, Signal::STOP);
@@ -186,10 +184,8 @@ fn locate(cluster: &Cluster, replica: usize, position: u64) -> (PathBuf, u64) {
 
 /// Flips one bit of a file. A second call undoes it.
 fn flip_bit((path, offset): &(PathBuf, u64)) {
-    let (file, mut byte) = (
-        File::options().read(true).write(true).open(path).unwrap(),
-        [0],
-    );
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
     file.read_exact_at(&mut byte, *offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1], *offset).unwrap();
 }
@@ -326,10 +322,8 @@ async fn invalid_frames_after_a_good_hello_harm_nobody() {
     cluster.start(cluster.all()).settle().await;
     cluster.stop([2]).settle().await;
     let greet = |cluster_id: &[u8]| {
-        let (mut socket, mut answer) = (
-            TcpStream::connect(cluster.peer_address(0)).unwrap(),
-            [0; HELLO_SIZE],
-        );
+        let mut socket = TcpStream::connect(cluster.peer_address(0)).unwrap();
+        let mut answer = [0; HELLO_SIZE];
         socket
             .write_all(&[b"mendlog\x07", cluster_id, &[2, 0, 0]].concat())
             .unwrap();

@@ -53,7 +53,8 @@ fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Vec<Value> {
 #[tokio::test]
 async fn an_idle_bank_is_told_how_far_the_log_has_been_read() {
     let cluster = Cluster::secure(1).await;
-    let (operator, idle) = (cluster.client(), cluster.client_as("certs/bank-3"));
+    let operator = cluster.client();
+    let idle = cluster.client_as("certs/bank-3");
     let mut feed = idle.read_log(0).follow();
     assert_eq!(read_through(&mut feed, 3).await, [3]);
 
@@ -98,7 +99,8 @@ async fn the_operator_may_read_any_banks_feed_and_a_bank_only_its_own() {
 #[tokio::test]
 async fn a_stalled_follower_falls_back_to_history_and_rejoins_while_another_goes_on() {
     let cluster = Cluster::secure(1).await;
-    let (operator, slow_bank) = (cluster.client(), cluster.client_as("certs/bank-2"));
+    let operator = cluster.client();
+    let slow_bank = cluster.client_as("certs/bank-2");
     let mut stalled = slow_bank.read_log(0).follow();
     let mut prompt = cluster.client_as("certs/bank-3").read_log(0).follow();
     while metric(&cluster, "feed_entries_total", "tail") == 0.0 {

@@ -29,7 +29,9 @@ async fn an_import_that_is_killed_with_the_primary_is_finished_by_running_it_aga
         .unwrap();
     }
     write(&cluster, "pay.csv", &file);
-    let (total, primary, client) = (LINES / 10 * 55, cluster.settle().await, cluster.client());
+    let total = LINES / 10 * 55;
+    let primary = cluster.settle().await;
+    let client = cluster.client();
 
     let mut import = cluster
         .command()

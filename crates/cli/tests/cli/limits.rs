@@ -145,7 +145,8 @@ async fn the_operator_limits_a_banks_holds_and_the_limit_outlasts_a_restart() {
 #[tokio::test]
 async fn a_bank_over_a_rate_is_told_which_and_its_client_gets_everything_through_once() {
     let cluster = Cluster::secure(1).await;
-    let (operator, bank) = (cluster.client(), cluster.client_as("certs/bank-1"));
+    let operator = cluster.client();
+    let bank = cluster.client_as("certs/bank-1");
     let payment = || Transfer::new(AccountId(1), AccountId(2), 1);
     let request = || {
         let transfer =
@@ -154,7 +155,8 @@ async fn a_bank_over_a_rate_is_told_which_and_its_client_gets_everything_through
     };
     let send =
         |request: &Value| cluster.curl("certs/bank-1", "LedgerService/CreateTransfers", request);
-    let (early, late) = (request(), request());
+    let early = request();
+    let late = request();
     let answer = send(&early).unwrap();
     bank.pay(payment()).await.unwrap();
 

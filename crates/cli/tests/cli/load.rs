@@ -78,7 +78,8 @@ impl Load {
             );
         }
 
-        let (client, mut logged) = (cluster.client(), Paid::new());
+        let client = cluster.client();
+        let mut logged = Paid::new();
         let mut feed = client.read_log(0);
         while let Some(page) = feed.next().await.unwrap() {
             for entry in page.iter().filter(|entry| entry.transfer().is_some()) {

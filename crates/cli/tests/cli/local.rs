@@ -28,7 +28,8 @@ pub fn dev(directory: &Path, flags: &[&str]) -> (Child, String) {
 
 #[tokio::test]
 async fn what_dev_suggests_works_and_its_data_outlasts_it() {
-    let (directory, listen) = (TempDir::new().unwrap(), format!("{}:{}", host(), ports()));
+    let directory = TempDir::new().unwrap();
+    let listen = format!("{}:{}", host(), ports());
     let (mut first, welcome) = dev(directory.path(), &["--replicas", "3", "--listen", &listen]);
 
     let suggested = welcome

@@ -245,7 +245,8 @@ async fn a_directory_or_a_port_in_use_is_refused() {
 
 #[tokio::test]
 async fn a_call_that_is_made_in_the_wrong_way_is_told_what_to_change() {
-    let (plain, secure) = (Cluster::of(1).await, Cluster::secure(1).await);
+    let plain = Cluster::of(1).await;
+    let secure = Cluster::secure(1).await;
     secure.certs("--dir foreign --replicas 1");
     let status = |address: String, tls: Option<(&str, &str)>, saying| {
         let tls = tls.map(|(ca, own)| {

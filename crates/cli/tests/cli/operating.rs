@@ -61,9 +61,8 @@ async fn the_metrics_count_what_happened_and_have_all_that_the_alerts_ask_for() 
         cluster.root().display()
     )]);
     let cluster = cluster.start_with_banks().await;
-    let (bank, payment) = (cluster.client_as("certs/bank-1"), || {
-        Transfer::new(AccountId(1), AccountId(2), 1)
-    });
+    let bank = cluster.client_as("certs/bank-1");
+    let payment = || Transfer::new(AccountId(1), AccountId(2), 1);
     let theft = Transfer::new(AccountId(2), AccountId(1), 1);
     bank.submit(vec![payment(), payment(), theft])
         .await

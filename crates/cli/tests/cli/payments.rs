@@ -115,10 +115,8 @@ async fn a_payment_run_again_under_its_id_is_reported_and_not_repeated() {
     let cluster = with_accounts(1).await;
     let pay = format!("pay --from 1 --to 2 --id {} --amount", Uuid::new_v4());
 
-    let (first, again) = (
-        json_of(&cluster, &format!("{pay} 5")),
-        json_of(&cluster, &format!("{pay} 5")),
-    );
+    let first = json_of(&cluster, &format!("{pay} 5"));
+    let again = json_of(&cluster, &format!("{pay} 5"));
 
     assert_eq!(
         (&again["position"], &again["earlier"]),

@@ -19,7 +19,8 @@ const OPERATORS_ALONE: [&str; 4] = [
 
 /// The names of all calls, read from the proto file so that a new call cannot be left untested.
 fn every_call() -> Vec<String> {
-    let (mut service, mut calls) = ("", Vec::new());
+    let mut service = "";
+    let mut calls = Vec::new();
     for line in include_str!("../../../../proto/mendlog/v1/ledger.proto").lines() {
         match line.trim().split([' ', '(']).collect::<Vec<_>>()[..] {
             ["service", name, ..] => service = name,
@@ -72,7 +73,8 @@ async fn each_identity_may_make_its_own_calls_and_no_others() {
             );
             continue;
         }
-        let (owner, other) = (owner.expect(&call), other.unwrap_or_else(Value::from));
+        let owner = owner.expect(&call);
+        let other = other.unwrap_or_else(Value::from);
         match call.split_once('/').unwrap().1 {
             "CreateTransfers" | "StreamTransfers" => {
                 assert_eq!(
@@ -192,7 +194,8 @@ async fn without_a_good_certificate_no_call_gets_through() {
 }
 
 async fn feed(client: &Client) -> Vec<u64> {
-    let (mut feed, mut positions) = (client.read_log(0), Vec::new());
+    let mut feed = client.read_log(0);
+    let mut positions = Vec::new();
     while let Some(page) = feed.next().await.unwrap() {
         positions.extend(page.iter().map(|entry| entry.position));
     }
@@ -292,7 +295,8 @@ async fn a_large_request_has_no_more_rights_than_a_small_one() {
 
 #[tokio::test]
 async fn a_bank_can_neither_take_anothers_client_id_nor_fetch_its_answers() {
-    let (cluster, shared) = (Cluster::secure(1).await, Uuid::new_v4());
+    let cluster = Cluster::secure(1).await;
+    let shared = Uuid::new_v4();
     let send = |bank: u32, request: &Value| {
         let answer = cluster
             .curl(

@@ -36,7 +36,8 @@ fn a_first_payment_goes_as_the_readme_shows() {
     let shown = session.lines().filter(|line| !line.starts_with("$ "));
 
     // Change only the address, so that this test can run alongside a developer's own cluster.
-    let (directory, listen) = (TempDir::new().unwrap(), format!("{}:{}", host(), ports()));
+    let directory = TempDir::new().unwrap();
+    let listen = format!("{}:{}", host(), ports());
     let (mut cluster, _) = dev(directory.path(), &["--listen", &listen]);
     let mut shell = Command::new("/bin/sh");
     shell.env_clear().env(

@@ -214,7 +214,8 @@ async fn one_disk_is_recovered_machine_by_machine_and_a_longer_log_that_was_left
 
 #[tokio::test]
 async fn mistaken_directories_and_surveys_are_refused() {
-    let (mut cluster, mut earlier) = (Cluster::of(3).await, Cluster::of(3).await);
+    let mut cluster = Cluster::of(3).await;
+    let mut earlier = Cluster::of(3).await;
     for cluster in [&mut cluster, &mut earlier] {
         open_accounts(cluster).await;
         cluster.assert_converges().await;

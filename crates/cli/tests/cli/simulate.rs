@@ -38,10 +38,8 @@ fn the_digest_follows_the_seeds_and_not_the_number_of_threads() {
 #[test]
 fn a_trace_shows_the_events_of_the_same_run() {
     let flags = "--clusters 1 --seed 1 --replicas 3";
-    let (digest, told) = (
-        report(flags)["digest"].clone(),
-        simulate(&format!("{flags} --trace")),
-    );
+    let digest = report(flags)["digest"].clone();
+    let told = simulate(&format!("{flags} --trace"));
     for words in [
         "== liveness check among",
         ": became the primary of view",

@@ -64,7 +64,8 @@ impl VolatileStorage {
         let ended = AtomicBool::new(false);
         let (send_listener, listener) = mpsc::channel();
         thread::scope(|scope| {
-            let (storage, ended) = (&storage, &ended);
+            let storage = &storage;
+            let ended = &ended;
             scope.spawn(move || {
                 listener
                     .recv()

@@ -68,8 +68,9 @@ pub struct Fake {
 impl Fake {
     /// Starts one replica for each script. After its script has ended, a replica answers normally.
     pub async fn start(scripts: &[&[Step]]) -> Self {
-        let (shared, mut addresses, mut replicas) =
-            (Arc::<Shared>::default(), Vec::new(), Vec::new());
+        let shared = Arc::<Shared>::default();
+        let mut addresses = Vec::new();
+        let mut replicas = Vec::new();
         for (index, script) in scripts.iter().enumerate() {
             let script = Mutex::new(script.iter().copied().collect());
             let state = State {

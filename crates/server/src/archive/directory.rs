@@ -41,7 +41,7 @@ const MAX_CALLS: usize = 32;
 /// The most directories that are remembered as durable. Only the newest few get more objects.
 const MAX_FLUSHED_DIRECTORIES: usize = 1024;
 
-/// More than any object. It keeps a stray file from being read into memory whole.
+/// A size limit above that of any object, so that a stray file is not read into memory whole.
 const MAX_OBJECT_BYTES: u64 = 8 << 20;
 
 pub(super) struct DirectoryBucket {
@@ -51,7 +51,7 @@ pub(super) struct DirectoryBucket {
     caller: Caller,
 }
 
-/// The blocking operations.
+/// The blocking file operations, which the helper threads run.
 struct Files {
     root: PathBuf,
     /// Whether a missing root is a store that has yet to be made. Once the root has been seen, it
@@ -133,7 +133,8 @@ impl Bucket for DirectoryBucket {
     }
 
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
-        let (prefix, after) = (prefix.to_owned(), after.to_owned());
+        let prefix = prefix.to_owned();
+        let after = after.to_owned();
         self.run(0, move |files| {
             let mut keys = Vec::new();
             files
@@ -151,7 +152,7 @@ enum Stored {
 }
 
 impl Files {
-    /// Gives whether the root exists. It fails if the root should exist and does not.
+    /// Returns whether the root exists. Fails if the root should exist and does not.
     fn check_root(&self) -> io::Result<bool> {
         match fs::metadata(&self.root) {
             Ok(found) if found.is_dir() => {
@@ -180,7 +181,7 @@ impl Files {
             fs::remove_file(&temporary).ok();
             stored?
         };
-        // Also if it was there already: the process that put it may not have got this far.
+        // Flush even if the file already existed: the process that put it may have died first.
         flush_directory(directory)?;
         Ok(stored)
     }
@@ -357,10 +358,8 @@ mod tests {
     #[test]
     fn a_directory_answers_as_the_bucket_in_memory_does() {
         let scratch = tempfile::tempdir().unwrap();
-        let (real, model) = (
-            open(&scratch.path().join("a/b"), IfAbsent::Create),
-            MemoryBucket::default(),
-        );
+        let real = open(&scratch.path().join("a/b"), IfAbsent::Create);
+        let model = MemoryBucket::default();
         // `-` and `.` sort before `/`, and digits after it.
         let keys = ["p/a/1", "p/a-1", "p/a.b/1", "p/a0", "p/a/2/x", "q", "p/b/1"];
         for (mode, bytes) in [

@@ -25,13 +25,14 @@ use rustls::{ClientConfig, RootCertStore};
 
 use super::ArchiveUrlError;
 
-/// Leaves time within a call's timeout to try another of the host's addresses.
+/// The connect timeout, which leaves time within a call to try another of the host's addresses.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// S3 closes a connection that has been idle for about 20 s.
+/// How long an idle connection is kept. S3 closes one after about 20 s.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// Twice the largest object. A store that sends more must not be able to use up a replica's memory.
+/// The size limit of a response: twice the largest object. It keeps a faulty store from using up a
+/// replica's memory.
 const MAX_BODY_BYTES: usize = 8 << 20;
 
 /// The longest S3 error code that is passed on.
@@ -42,7 +43,7 @@ const MAX_CODE_LENGTH: usize = 48;
 #[error("HTTP {status}{}", if code.is_empty() { String::new() } else { format!(" ({code})") })]
 pub(super) struct ErrorResponse {
     pub status: StatusCode,
-    /// Such as `NoSuchKey`. Empty if the body has none.
+    /// The S3 error code, such as `NoSuchKey`. Empty if the body has none.
     pub code: String,
 }
 

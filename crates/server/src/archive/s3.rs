@@ -96,7 +96,7 @@ impl Bucket for S3Bucket {
         let bytes = range
             .as_ref()
             .map_or(0, |range| range.end.saturating_sub(range.start));
-        // HTTP cannot ask for no bytes.
+        // An HTTP range cannot be empty.
         let is_empty = range.as_ref().is_some_and(Range::is_empty);
         let options = GetOptions::new().with_range(if is_empty { Some(0..1) } else { range });
         self.caller.wait(bytes, async {

@@ -27,11 +27,11 @@ pub(super) enum Location {
     S3(S3Location),
 }
 
-/// What is left out is taken from the usual `AWS_` variables.
+/// The parts of an `s3://` URL. Any that are left out come from the usual `AWS_` variables.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct S3Location {
     pub bucket: String,
-    /// Empty, or ends in `/`.
+    /// The prefix of every key. It is empty, or ends in `/`.
     pub prefix: String,
     pub endpoint: Option<String>,
     pub region: Option<String>,
@@ -138,7 +138,7 @@ fn parse_s3(rest: &str) -> Result<S3Location, ArchiveUrlError> {
     Ok(location)
 }
 
-/// Gives the endpoint without a final `/`.
+/// Returns the endpoint without a final `/`.
 pub(super) fn check_endpoint(endpoint: &str) -> Result<String, ArchiveUrlError> {
     if endpoint.contains('@') {
         return Err(keys_in_url());

@@ -84,7 +84,8 @@ mod tests {
     #[test]
     fn a_full_disk_takes_writes_until_the_ballast_is_gone_and_again_once_it_has_been_topped_up() {
         let folder = tempfile::tempdir().unwrap();
-        let (directory, ballast) = (Directory::find(folder.path()).unwrap(), Ballast::default());
+        let directory = Directory::find(folder.path()).unwrap();
+        let ballast = Ballast::default();
         let held_mib = || {
             ballast
                 .0

@@ -137,7 +137,8 @@ impl OpenFile {
 
     /// Reads up to `blocks` blocks from the device. The result is short if the file ends sooner.
     pub fn read(&self, first_block: u64, blocks: usize) -> io::Result<Bytes> {
-        let (start, mut pages) = (offset(first_block)?, Pages::zeroed(blocks)?);
+        let start = offset(first_block)?;
+        let mut pages = Pages::zeroed(blocks)?;
         let buffer = pages.0.as_mut_bytes();
         if !self.direct {
             // Without direct I/O, drop the cached pages so that the read reaches the device. This

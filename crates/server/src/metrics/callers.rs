@@ -173,7 +173,8 @@ mod tests {
 
     #[test]
     fn a_flood_of_refusals_is_counted_in_full_and_logged_once_for_each_reason() {
-        let (bank, now) = (CallerMetrics::new("7"), Instant::now());
+        let bank = CallerMetrics::new("7");
+        let now = Instant::now();
 
         assert_eq!(
             (0..100)

@@ -47,7 +47,8 @@ mod tests {
 
     #[test]
     fn a_disk_that_is_pruned_as_it_grows_fills_only_if_the_pruning_stops() {
-        let (mut growth, start) = (Growth::default(), Instant::now());
+        let mut growth = Growth::default();
+        let start = Instant::now();
         for second in 0..=100 {
             growth.observe(
                 start + Duration::from_secs(second),
@@ -61,7 +62,8 @@ mod tests {
 
     #[test]
     fn the_forecast_follows_the_log_and_not_a_catch_up() {
-        let (mut growth, start) = (Growth::default(), Instant::now());
+        let mut growth = Growth::default();
+        let start = Instant::now();
         assert_eq!(growth.seconds_to_fill(1_000_000), None);
 
         for second in 0..100 {

@@ -194,7 +194,8 @@ impl HandshakeQueue {
             .acquire_owned()
             .await
             .expect("it is never closed");
-        let (source, evicted) = (source_of(address), Arc::new(Notify::new()));
+        let source = source_of(address);
+        let evicted = Arc::new(Notify::new());
         let mut pending = self.shared.pending.lock();
         let key = GroupKey {
             source,
@@ -277,8 +278,9 @@ impl HandshakePermit {
         socket: TcpStream,
         handshake: impl FnOnce(TcpStream) -> Handshake,
     ) -> Option<Result<T, E>> {
-        let (shared, evicted, source) =
-            (self.shared.clone(), self.evicted.clone(), self.key.source);
+        let shared = self.shared.clone();
+        let evicted = self.evicted.clone();
+        let source = self.key.source;
         let work = async {
             // A load balancer's probe connects and closes without sending, so do not schedule a
             // handshake for it.
@@ -429,7 +431,8 @@ mod tests {
         let address = queue.listener.local_addr().unwrap();
         let mut callers = [(); 3].map(|()| std::net::TcpStream::connect(address).unwrap());
         io::Write::write_all(&mut callers[2], b"hello").unwrap();
-        let (oldest, older) = (queue.accept().await, queue.accept().await);
+        let oldest = queue.accept().await;
+        let older = queue.accept().await;
         let stall = |(socket, _, permit): (TcpStream, _, HandshakePermit)| {
             permit.run(socket, |_| pending::<Result<(), ()>>())
         };
@@ -454,7 +457,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_evicts_neither_another_source_nor_its_own_sources_started_handshake() {
-        let (mut queue, mut flood) = (queue(16).await, Vec::new());
+        let mut queue = queue(16).await;
+        let mut flood = Vec::new();
         let honest = admit(&mut queue, HONEST, &mut flood).await;
         let mut started = admit(&mut queue, FLOOD, &mut flood).await;
         started.move_to(Stage::Started).unwrap();
@@ -472,7 +476,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_flood_from_many_addresses_does_not_evict_a_source_that_has_authenticated() {
-        let (mut queue, mut flood) = (queue(16).await, Vec::new());
+        let mut queue = queue(16).await;
+        let mut flood = Vec::new();
         queue
             .shared
             .pending
@@ -524,10 +529,12 @@ mod tests {
 
     #[tokio::test]
     async fn sources_take_turns_even_while_there_is_time_to_spare() {
-        let (mut queue, order) = (queue(64).await, Arc::new(Mutex::new(Vec::new())));
+        let mut queue = queue(64).await;
+        let order = Arc::new(Mutex::new(Vec::new()));
         let mut handshakes = tokio::task::JoinSet::new();
         for source in [FLOOD; 20].into_iter().chain([HONEST]) {
-            let (mut permit, order) = (queue.permit(source.into()).await, order.clone());
+            let mut permit = queue.permit(source.into()).await;
+            let order = order.clone();
             handshakes
                 .spawn(async move { permit.take_turns(async { order.lock().push(source) }).await });
         }

@@ -105,7 +105,8 @@ mod tests {
 
     #[test]
     fn a_point_is_of_all_the_entries_that_were_acknowledged_anywhere_in_its_second() {
-        let (mut console_state, start) = (ConsoleState::new(3), Instant::now());
+        let mut console_state = ConsoleState::new(3);
+        let start = Instant::now();
         let now = start + Duration::from_secs(2);
         let console_sample = |wait, count| ConsoleSample {
             latencies: vec![(wait, count)],

@@ -272,10 +272,8 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
 }
 
 fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
-    let (counters, caught_up) = (
-        status.counters,
-        status.catch_up.map_or(1.0, |it| it.progress),
-    );
+    let counters = status.counters;
+    let caught_up = status.catch_up.map_or(1.0, |it| it.progress);
     page.level(
         "damaged_blocks",
         "Blocks that failed verification and are not yet repaired",
@@ -321,10 +319,8 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
         "How far the scrubber is through its current cycle",
         status.scrub_progress,
     );
-    let (foreign, diverged) = (
-        status.foreign_peers.len() as u64,
-        status.diverged_peers.len() as u64,
-    );
+    let foreign = status.foreign_peers.len() as u64;
+    let diverged = status.diverged_peers.len() as u64;
     page.level(
         "foreign_peers",
         "Peers that are ignored because their disks belong to another ledger or incarnation",
@@ -335,10 +331,8 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
         "Peers that are ignored for having committed other entries",
         diverged,
     );
-    let (appends, flushes) = (
-        CoreHistogram(counters.log_appends),
-        CoreHistogram(counters.superblock_flushes),
-    );
+    let appends = CoreHistogram(counters.log_appends);
+    let flushes = CoreHistogram(counters.superblock_flushes);
     page.0.register(
         "log_append_seconds",
         "Time to write and flush new blocks of the log",

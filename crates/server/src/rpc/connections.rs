@@ -401,7 +401,8 @@ mod tests {
 
     #[test]
     fn a_bank_is_limited_in_connections_and_handshakes_and_the_operator_is_not() {
-        let (connections, now) = (Connections::within(u64::MAX), Instant::now());
+        let connections = Connections::within(u64::MAX);
+        let now = Instant::now();
         let flood = |caller, now| {
             let mut slots: Vec<_> = (0..5000)
                 .filter_map(|_| connections.register(caller, Arc::default(), now))
@@ -419,7 +420,8 @@ mod tests {
     #[test]
     fn a_bank_that_is_disconnected_cannot_come_straight_back() {
         let connections = Connections::within(u64::MAX);
-        let (before, mut slot) = (Instant::now(), connect(&connections, GREEDY).unwrap());
+        let before = Instant::now();
+        let mut slot = connect(&connections, GREEDY).unwrap();
         connections.disconnect(GREEDY, "memory_overdraft");
 
         assert!(!is_open(&mut slot));

@@ -318,7 +318,9 @@ mod tests {
                 .unwrap();
             scanner.header_table_bytes()
         };
-        let (by_index, by_name, by_entry) = (b"\x44\x01/", b"\x40\x05:path\x01/", b"\x7e\x01/");
+        let by_index = b"\x44\x01/";
+        let by_name = b"\x40\x05:path\x01/";
+        let by_entry = b"\x7e\x01/";
         let by_huffman_name = b"\x40\x84\xb9\x58\xd3\x3f\x01/";
         for field in [&by_index[..], by_name, by_entry, by_huffman_name] {
             assert_eq!(table_bytes(field), 120 * PINNED_BUFFER_BYTES);

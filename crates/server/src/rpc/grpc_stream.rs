@@ -326,7 +326,8 @@ mod tests {
                 ..Default::default()
             }
         };
-        let (client_id, transfers) = (api::id::format(7), (1..=transfers).map(transfer).collect());
+        let client_id = api::id::format(7);
+        let transfers = (1..=transfers).map(transfer).collect();
         let body = api::CreateTransfersRequest {
             client_id,
             request_number,
@@ -381,7 +382,8 @@ mod tests {
 
     #[test]
     fn bad_framing_is_an_error_and_not_an_end() {
-        let (good, quota) = (message(1, 1), MemoryQuota::alone());
+        let good = message(1, 1);
+        let quota = MemoryQuota::alone();
         for cut in 1..good.len() {
             assert_eq!(
                 read(&good[..cut], 7, &quota),

@@ -41,7 +41,8 @@ const USUAL_CHUNKS: usize = 64;
 
 /// Serves HTTP/2 on a connection until it closes, with one task per call.
 pub(super) async fn serve(session: &Arc<Session>, transport: Metered) -> Result<(), h2::Error> {
-    let (heard, is_bank) = (transport.heard.clone(), session.caller_context.is_bank());
+    let heard = transport.heard.clone();
+    let is_bank = session.caller_context.is_bank();
     let handshake = h2::server::Builder::new()
         .initial_window_size(STREAM_WINDOW)
         .initial_connection_window_size(CONNECTION_WINDOW)
@@ -327,7 +328,8 @@ mod tests {
 
     #[test]
     fn unread_data_is_charged_keeps_its_order_and_lets_go_of_the_connections_buffer() {
-        let (quota, buffer) = (MemoryQuota::alone(), Bytes::from(b"abcdef".repeat(1000)));
+        let quota = MemoryQuota::alone();
+        let buffer = Bytes::from(b"abcdef".repeat(1000));
         let mut received = Received::new(&quota);
         for unread in [[0..1, 1..2], [2..3, 3..5]] {
             received

@@ -109,10 +109,8 @@ impl api::LedgerService for Ledger {
         messages: InboundStream<api::CreateTransfersRequest>,
     ) -> ServiceResult<ServiceStream<api::WriteResponse>> {
         let caller_context = CallerContext::of(&context)?.clone();
-        let (caller, account) = (
-            caller_context.caller,
-            context.extensions().get::<BodyAccount>().cloned(),
-        );
+        let caller = caller_context.caller;
+        let account = context.extensions().get::<BodyAccount>().cloned();
         account.iter().for_each(BodyAccount::expect_stream);
         let requests = messages.map(move |message| {
             if let Some(failure) = account.as_ref().and_then(BodyAccount::failure) {

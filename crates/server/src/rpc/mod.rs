@@ -168,7 +168,8 @@ pub fn start(
             format!("clients-{number}"),
             ThreadPriority::Commit,
             |builder| {
-                let (on_park, on_unpark) = (coalescer.clone(), coalescer.clone());
+                let on_park = coalescer.clone();
+                let on_unpark = coalescer.clone();
                 builder.on_thread_park(move || on_park.end_turn());
                 builder.on_thread_unpark(move || on_unpark.begin_turn());
             },

@@ -340,10 +340,8 @@ mod tests {
                 .ok();
             account.failure().map(|failure| failure.code)
         };
-        let (bomb, invalid) = (
-            "{},".repeat(100_000).into_bytes(),
-            Some(ErrorCode::InvalidArgument),
-        );
+        let bomb = "{},".repeat(100_000).into_bytes();
+        let invalid = Some(ErrorCode::InvalidArgument);
         let honest = r#"{"reference": "\"{,{,{,{,{,{,{,{,{,{,{,{,{,{,{,\\"},"#
             .repeat(MAX_ITEMS)
             .into_bytes();

@@ -86,8 +86,8 @@ impl Session {
                 .into_http_response(request.headers())
                 .map(Either::Right),
             Ok(()) if grpc_stream::can_serve(&request) => {
-                let (dispatcher, offload_thread) =
-                    (self.thread.dispatcher.clone(), self.offload_thread.clone());
+                let dispatcher = self.thread.dispatcher.clone();
+                let offload_thread = self.offload_thread.clone();
                 grpc_stream::serve(
                     dispatcher,
                     offload_thread,

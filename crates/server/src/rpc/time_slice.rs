@@ -1,8 +1,8 @@
 //! Time slicing: shares a thread equally among banks, however many connections and calls each has.
 //!
 //! Tokio is fair among tasks, but a bank can have thousands of tasks. So all of a bank's tasks on
-//! one thread run through one [`TimeSlicer`]. When they have together run for [`TIME_SLICE`], they all
-//! yield to the thread's other tasks. Nothing is refused, and a bank that is alone on a thread
+//! one thread run through one [`TimeSlicer`]. When they have together run for [`TIME_SLICE`], they
+//! all yield to the thread's other tasks. Nothing is refused, and a bank that is alone on a thread
 //! still gets all of it.
 
 use std::pin::Pin;
@@ -18,8 +18,8 @@ use crate::metrics::CallerMetrics;
 
 /// Accounts for one bank's time on one thread.
 pub struct TimeSlicer {
-    /// The time that the bank's tasks have run, minus one [`TIME_SLICE`] for each time that they have
-    /// yielded.
+    /// The time that the bank's tasks have run, minus one [`TIME_SLICE`] for each time that they
+    /// have yielded.
     used: FifoMutex<Duration>,
     longest_step: Duration,
     metrics: Arc<CallerMetrics>,
@@ -77,7 +77,8 @@ mod tests {
         let [greedy, modest] = [(); 2].map(|()| TimeSlicer::new(TIME_SLICE, Arc::default()));
         let done = Arc::new(AtomicUsize::new(0));
         for _ in 0..1000 {
-            let (greedy, done) = (greedy.clone(), done.clone());
+            let greedy = greedy.clone();
+            let done = done.clone();
             let work = async move {
                 std::thread::sleep(TIME_SLICE);
                 done.fetch_add(1, Relaxed);

@@ -114,7 +114,9 @@ impl Driver {
     }
 
     async fn run(mut self, mut timer: Timer) {
-        let (mut inputs, mut calls, mut effects) = (Vec::new(), Vec::new(), Vec::new());
+        let mut inputs = Vec::new();
+        let mut calls = Vec::new();
+        let mut effects = Vec::new();
         loop {
             let now = self.clock.now();
             inputs.drain(..).for_each(|input| self.take(now, input));

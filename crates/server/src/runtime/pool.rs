@@ -94,7 +94,8 @@ impl Pools {
         if let Some(thread) = idle {
             thread.unpark();
         } else if pool.threads < width(lane) {
-            let (queue, inbox) = (pool.queue.clone(), self.inbox.clone());
+            let queue = pool.queue.clone();
+            let inbox = self.inbox.clone();
             let meter = pool.meter.clone();
             let name = format!("{lane:?}-{}", pool.threads).to_lowercase();
             match thread::Builder::new()

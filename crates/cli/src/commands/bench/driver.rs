@@ -279,7 +279,8 @@ impl<'a> Driver<'a> {
         self.tally.borrow_mut().sent(due, self.start.elapsed());
         let answer = self.submit(sender, &sender.client, transfers).await;
 
-        let (mut tally, now) = (self.tally.borrow_mut(), self.start.elapsed());
+        let mut tally = self.tally.borrow_mut();
+        let now = self.start.elapsed();
         if answer {
             tally.answered(due, now, size as u64);
             self.shared.answered.fetch_add(size as u64, Relaxed);

@@ -345,7 +345,8 @@ impl Follower {
     /// Describes the difference, if this follower did not receive exactly the transfers that were
     /// acknowledged for its bank.
     fn mismatch(&self) -> Option<String> {
-        let (seen, expected) = (self.seen.lock(), self.expected.expected_feed(self.bank));
+        let seen = self.seen.lock();
+        let expected = self.expected.expected_feed(self.bank);
         (seen.digest != expected).then(|| {
             format!(
                 "bank {}'s feed, read through position {}, had {} transfers, which are not the {} acknowledged",

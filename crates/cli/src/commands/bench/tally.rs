@@ -161,7 +161,9 @@ impl Tally {
         for (now, moment) in self.by_millisecond.iter().enumerate().rev() {
             waiting_since[now] = waiting_since[now + 1].min(moment.earliest_due);
         }
-        let (mut longest, mut last_answer, mut began) = ((0, 0), 0, u32::MAX);
+        let mut longest = (0, 0);
+        let mut last_answer = 0;
+        let mut began = u32::MAX;
         for ((now, moment), since) in (0_u32..).zip(&self.by_millisecond).zip(waiting_since) {
             began = began.min(since.max(last_answer));
             longest = longest.max((now.saturating_sub(began), began.min(now)));
@@ -254,7 +256,8 @@ mod tests {
 
     #[test]
     fn a_pause_is_time_spent_waiting_with_no_answer_on_any_thread() {
-        let (mut one, mut other) = (Tally::new(ms(1000)), Tally::new(ms(1000)));
+        let mut one = Tally::new(ms(1000));
+        let mut other = Tally::new(ms(1000));
         one.answered(ms(0), ms(2), 1);
         // Five idle seconds do not count as a pause. Then one thread waits 900 ms, but the other
         // gets an answer meanwhile.

@@ -65,7 +65,8 @@ impl<'a> Workload<'a> {
     }
 
     fn payment(&mut self, bank: Option<u32>, due: Instant) -> Transfer {
-        let (mut debit, mut credit) = (self.account(), self.account());
+        let mut debit = self.account();
+        let mut credit = self.account();
         if let Some(bank) = bank {
             debit = self.expected.nearby_index_of(bank, debit);
         }

@@ -116,7 +116,8 @@ impl Columns {
         } else {
             return Ok(());
         };
-        let (needed, optional) = (self.needed.join(","), self.optional.join(","));
+        let needed = self.needed.join(",");
+        let optional = self.optional.join(",");
         Err(malformed(fault).help(format!(
             "the first line must name {needed}, and may name {optional}"
         )))
@@ -278,10 +279,8 @@ fn account(row: Row) -> Result<Account, Fault> {
 }
 
 fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
-    let (timeout, hold) = (
-        row.optional("timeout_seconds", NUMBER)?,
-        row.optional("hold_id", UUID)?,
-    );
+    let timeout = row.optional("timeout_seconds", NUMBER)?;
+    let hold = row.optional("hold_id", UUID)?;
     let kind = match (row.word("kind")?.as_str(), timeout, hold) {
         ("" | "pay", None, None) => TransferKind::Immediate,
         ("hold", Some(timeout_seconds), None) => TransferKind::Hold { timeout_seconds },
@@ -345,7 +344,8 @@ impl Ids<'_> {
             reference,
             ..
         } = transfer;
-        let (name, length) = (self.name, self.name.len());
+        let name = self.name;
+        let length = self.name.len();
         let contents = blake3::hash(
             format!("{length},{name},{kind},{detail},{debit},{credit},{amount},{reference}")
                 .as_bytes(),

@@ -149,7 +149,8 @@ fn save(directory: &Directory, path: &Path, format: Format) -> Result {
         file.sync_all()
     };
     write().context(format!("cannot write {}", path.display()))?;
-    let (replica, cluster) = (directory.survey.replica(), &directory.survey.cluster().name);
+    let replica = directory.survey.replica();
+    let cluster = &directory.survey.cluster().name;
     format.print_one(
         &json!({"cluster": cluster, "replica": replica.0, "survey": path.to_string_lossy()}),
         || {

@@ -80,7 +80,8 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
 }
 
 fn verdict(report: &Report) -> String {
-    let (count, needed) = (report.witnesses.len(), report.witnesses_needed);
+    let count = report.witnesses.len();
+    let needed = report.witnesses_needed;
     let witnesses = "A witness is a disk whose superblock rules out that its replica acknowledged an entry that is not kept.";
     let mut lines = match report.verdict {
         Verdict::Proven { old_disks_tolerated } => vec![
@@ -185,7 +186,8 @@ fn dropped(report: &Report) -> String {
         } = dropped;
         let mut parts = Vec::new();
         if let Some(positions) = positions {
-            let (first, last) = (positions.start(), positions.end());
+            let first = positions.start();
+            let last = positions.end();
             parts.push(format!(
                 "entries at positions {first} to {last}, in {}",
                 blocks(*intact_blocks, "intact")

@@ -50,7 +50,8 @@ impl Waits {
     where
         F: Future<Output = bool> + Send + 'static,
     {
-        let (began, mut calls) = (Instant::now(), JoinSet::new());
+        let began = Instant::now();
+        let mut calls = JoinSet::new();
         for number in 0..per_second * seconds {
             let due = began + Duration::from_secs(number.into()) / per_second;
             sleep_until(due).await;
@@ -84,7 +85,8 @@ impl Waits {
 /// The honest bank's call `number`: usually a single payment, but one in twenty is a hold and one
 /// in fifty is a batch of 300.
 async fn pay(client: Client, number: u32) -> bool {
-    let (from, to) = (AccountId(1), AccountId(2));
+    let from = AccountId(1);
+    let to = AccountId(2);
     let transfers = match number % 100 {
         1 | 51 => (0..300).map(|_| Transfer::new(from, to, 1)).collect(),
         n if n % 20 == 0 => vec![Transfer::hold(from, to, 1, HOLD_TIMEOUT)],
@@ -99,7 +101,9 @@ async fn pay(client: Client, number: u32) -> bool {
 /// The longest delay in expiring one of the honest bank's holds, by the log's timestamps. `None` if
 /// a hold has not expired.
 async fn worst_lateness(client: &Client) -> Option<Duration> {
-    let (mut feed, mut open, mut worst) = (client.read_log(0), HashMap::new(), Duration::ZERO);
+    let mut feed = client.read_log(0);
+    let mut open = HashMap::new();
+    let mut worst = Duration::ZERO;
     while let Some(page) = feed.next().await.ok()? {
         for entry in page {
             let Some(transfer) = entry.transfer() else {
@@ -150,7 +154,8 @@ async fn row_of(attack: &Attack, banks: u32, seconds: u32) -> Row {
 async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
     let mut cluster = cluster_of(6, 1 + banks).await;
     let primary = cluster.settle().await;
-    let (address, http) = (cluster.address(primary), cluster.http_address(primary));
+    let address = cluster.address(primary);
+    let http = cluster.http_address(primary);
     let options = Options {
         deadline: DEADLINE,
         ..cluster.options_of(HONEST)
@@ -232,7 +237,8 @@ fn format_row(
 async fn all_attacks() {
     let number =
         |name, default| std::env::var(name).map_or(default, |text| text.parse().expect(name));
-    let (banks, seconds) = (number("ATTACK_BANKS", 8), number("ATTACK_SECONDS", 10));
+    let banks = number("ATTACK_BANKS", 8);
+    let seconds = number("ATTACK_SECONDS", 10);
     let chosen = std::env::var("ATTACKS").unwrap_or_default();
     let is_chosen =
         |attack: &&Attack| chosen.is_empty() || chosen.split(',').any(|name| name == attack.name);

@@ -219,17 +219,20 @@ attacks! {
 
     /// Sends TLS ClientHellos to the peer port and the client port, as fast as they are accepted.
     stranger hello_flood [] |attacker| {
-        let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
+let hello = attacker.hello();
+let ports = [attacker.peer_port, attacker.client_port];
         keep_up(400, |number| send_and_wait(SOURCE, ports[number % 2], &hello)).await
     }
 
     stranger hello_flood_from_the_honest_address [] |attacker| {
-        let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
+let hello = attacker.hello();
+let ports = [attacker.peer_port, attacker.client_port];
         keep_up(64, |number| send_and_wait(Ipv4Addr::LOCALHOST, ports[number % 2], &hello)).await
     }
 
     stranger hello_flood_from_many_addresses ["handshake_queue_full"] |attacker| {
-        let (hello, ports) = (attacker.hello(), [attacker.peer_port, attacker.client_port]);
+let hello = attacker.hello();
+let ports = [attacker.peer_port, attacker.client_port];
         let next = AtomicU16::new(0);
         let source = || Ipv4Addr::from_bits(0x7f01_0000 + u32::from(next.fetch_add(1, Relaxed)));
         keep_up(4400, |number| send_and_wait(source(), ports[number % 2], &hello)).await

@@ -105,7 +105,8 @@ impl Drop for Running {
 /// The body of a page on a replica's `--http` port, if its status is 200.
 async fn get(address: &str, path: &str) -> Result<String, String> {
     let fetch = async {
-        let (mut socket, mut answer) = (TcpStream::connect(address).await?, String::new());
+        let mut socket = TcpStream::connect(address).await?;
+        let mut answer = String::new();
         socket
             .write_all(format!("GET {path} HTTP/1.1\r\nhost: x\r\n\r\n").as_bytes())
             .await?;
@@ -121,7 +122,8 @@ async fn get(address: &str, path: &str) -> Result<String, String> {
 /// One metric's values for a bank, by their `reason` label. The key is empty for a metric without
 /// that label.
 fn samples(page: &str, metric: &str, bank: &str) -> BTreeMap<String, f64> {
-    let (name, label) = (format!("mendlog_{metric}{{"), format!("bank=\"{bank}\""));
+    let name = format!("mendlog_{metric}{{");
+    let label = format!("bank=\"{bank}\"");
     let sample = |line: &str| {
         let reason = line
             .split_once("reason=\"")
@@ -179,7 +181,8 @@ fn peak_memory(pid: u32) -> u64 {
 /// and serve another bank that connects meanwhile.
 async fn assert_withstands(attack: &Attack) {
     let cluster = cluster_of(1, 2).await;
-    let (http, before) = (cluster.http_address(0), peak_memory(cluster.pid(0)));
+    let http = cluster.http_address(0);
+    let before = peak_memory(cluster.pid(0));
     let _attack = Running::start(attack, &cluster, 0, 2..=2);
 
     tokio::time::sleep(Duration::from_millis(500)).await;
@@ -337,7 +340,8 @@ async fn hellos_cost_no_time_on_the_threads_that_serve_banks_and_peers() {
             })
             .sum()
     };
-    let (serving, all) = (["live", "bulk", "clients-"], [""]);
+    let serving = ["live", "bulk", "clients-"];
+    let all = [""];
     let before = (time_on(&serving), time_on(&all));
     let _attack = Running::start(&catalog::hello_flood::ATTACK, &cluster, 0, 2..=2);
 

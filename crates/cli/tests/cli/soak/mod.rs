@@ -117,10 +117,8 @@ async fn first_request(cluster: &Cluster, replica: usize) -> Value {
 }
 
 async fn pass_window(cluster: &mut Cluster, number: usize, span: Duration) -> Window {
-    let (pid, disks) = (
-        cluster.pid(STEADY),
-        cluster.all().map(|it| cluster.data(it)).collect::<Vec<_>>(),
-    );
+    let pid = cluster.pid(STEADY);
+    let disks = cluster.all().map(|it| cluster.data(it)).collect::<Vec<_>>();
     let measuring = tokio::task::spawn_blocking(move || measure(pid, &disks, span));
     let fault = inject_fault(cluster, number).await;
     cluster.settle().await;
@@ -151,7 +149,9 @@ async fn pass_window(cluster: &mut Cluster, number: usize, span: Duration) -> Wi
 /// time.
 fn measure(pid: u32, disks: &[PathBuf], span: Duration) -> (f64, f64) {
     let began = Instant::now();
-    let (mut disk, mut memory, mut samples) = (0, 0, 0);
+    let mut disk = 0;
+    let mut memory = 0;
+    let mut samples = 0;
     while began.elapsed() < span {
         disk += disks
             .iter()
@@ -230,10 +230,8 @@ async fn inject_fault(cluster: &mut Cluster, number: usize) -> &'static str {
             "disk wiped"
         }
         2 => {
-            let (here, away) = (
-                bucket(cluster, number % 2),
-                cluster.root().join("unmounted"),
-            );
+            let here = bucket(cluster, number % 2);
+            let away = cluster.root().join("unmounted");
             fs::rename(&here, &away).unwrap();
             sleep(FAULT_TIME).await;
             fs::rename(&away, &here).unwrap();
@@ -264,7 +262,8 @@ fn flip_bits(directory: &Path) {
         let Ok(file) = File::options().read(true).write(true).open(path) else {
             continue;
         };
-        let (offset, mut byte) = (metadata.len() / 3, [0]);
+        let offset = metadata.len() / 3;
+        let mut byte = [0];
         if file.read_exact_at(&mut byte, offset).is_ok() {
             file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
         }

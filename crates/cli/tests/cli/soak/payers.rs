@@ -101,7 +101,8 @@ impl Payers {
         }
 
         let ending = Arc::new(AtomicBool::new(false));
-        let (addresses, options) = (cluster.addresses(), cluster.options.clone());
+        let addresses = cluster.addresses();
+        let options = cluster.options.clone();
         let connect = move || Client::new(addresses.clone(), options.clone()).unwrap();
         let tasks = (0..PAYERS)
             .map(|payer| pay(connect.clone(), payer, ending.clone()))
@@ -128,7 +129,8 @@ impl Payers {
         let post = self.hold.1.post(7);
         paid.add(client.pay(post.clone()).await.unwrap(), &post);
 
-        let (mut logged, mut feed) = (Digest::default(), client.read_log(0));
+        let mut logged = Digest::default();
+        let mut feed = client.read_log(0);
         while let Some(page) = feed.next().await.unwrap() {
             for entry in page
                 .iter()

@@ -70,7 +70,8 @@ impl fmt::Display for Window {
 /// Requires that the last five windows cost no more than the second five, and that history was
 /// forgotten meanwhile.
 pub fn assert_flat(windows: &[Window]) {
-    let (early, late) = (&windows[5..10], &windows[windows.len() - 5..]);
+    let early = &windows[5..10];
+    let late = &windows[windows.len() - 5..];
     for (title, value) in FIGURES {
         println!(
             "{title}: {:.1} in the second five windows, {:.1} in the last five",

@@ -38,10 +38,12 @@ pub(super) struct Queue<'a> {
 impl<'a> Queue<'a> {
     /// The queue that a call of `io_uring_enter` submits from.
     pub(super) fn of(enter: &'a SystemCall) -> io::Result<Self> {
-        let (thread, descriptor) = (enter.0.pid, enter.argument(0));
+        let thread = enter.0.pid;
+        let descriptor = enter.argument(0);
         let process = field(&format!("/proc/{thread}/status"), "Tgid:")?;
         let info = format!("/proc/{thread}/fdinfo/{descriptor}");
-        let (capacity, head) = (field(&info, "SqMask:")? + 1, field(&info, "SqHead:")?);
+        let capacity = field(&info, "SqMask:")? + 1;
+        let head = field(&info, "SqHead:")?;
         // SAFETY: the first two calls take only integers, and each returns a descriptor that has no
         // other owner. The mapping goes where the kernel chooses.
         let entries = unsafe {
@@ -56,10 +58,8 @@ impl<'a> Queue<'a> {
                 descriptor,
                 0_usize,
             ))?;
-            let (length, access) = (
-                capacity * size_of::<Entry>(),
-                libc::PROT_READ | libc::PROT_WRITE,
-            );
+            let length = capacity * size_of::<Entry>();
+            let access = libc::PROT_READ | libc::PROT_WRITE;
             libc::mmap(
                 ptr::null_mut(),
                 length,

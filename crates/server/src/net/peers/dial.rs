@@ -44,8 +44,9 @@ impl Link {
 /// Keeps the link of `class` to `peer` connected, and sends its frames. Never returns.
 pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class) {
     let link = &peer_links.links[&(peer, class)];
-    let (mut backoff, mut down_since, mut logged_as_outage) =
-        (PEER_FIRST_BACKOFF, Instant::now(), None);
+    let mut backoff = PEER_FIRST_BACKOFF;
+    let mut down_since = Instant::now();
+    let mut logged_as_outage = None;
     loop {
         match dial(&peer_links, &link.address, peer, class).await {
             Ok((transport, grant)) => {

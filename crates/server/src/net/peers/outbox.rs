@@ -45,7 +45,8 @@ impl Outbox {
 
     /// Adds a frame, and drops the oldest ones that exceed either bound.
     pub fn push(&self, frame: Bytes) {
-        let (mut queue, now) = (self.queue.lock(), Instant::now());
+        let mut queue = self.queue.lock();
+        let now = Instant::now();
         queue.bytes += frame.len();
         self.meter.enter(frame.len());
         queue.frames.push_back((now, frame));

@@ -153,10 +153,8 @@ impl CertReloader {
         let mut deny_list = DenyList::clone(&trust.deny_list);
         let result = reader.deny_list(&mut deny_list);
         if deny_list != *trust.deny_list {
-            let (lines, trust) = (
-                deny_list.len(),
-                Trust::new(trust.keys.clone(), Arc::new(deny_list)),
-            );
+            let lines = deny_list.len();
+            let trust = Trust::new(trust.keys.clone(), Arc::new(deny_list));
             let mut current = self.current.lock();
             current.0 = Arc::new(trust);
             current.1.deny_list = lines;
@@ -191,7 +189,8 @@ impl CertReloader {
     fn check_grants(&self) {
         // Take the entries out of the lock, because verifying chains is slow and new handshakes
         // must not wait for it.
-        let (trust, mut grants) = (self.trust(), mem::take(&mut *self.grants.lock()));
+        let trust = self.trust();
+        let mut grants = mem::take(&mut *self.grants.lock());
         let mut closed = std::collections::BTreeSet::new();
         grants.retain(|grant_entry| !grant_entry.grant.is_closed());
         grants.retain_mut(|grant_entry| {
@@ -244,10 +243,8 @@ impl Reader {
     }
 
     fn keys(&self, pems: &[Vec<u8>; 3]) -> Result<(Arc<Keys>, Claim), TlsError> {
-        let (keys, me) = (
-            Keys::parse(&self.files, pems, &self.cluster)?,
-            Identity::Replica(self.me),
-        );
+        let keys = Keys::parse(&self.files, pems, &self.cluster)?;
+        let me = Identity::Replica(self.me);
         let why = match keys.own_claim() {
             Ok(mine) if mine.identity == me => return Ok((Arc::new(keys), mine)),
             Ok(other) => format!("it is {}'s certificate, and this is {me}", other.identity),

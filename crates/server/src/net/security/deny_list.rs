@@ -23,7 +23,8 @@ impl DenyList {
     /// added and nothing is removed, because the invalid line may be a mistyped entry that should
     /// still apply.
     pub fn update(&mut self, text: &str) -> Result<(), String> {
-        let (mut lines, mut result) = (BTreeSet::new(), Ok(()));
+        let mut lines = BTreeSet::new();
+        let mut result = Ok(());
         for (line, number) in text.lines().zip(1..) {
             let line = line.split('#').next().unwrap_or_default().trim();
             let parsed = match line.strip_prefix("serial=") {
@@ -62,7 +63,8 @@ mod tests {
     use super::*;
 
     fn covers(list: &DenyList, holder: &str, serial: &str) -> bool {
-        let (identity, serial) = (holder.parse().unwrap(), serial.parse().unwrap());
+        let identity = holder.parse().unwrap();
+        let serial = serial.parse().unwrap();
         list.covers(&Claim {
             identity,
             serial,

@@ -142,7 +142,8 @@ impl Claim {
 fn identify<'a>(uris: impl Iterator<Item = &'a str>, cluster: &str) -> Result<Identity, String> {
     let uris: Vec<_> = uris.filter(|uri| uri.starts_with(PREFIX)).collect();
     let [uri] = uris[..] else {
-        let (count, example) = (uris.len(), Identity::Operator.uri(cluster));
+        let count = uris.len();
+        let example = Identity::Operator.uri(cluster);
         return Err(format!(
             "it has {count} alternative names like {example}, and must have one"
         ));
@@ -181,8 +182,10 @@ mod tests {
 
     #[test]
     fn a_certificate_names_one_holder_in_one_cluster() {
-        let (bank, cluster) = (Identity::Bank(BankId(17)), "north:eu é");
-        let (ours, operator) = (bank.uri(cluster), Identity::Operator.uri(cluster));
+        let bank = Identity::Bank(BankId(17));
+        let cluster = "north:eu é";
+        let ours = bank.uri(cluster);
+        let operator = Identity::Operator.uri(cluster);
         let identify = |uris: &[&str], cluster| identify(uris.iter().copied(), cluster).ok();
 
         assert_eq!(ours, "urn:mendlog:north%3Aeu%20%C3%A9:bank-17");

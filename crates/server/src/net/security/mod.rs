@@ -123,10 +123,8 @@ impl Security {
         let Some(cert_reloader) = &self.0 else {
             return Ok((Box::new(socket), ConnectionGrant::default()));
         };
-        let (trust, host) = (
-            cert_reloader.trust(),
-            ServerName::from(socket.peer_addr()?.ip()),
-        );
+        let trust = cert_reloader.trust();
+        let host = ServerName::from(socket.peer_addr()?.ip());
         let transport = TlsConnector::from(trust.for_dialling.clone())
             .connect(host, socket)
             .await
@@ -150,7 +148,8 @@ impl Security {
         };
         // A one-byte buffer is bypassed by every read, and costs no memory. It is replaced by a
         // real one after authentication.
-        let (trust, socket) = (cert_reloader.trust(), BufReader::with_capacity(1, socket));
+        let trust = cert_reloader.trust();
+        let socket = BufReader::with_capacity(1, socket);
         match TlsAcceptor::from(config(&trust).clone())
             .accept(socket)
             .into_fallible()
