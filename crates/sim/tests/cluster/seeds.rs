@@ -66,6 +66,9 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         Mark::RestoreSalvagedEntries,
         Mark::RestoreInterrupted,
         Mark::RestoredAgain,
+        Mark::HorizonMoved,
+        Mark::ForgottenIdReused,
+        Mark::NumberLapsed,
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }

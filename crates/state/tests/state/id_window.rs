@@ -270,6 +270,32 @@ fn a_batch_that_was_resolved_before_the_horizon_moved_is_judged_by_the_new_one()
 }
 
 #[test]
+fn a_batch_that_was_resolved_before_its_client_left_memory_does_not_make_it_a_stranger() {
+    let mut archived = Archived::new(GEOMETRY);
+    // With these, memory has no room for another client.
+    archived.fill();
+    archived.outcome(1, 1, transfer(1, 1, 2));
+    archived.rig.finish_maintenance();
+
+    // The visitor leaves memory at the end of the segment, between its two requests.
+    let first = request(9, 1, [payment(2, 1, 2)]);
+    let mut before = vec![archived.rig.seal(std::slice::from_ref(&first))];
+    for number in 2..5 {
+        let filling = request(1, number, [payment(u128::from(number) + 10, 1, 2)]);
+        before.push(archived.rig.seal(&[filling]));
+    }
+    let second = archived.rig.seal(&[request(9, 2, [payment(3, 1, 2)])]);
+    let early = archived.rig.state_machine.resolve(second).unwrap();
+    for batch in before {
+        let resolved = archived.rig.state_machine.resolve(batch).unwrap();
+        archived.rig.state_machine.apply(&resolved).unwrap();
+    }
+    archived.rig.state_machine.apply(&early).unwrap();
+
+    assert_eq!(archived.send(&first), None);
+}
+
+#[test]
 fn an_owner_before_the_horizon_does_not_hide_the_one_after_it() {
     let mut archived = Archived::new(GEOMETRY);
     archived.outcome(1, 1, transfer(7, 1, 2));
