@@ -54,8 +54,10 @@ an object's last block. That catches a lost put, but a garbled one would have st
   counts as damaged only if four reads return the same bytes. A false 404 can still invite a create-only put, which changes nothing.
 - After `mendlog recover`, the new incarnation uploaded the whole history again, and could prune nothing until it had. On a ledger of
   several years the disks would have filled first. It now inherits the newest earlier seal that is one of its own base checkpoints.
-- A single replica that loses both checkpoints and has pruned its log must replay from the archive, and cannot serve during an
-  outage. No design can, so the random runs end the outage in that one case.
+- A failed upload was forgotten only when the log's end next moved, so an idle cluster reported a healthy bucket as failing for ever.
+- A cluster that has pruned its log, and loses every copy of an index run or of both checkpoints, must replay from the archive, and cannot serve during an
+  outage. No design can, so the random runs end the outage in that case, and before they wait for disks to be whole if the archive
+  may have the only copy of a block.
 
 ## Left out
 

@@ -145,6 +145,9 @@ pub(crate) struct RecoveryActions {
     /// The archived base checkpoints, oldest first, noted when a table is lost. If one turns out to
     /// be missing from the archive, there would be no manifest left to name the one before it.
     bases: Vec<Checkpoint>,
+    /// The lost block whose replay was put off at the last decision, because the archive is not
+    /// answering.
+    pub awaiting_archive: Option<BlockRef>,
 }
 
 /// The facts, apart from the block itself, that decide what to do about a lost block of a table.
@@ -264,6 +267,7 @@ impl RecoveryActions {
             held,
         }: Situation,
     ) -> Option<RecoveryAction> {
+        self.awaiting_archive = None;
         if peers
             .gossip(cx)
             .any(|(_, gossip)| gossip.alarms.recomputing)
@@ -287,7 +291,7 @@ impl RecoveryActions {
         if is_recomputing {
             // The other replicas are waiting for this one, and adopting a newer checkpoint would
             // only bring back the first loss.
-            return self.recompute(checkpoints, name, risk);
+            return self.recompute(checkpoints, block, name, risk);
         }
         let tried = self
             .adopted_for
@@ -329,7 +333,7 @@ impl RecoveryActions {
         if cx.now < at {
             return None;
         }
-        self.recompute(checkpoints, name, risk)
+        self.recompute(checkpoints, block, name, risk)
     }
 
     /// Chooses a replay that recreates a lost table, unless that must wait for the archive.
@@ -341,6 +345,7 @@ impl RecoveryActions {
     fn recompute(
         &mut self,
         checkpoints: &CheckpointSet,
+        block: BlockRef,
         name: TableName,
         risk: ReplayRisk,
     ) -> Option<RecoveryAction> {
@@ -366,7 +371,9 @@ impl RecoveryActions {
             .rfind(|&base| segments_in(Some(base)) < limit);
         let is_costly =
             risk.has_working_state_machine || segments_in(base) < checkpoints.floor.segments;
-        (!risk.archive_may_have_it || !is_costly).then_some(RecoveryAction::Recompute(base))
+        let must_wait = risk.archive_may_have_it && is_costly;
+        self.awaiting_archive = must_wait.then_some(block);
+        (!must_wait).then_some(RecoveryAction::Recompute(base))
     }
 }
 

@@ -50,11 +50,6 @@ impl LogUpload {
         self.end
     }
 
-    /// When the end of the bucket's log last advanced.
-    pub fn advanced_at(&self) -> Instant {
-        self.advanced_at
-    }
-
     /// Starts again with a bucket that has just got a new ID. Uploads still in flight were for the
     /// old one, and are forgotten.
     pub fn reset(&mut self, now: Instant, end: LogEnd) {

@@ -74,14 +74,14 @@ struct Probing {
 #[derive(Default)]
 struct Streak {
     count: u32,
-    last: Option<(Outage, Instant)>,
+    last: Option<Outage>,
     retry_at: Instant,
 }
 
 impl Streak {
     fn fail(&mut self, now: Instant, outage: Option<Outage>) {
         self.count = self.count.saturating_add(1);
-        self.last = outage.map(|outage| (outage, now));
+        self.last = outage;
         self.retry_at = now
             + BUCKET_RETRY_STEP
                 .saturating_mul(self.count)
@@ -91,7 +91,7 @@ impl Streak {
     /// The outage to report, once it has lasted for several calls or the bucket is another
     /// ledger's.
     fn outage(&self) -> Option<&Outage> {
-        let (outage, _) = self.last.as_ref()?;
+        let outage = self.last.as_ref()?;
         (self.count >= BUCKET_FAILURES_TO_REPORT || outage.cause == OutageCause::Foreign)
             .then_some(outage)
     }
@@ -217,15 +217,10 @@ impl Target {
     }
 
     fn update_health(&mut self, cx: &mut Context) {
-        // A replica whose turn has passed makes no more writes, so its write failure is cleared
-        // when another replica's upload succeeds.
-        let has_recovered = |(_, at): &(Outage, Instant)| {
-            cx.now - *at > BUCKET_PROBE_PERIOD && self.log.advanced_at() > *at
-        };
-        if self.writes.last.as_ref().map_or(
-            cx.now >= self.writes.retry_at + BUCKET_PROBE_PERIOD,
-            has_recovered,
-        ) {
+        // A write that still needs doing is tried again, and fails again, well within this time.
+        // One that another replica has done meanwhile never is, and its failure must not stay for
+        // ever.
+        if self.log_jobs == 0 && cx.now >= self.writes.retry_at + BUCKET_PROBE_PERIOD {
             self.writes = Streak::default();
         }
         let is_hung = self

@@ -283,6 +283,7 @@ impl Replica {
             is_recomputing: self.applier.is_recomputing(),
             held,
         };
+        let awaited = self.recovery_actions.awaiting_archive;
         let recovery_action = RecoveryActions::for_divergence(cx, &self.peers, checkpoints)
             .or_else(|| {
                 self.recovery_actions.for_loss(
@@ -293,6 +294,13 @@ impl Replica {
                     situation,
                 )
             });
+        if let Some(block) = self
+            .recovery_actions
+            .awaiting_archive
+            .filter(|&it| Some(it) != awaited)
+        {
+            self.cx.event(Event::AwaitingArchive(block.address));
+        }
         // Do not close a state machine that still answers most reads, if there is no room to
         // recompute its tables.
         let has_room = !self.alarms.full || !has_working_state_machine;

@@ -29,9 +29,10 @@ impl Replica {
             return Some(unreadable.trouble());
         }
         let loaders = self.awaited_loaders();
+        let awaited = self.repairer.summary().awaiting_archive;
         let why = match self.why_halted() {
             Some(why) => why,
-            None if let Some(block) = self.repairer.summary().awaiting_archive => {
+            None if let Some(block) = awaited.or(self.recovery_actions.awaiting_archive) => {
                 let what = self.describe(block, None);
                 return Some(format!(
                     "no replica in reach has an intact copy of {what}, and the archive is not answering; whatever \

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use mendlog_archive::{BucketId, Identity, OutageCause};
 use mendlog_base::ReplicaSet;
+use mendlog_replica::Event;
 use mendlog_store::LedgerId;
 
 use crate::check::{Guarantee, ensure};
@@ -148,6 +149,15 @@ pub(super) fn heal_buckets(world: &mut World) {
         if bucket.service().foreign_objects.take().is_some() {
             bucket.objects.with_objects(|objects| objects.clear());
         }
+    }
+}
+
+/// Heals the buckets if history has been pruned and some block has been found on no replica. The
+/// archive may then have the only copy. Payments go on without it, but no disk can be made whole.
+pub(super) fn heal_buckets_if_needed(cluster: &mut Cluster) {
+    let is_on_no_replica = |event: &Event| matches!(event, Event::AwaitingArchive(_));
+    if cluster.world.truth.pruned().0 > 0 && cluster.has_event(is_on_no_replica) {
+        heal_buckets(&mut cluster.world);
     }
 }
 

@@ -7,7 +7,7 @@ use mendlog_replica::{Call, Rejection, Role, Status};
 use mendlog_state::Query;
 use mendlog_store::BLOCK_SIZE;
 
-use super::archive::await_healthy_buckets;
+use super::archive::{await_healthy_buckets, heal_buckets_if_needed};
 use super::nemesis::Nemesis;
 use crate::check::{Guarantee, ensure};
 use crate::{
@@ -280,7 +280,10 @@ pub(super) fn await_health(cluster: &mut Cluster) {
                 matches!(status.role, Role::Primary | Role::Backup) && status.missing_blocks == 0
             })
     };
-    let healthy = cluster.wait(Cluster::RECOVERY * 2, millis(50), is_healthy);
+    let healthy = cluster.wait(Cluster::RECOVERY / 3, millis(50), is_healthy) || {
+        heal_buckets_if_needed(cluster);
+        cluster.wait(Cluster::RECOVERY * 5 / 3, millis(50), is_healthy)
+    };
     ensure!(
         healthy,
         Guarantee::Convergent,

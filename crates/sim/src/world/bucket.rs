@@ -67,7 +67,7 @@ pub struct Service {
     pub is_harmed: bool,
     /// If it belongs to another ledger, its objects, which must not change.
     pub foreign_objects: Option<BTreeMap<String, Bytes>>,
-    /// If set, it heals when a replica has lost its checkpoints and must replay pruned history,
+    /// If set, it heals when a replica has lost part of its state and must replay pruned history,
     /// which no design could do without the archive. This is then cleared.
     pub heals_when_needed: bool,
     pub(super) time_spent: Duration,
@@ -248,7 +248,8 @@ impl Bucket for BucketLink {
         if service.lies(BucketLie::LostPut) {
             return Ok(());
         }
-        // Garbling a good object as it is overwritten would destroy it, which is a fault of its own.
+        // Garbling a good object as it is overwritten would destroy it, which is a fault of its
+        // own.
         if mode == PutMode::Create && service.lies(BucketLie::GarbledPut) {
             bytes = service.garble(&bytes);
         }

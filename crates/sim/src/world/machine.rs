@@ -293,6 +293,8 @@ impl World {
                 ) = (Some(self.rng.below(6) as u32), false);
                 job.run();
             }
+            // Now, while the machine still has the disk that those jobs ran with.
+            self.check_archive();
             process.calls.into_keys().for_each(|token| {
                 self.reply(
                     token,

@@ -24,7 +24,7 @@ use mendlog_replica::{
     Call, CallToken, Done, Effect, Event, Founding, Job, Lane, Message, Rejection, Role,
     StopReason, Unavailability,
 };
-use mendlog_store::{ClusterId, FileName, TableKind};
+use mendlog_store::{Address, ClusterId, FileName, TableKind};
 
 use archive_checker::ArchiveChecker;
 pub use bucket::{BucketLie, Service, SimulatedBucket};
@@ -475,6 +475,12 @@ impl World {
                 "replica {me} counts, with another ledger on its disk"
             )),
             Event::Pruned { through, .. } => self.truth.observe_pruned(through),
+            // Payments need every table but those that describe the history.
+            Event::AwaitingArchive(Address::Table(name, _))
+                if !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch) =>
+            {
+                self.buckets.iter().for_each(|bucket| bucket.on_needed());
+            }
             Event::Recomputing(from) if from < self.truth.pruned() => {
                 self.buckets.iter().for_each(|bucket| bucket.on_needed());
             }

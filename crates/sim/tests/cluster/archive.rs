@@ -191,6 +191,28 @@ fn a_failing_bucket_delays_no_payment_and_no_start_and_then_catches_up() {
 }
 
 #[test]
+fn a_bucket_is_healthy_again_even_if_nothing_is_left_to_upload() {
+    let mut setup = Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    };
+    // Each block is then an object, so that several uploads fail in a row.
+    setup.geometry.log_file_blocks = 1;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.assert_archived().bucket(0).service().timeout = seconds(4);
+    cluster.bucket(0).service().hangs_for = replicas([B, C, D, E, F]);
+
+    // The backups' uploads fail only after the primary has done their work.
+    cluster
+        .commit_blocks(3)
+        .run_for(seconds(3))
+        .bucket(0)
+        .heal();
+
+    cluster.run_for(seconds(3)).assert_archived();
+}
+
+#[test]
 fn a_hung_bucket_does_not_hold_back_the_other() {
     let mut cluster = with_buckets(2);
     cluster.bucket(1).service().hangs_for = replicas(ALL);
