@@ -42,8 +42,9 @@ impl Cluster {
         .await;
     }
 
-    /// Makes payments in bulk until replica 0 has deleted the start of its log.
-    async fn until_pruned(&self) {
+    /// Makes payments in bulk until `is_done`, which is given the number of archived epochs.
+    /// Returns that number and the commit position, from after it was done.
+    async fn pay_until(&self, is_done: impl Fn(u32) -> bool) -> (u32, u64) {
         let client = self.client();
         let status = async || self.replica(0).status().await.unwrap();
         eventually(async || {
@@ -58,12 +59,25 @@ impl Cluster {
                 .unwrap()
                 .all_accepted()
                 .unwrap();
-            match self.data(0).join("log-00000000").exists() {
-                true => Err(format!("{:?}", status.archive)),
-                false => Ok(()),
+            match is_done(status.archive.archived_epochs) {
+                true => Ok(()),
+                false => Err(format!("{:?}", status.archive)),
             }
         })
         .await;
+        let status = status().await;
+        (status.archive.archived_epochs, status.commit_position)
+    }
+
+    /// Pays until replica 0 has deleted the start of its log, and a restore would begin from a
+    /// later checkpoint. It would copy any history that its checkpoint does not call archived.
+    async fn until_pruned(&self, url: &str) {
+        let is_pruned = |_| !self.data(0).join("log-00000000").exists();
+        let (mut epochs, pruned_by) = self.pay_until(is_pruned).await;
+        let base = || self.restore(&format!("--archive {url}"))["checkpoint_position"].as_u64();
+        while base().unwrap() < pruned_by {
+            (epochs, _) = self.pay_until(|now| now > epochs).await;
+        }
     }
 
     /// Kills every replica, and moves its directory from `N` to `old-N`.
@@ -167,7 +181,7 @@ async fn six_disks_wiped_under_load_are_restored_from_s3() {
         .unwrap()
         .all_accepted()
         .unwrap();
-    cluster.until_pruned().await;
+    cluster.until_pruned(&url).await;
 
     let paid = Arc::new(Mutex::new(Vec::new()));
     let paying = tokio::spawn({

@@ -436,6 +436,8 @@ impl World {
     /// faults, it counts as empty.
     pub fn mount_foreign(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, CrashKind::PowerCut);
+        // The puts that the dying process made are not the new disk's.
+        self.check_archive();
         self.inject(Fault::ForeignDisk, format_args!("r{me}"));
         self.drive(me).medium = image.medium.clone();
         self.machine(me).condition.empty = true;
