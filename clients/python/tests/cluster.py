@@ -31,7 +31,8 @@ def free_addresses(count: int) -> list[str]:
 
 
 class Cluster:
-    def __init__(self, *, tls: bool = False) -> None:
+    def __init__(self, *, tls: bool = False, restore: list[object] | None = None) -> None:
+        """Founds a cluster, or makes one with `mendlog restore` and these flags."""
         self._scratch = tempfile.TemporaryDirectory()
         self.home = Path(self._scratch.name)
         addresses = free_addresses(2 * REPLICAS)
@@ -39,11 +40,14 @@ class Cluster:
         if tls:
             names = ["--cluster", "test", "--replicas", REPLICAS, "--hosts", HOST, "--banks", "1,2"]
             run("certs", "--dir", self.home / "certs", *names)
+        if restore is not None:
+            run("restore", *restore, "--yes", "--data", *self.directories())
 
         self.processes = []
         for replica, address in enumerate(self.addresses):
             member = ["--data", self.home / str(replica), "--cluster", "test", "--replica", replica]
-            run("format", *member, "--replicas", REPLICAS)
+            if restore is None:
+                run("format", *member, "--replicas", REPLICAS)
             own = self.tls(f"replica-{replica}")
             security = (
                 ["--tls-ca", own.ca, "--tls-cert", own.cert, "--tls-key", own.key] if tls else ["--insecure"]
@@ -71,6 +75,9 @@ class Cluster:
             if failure:
                 print(f"replica {replica}:\n{(self.home / f'{replica}.log').read_text()}")
         self._scratch.cleanup()
+
+    def directories(self) -> list[Path]:
+        return [self.home / str(replica) for replica in range(REPLICAS)]
 
     def tls(self, holder: str) -> Tls:
         certs = self.home / "certs"
