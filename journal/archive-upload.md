@@ -43,6 +43,21 @@ With the read-back of each log object by its uploader, the log is downloaded thr
 an object's last block. That catches a lost put, but a garbled one would have stopped any restore until the epoch ended, up to
 80 minutes later.
 
+## On real processes
+
+The outside audit ran with a directory as the archive and `--keep 0s`, on a machine that was busy with other work. Its guarantees held in all three.
+
+| Workload | Geometry | Seals | Log put, over its size |
+|---|---|---|---|
+| `faults` | `tiny` | 37 | 1.01 |
+| `payments` | `tiny` | 22 | 1.01 |
+| `mixed` | `small` | 10, and 7 epochs deleted on every replica | 1.00 |
+
+We could not show that the archive leaves latency at the peak within a tenth. With a million accounts and a load average of 48 to 65 on
+32 cores, the median second's p99 was 365 and 197 ms with no archive, 103 and 195 ms with one, and 13 and 113 ms with a hung one. That is
+noise, and `mixed` missed its own latency target too. Memory did not grow with the hung store: 330 to 368 MiB, against 375 to 415 with none.
+In the simulator, a test holds payments to within a tenth of their usual time while the bucket hangs.
+
 ## What the tests found
 
 - A bucket that lost its objects but kept its identity got its sealed epochs back, and not the log since. The replicas kept telling one
