@@ -144,6 +144,7 @@ pub fn kind(kind: TransferKind) -> &'static str {
         TransferKind::Post { .. } => "post",
         TransferKind::Void { .. } => "void",
         TransferKind::Expire { .. } => "expire",
+        TransferKind::Return { .. } => "return",
     }
 }
 

@@ -215,6 +215,7 @@ fn sentence(transfer: &Transfer, result: WriteResult) -> String {
         TransferKind::Immediate => "paid",
         TransferKind::Hold { .. } => "held",
         TransferKind::Post { .. } => "posted",
+        TransferKind::Return { .. } => "returned",
         TransferKind::Void { .. } | TransferKind::Expire { .. } => "released",
     };
     let already = if result.earlier { "already " } else { "" };

@@ -25,7 +25,7 @@ impl FromStr for AccountId {
     }
 }
 
-/// An account's attributes, which are fixed when it is opened.
+/// An account's attributes. Only its overdraft limit can change once it is open.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Account {
     /// The account number, chosen by whoever opens the account.
@@ -76,13 +76,19 @@ impl Account {
 /// An account with its balance. Amounts are in the currency's minor units.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AccountState {
-    /// The account's fixed attributes.
+    /// The account's attributes, with the overdraft limit that is now in force.
     #[serde(flatten)]
     pub account: Account,
     /// Total credits minus total debits.
     pub balance: i64,
     /// The sum of the open holds that debit the account.
     pub held: u64,
+    /// Whether the operator has stopped money from leaving it.
+    pub debits_frozen: bool,
+    /// Whether the operator has stopped money from entering it.
+    pub credits_frozen: bool,
+    /// Whether the operator has closed it.
+    pub closed: bool,
 }
 
 impl AccountState {
@@ -96,6 +102,9 @@ impl AccountState {
             account: Account::from_wire(&wire.account),
             balance: wire.balance,
             held: wire.held,
+            debits_frozen: wire.debits_frozen,
+            credits_frozen: wire.credits_frozen,
+            closed: wire.closed,
         }
     }
 }

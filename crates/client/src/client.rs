@@ -234,7 +234,8 @@ impl Client {
         }
     }
 
-    /// Opens from 1 to 10,000 accounts. Only the operator may call this.
+    /// Opens from 1 to 10,000 accounts. A bank may open only its own, with no overdraft, in a
+    /// currency in which it already has one.
     pub async fn create_accounts(&self, accounts: Vec<Account>) -> Result<Receipts> {
         check_all(&accounts, Account::check)?;
         self.write(Items::Accounts(accounts)).await
@@ -504,7 +505,11 @@ impl Client {
             .expect("the runtime that made the client was shut down with a payment in flight")
     }
 
-    async fn read<T, F>(&self, items: usize, attempt: impl Fn(Arc<Services>) -> F) -> Result<T>
+    pub(crate) async fn read<T, F>(
+        &self,
+        items: usize,
+        attempt: impl Fn(Arc<Services>) -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T, Failure>>,
     {

@@ -6,6 +6,8 @@ use std::fmt;
 use mendlog_api as api;
 use serde::Serialize;
 
+use crate::{AccountId, BankStatus};
+
 /// An administrative instruction, which is logged like any other write. Most are sent by the
 /// operator.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -64,6 +66,48 @@ pub enum Control {
         /// How many of the archive's epochs have left the window.
         epochs: u32,
     },
+    /// Freezes or unfreezes each side of an account. Voids and expiries are never stopped.
+    FreezeAccount {
+        /// The account.
+        account: AccountId,
+        /// Whether money is stopped from leaving it.
+        debits: bool,
+        /// Whether money is stopped from entering it.
+        credits: bool,
+    },
+    /// Closes an account for good. It must have no balance, and hold nothing.
+    CloseAccount {
+        /// The account.
+        account: AccountId,
+    },
+    /// Changes an account's overdraft limit, even to less than it already uses.
+    SetOverdraftLimit {
+        /// The account.
+        account: AccountId,
+        /// The new limit.
+        overdraft_limit: u64,
+    },
+    /// Suspends or resumes a bank, or releases its holds.
+    SetBankStatus {
+        /// The bank's number.
+        bank: u32,
+        /// Its new status.
+        status: BankStatus,
+    },
+    /// Sets or removes a bank's net debit cap in one currency.
+    SetNetDebitCap {
+        /// The bank's number.
+        bank: u32,
+        /// The currency code.
+        currency: String,
+        /// `None` for no cap.
+        cap: Option<u64>,
+    },
+    /// Ends the open settlement cycle at this entry, and begins the next.
+    CloseCycle {
+        /// If it is given and is not the open cycle, the outcome is `NotPermitted`.
+        cycle: Option<u64>,
+    },
 }
 
 /// A kind of limit on a bank. The operator has no limits. `Display` gives a short description.
@@ -82,6 +126,10 @@ pub enum Limit {
     /// How many new client IDs a bank may use in an hour. Each [`Client::new`](crate::Client::new)
     /// creates one.
     NewClientsPerHour,
+    /// How many accounts a bank may open for itself.
+    OwnAccounts,
+    /// How many of the last 30 days' payments a bank may have returned.
+    ReturnedPayments,
 }
 
 /// The limits of one bank, or the defaults.
@@ -160,6 +208,53 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::FreezeAccount {
+                account,
+                debits,
+                credits,
+            } => api::FreezeAccount {
+                account: account.0,
+                debits,
+                credits,
+                ..Default::default()
+            }
+            .into(),
+            Self::CloseAccount { account } => api::CloseAccount {
+                account: account.0,
+                ..Default::default()
+            }
+            .into(),
+            Self::SetOverdraftLimit {
+                account,
+                overdraft_limit,
+            } => api::SetOverdraftLimit {
+                account: account.0,
+                overdraft_limit,
+                ..Default::default()
+            }
+            .into(),
+            Self::SetBankStatus { bank, status } => api::SetBankStatus {
+                bank,
+                status: status.to_wire().into(),
+                ..Default::default()
+            }
+            .into(),
+            Self::SetNetDebitCap {
+                bank,
+                currency,
+                cap,
+            } => api::SetNetDebitCap {
+                bank,
+                currency,
+                cap,
+                ..Default::default()
+            }
+            .into(),
+            Self::CloseCycle { cycle } => api::CloseCycle {
+                cycle: cycle.unwrap_or(0),
+                ..Default::default()
+            }
+            .into(),
         };
         api::Control {
             kind,
@@ -201,18 +296,44 @@ impl Control {
                 time: to.time,
                 epochs: to.epochs,
             },
+            api::control::KindView::FreezeAccount(freeze) => Self::FreezeAccount {
+                account: AccountId(freeze.account),
+                debits: freeze.debits,
+                credits: freeze.credits,
+            },
+            api::control::KindView::CloseAccount(close) => Self::CloseAccount {
+                account: AccountId(close.account),
+            },
+            api::control::KindView::SetOverdraftLimit(change) => Self::SetOverdraftLimit {
+                account: AccountId(change.account),
+                overdraft_limit: change.overdraft_limit,
+            },
+            api::control::KindView::SetBankStatus(change) => Self::SetBankStatus {
+                bank: change.bank,
+                status: BankStatus::from_wire(change.status.as_known()?)?,
+            },
+            api::control::KindView::SetNetDebitCap(change) => Self::SetNetDebitCap {
+                bank: change.bank,
+                currency: change.currency.to_owned(),
+                cap: change.cap,
+            },
+            api::control::KindView::CloseCycle(close) => Self::CloseCycle {
+                cycle: Some(close.cycle).filter(|&cycle| cycle != 0),
+            },
         })
     }
 }
 
 impl Limit {
     /// Every kind of limit.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 7] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
         Self::TransfersPerSecond,
         Self::NewClientsPerHour,
+        Self::OwnAccounts,
+        Self::ReturnedPayments,
     ];
 
     fn to_wire(self) -> api::Limit {
@@ -222,6 +343,8 @@ impl Limit {
             Self::TotalOpenHolds => api::Limit::TotalOpenHolds,
             Self::TransfersPerSecond => api::Limit::TransfersPerSecond,
             Self::NewClientsPerHour => api::Limit::NewClientsPerHour,
+            Self::OwnAccounts => api::Limit::OwnAccounts,
+            Self::ReturnedPayments => api::Limit::ReturnedPayments,
         }
     }
 
@@ -238,6 +361,8 @@ impl fmt::Display for Limit {
             Self::TotalOpenHolds => "open holds of all banks",
             Self::TransfersPerSecond => "transfers a second",
             Self::NewClientsPerHour => "new clients an hour",
+            Self::OwnAccounts => "own accounts",
+            Self::ReturnedPayments => "returned payments",
         })
     }
 }

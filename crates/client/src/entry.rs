@@ -33,6 +33,18 @@ pub enum Outcome {
     /// it was, it may have moved money then.
     TooOld,
     HoldIdInUse,
+    AccountClosed,
+    AccountFrozen,
+    BankSuspended,
+    CounterpartyUnavailable,
+    ReturnTooLate,
+    OriginalNotFound,
+    ReturnExceedsOriginal,
+    NetDebitCapExceeded,
+    TooManyReturns,
+    TooManyAccounts,
+    AccountNotEmpty,
+    ReleaseInProgress,
 }
 
 impl fmt::Display for Outcome {
@@ -53,6 +65,18 @@ impl fmt::Display for Outcome {
             Self::HoldIdInUse => {
                 "another sender has an open hold with this ID between these accounts"
             }
+            Self::AccountClosed => "the account is closed",
+            Self::AccountFrozen => "the account is frozen",
+            Self::BankSuspended => "the bank is suspended",
+            Self::CounterpartyUnavailable => "the other bank's account cannot take part",
+            Self::ReturnTooLate => "the payment is over 30 days old",
+            Self::OriginalNotFound => "there is no such payment to return",
+            Self::ReturnExceedsOriginal => "the returns would come to more than the payment",
+            Self::NetDebitCapExceeded => "the bank would pass its net debit cap",
+            Self::TooManyReturns => "the bank has reached its limit of returned payments",
+            Self::TooManyAccounts => "the bank has reached its limit of accounts",
+            Self::AccountNotEmpty => "the account has a balance or an open hold",
+            Self::ReleaseInProgress => "the bank's holds are still being released",
         })
     }
 }
@@ -74,6 +98,18 @@ impl Outcome {
             api::Outcome::TooManyHolds => Self::TooManyHolds,
             api::Outcome::TooOld => Self::TooOld,
             api::Outcome::HoldIdInUse => Self::HoldIdInUse,
+            api::Outcome::AccountClosed => Self::AccountClosed,
+            api::Outcome::AccountFrozen => Self::AccountFrozen,
+            api::Outcome::BankSuspended => Self::BankSuspended,
+            api::Outcome::CounterpartyUnavailable => Self::CounterpartyUnavailable,
+            api::Outcome::ReturnTooLate => Self::ReturnTooLate,
+            api::Outcome::OriginalNotFound => Self::OriginalNotFound,
+            api::Outcome::ReturnExceedsOriginal => Self::ReturnExceedsOriginal,
+            api::Outcome::NetDebitCapExceeded => Self::NetDebitCapExceeded,
+            api::Outcome::TooManyReturns => Self::TooManyReturns,
+            api::Outcome::TooManyAccounts => Self::TooManyAccounts,
+            api::Outcome::AccountNotEmpty => Self::AccountNotEmpty,
+            api::Outcome::ReleaseInProgress => Self::ReleaseInProgress,
         })
     }
 }
@@ -183,6 +219,10 @@ pub struct Entry {
     pub client_id: Uuid,
     /// The number of the client's request. It is 0 whenever `client_id` is nil.
     pub request_number: u64,
+    /// On a control that was sent over TLS, the serial number of the operator's certificate, in
+    /// hex. Otherwise empty.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub certificate_serial: String,
     /// The entry's outcome. This and `operation` are `None` for a placeholder, which is a retry
     /// that was logged a second time and had no effect.
     pub outcome: Option<Outcome>,
@@ -219,6 +259,7 @@ impl Entry {
             sender_bank: Some(wire.sender_bank).filter(|&bank| bank != 0),
             client_id: id_from_wire(wire.client_id)?,
             request_number: wire.request_number,
+            certificate_serial: wire.certificate_serial.to_owned(),
             outcome: Outcome::from_wire(wire.outcome.as_known()?),
             operation,
         })

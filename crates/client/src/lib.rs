@@ -52,6 +52,7 @@ mod pipeline;
 mod replica;
 mod request;
 mod route;
+mod settlement;
 mod transfer;
 mod validation;
 
@@ -67,5 +68,8 @@ pub use mendlog_api::MAX_ITEMS;
 pub use options::{Options, Tls};
 pub use replica::Replica;
 pub use route::Stats;
+pub use settlement::{
+    BankPosition, BankState, BankStatus, Cycle, Original, Positions, Returnable, Totals,
+};
 pub use transfer::{Transfer, TransferKind};
 pub use uuid::Uuid;

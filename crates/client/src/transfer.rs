@@ -6,7 +6,7 @@ use mendlog_api as api;
 use serde::Serialize;
 use uuid::Uuid;
 
-use crate::AccountId;
+use crate::{AccountId, Original};
 
 /// What a transfer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -34,13 +34,18 @@ pub enum TransferKind {
         /// The ID of the hold that expired.
         hold_id: Uuid,
     },
+    /// Pays back some or all of an earlier payment. See [`Client::returnable`](crate::Client::returnable).
+    Return {
+        /// The payment to pay back.
+        original: Original,
+    },
 }
 
 impl TransferKind {
     /// The ID of the hold that a post, a void or an expiry closes.
     pub fn hold_id(self) -> Option<Uuid> {
         match self {
-            Self::Immediate | Self::Hold { .. } => None,
+            Self::Immediate | Self::Hold { .. } | Self::Return { .. } => None,
             Self::Post { hold_id } | Self::Void { hold_id } | Self::Expire { hold_id } => {
                 Some(hold_id)
             }
@@ -73,6 +78,10 @@ pub struct Transfer {
     pub linked: bool,
     /// The sender's own text, at most 35 bytes.
     pub reference: String,
+    /// Why a hold is voided or a payment returned: up to four capital letters or digits, such as
+    /// ISO 20022's `AC04`. It may be empty, and on other kinds it must be.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub reason: String,
     /// When it was first made, in nanoseconds since 1970. Once its ID may have left the window, a
     /// dated transfer gets [`Outcome::TooOld`](crate::Outcome::TooOld). One with no date would be
     /// taken for a new payment.
@@ -92,6 +101,7 @@ impl Transfer {
             amount,
             linked: false,
             reference: String::new(),
+            reason: String::new(),
             created_at: Some(date_now()),
         }
     }
@@ -152,6 +162,14 @@ impl Transfer {
         }
     }
 
+    /// Sets the reason code of a void or a return.
+    pub fn with_reason(self, reason: impl Into<String>) -> Self {
+        Self {
+            reason: reason.into(),
+            ..self
+        }
+    }
+
     /// Chains this transfer to the next one in the same call. Either all transfers of a chain are
     /// accepted, or none.
     pub fn linked(self) -> Self {
@@ -178,6 +196,11 @@ impl Transfer {
             TransferKind::Post { .. } => (api::TransferKind::Post, 0),
             TransferKind::Void { .. } => (api::TransferKind::Void, 0),
             TransferKind::Expire { .. } => (api::TransferKind::Expire, 0),
+            TransferKind::Return { .. } => (api::TransferKind::Return, 0),
+        };
+        let original = match self.kind {
+            TransferKind::Return { original } => original.to_wire().into(),
+            _ => Default::default(),
         };
         api::Transfer {
             id: id_to_wire(self.id),
@@ -189,6 +212,8 @@ impl Transfer {
             timeout_seconds,
             linked: self.linked,
             reference: self.reference.clone(),
+            original,
+            reason: self.reason.clone(),
             created_at: self.created_at.unwrap_or(0),
             ..Default::default()
         }
@@ -204,6 +229,9 @@ impl Transfer {
             api::TransferKind::Post => TransferKind::Post { hold_id },
             api::TransferKind::Void => TransferKind::Void { hold_id },
             api::TransferKind::Expire => TransferKind::Expire { hold_id },
+            api::TransferKind::Return => TransferKind::Return {
+                original: Original::from_wire(&wire.original)?,
+            },
         };
         Some(Self {
             id: id_from_wire(wire.id)?,
@@ -213,6 +241,7 @@ impl Transfer {
             amount: wire.amount,
             linked: wire.linked,
             reference: wire.reference.to_owned(),
+            reason: wire.reason.to_owned(),
             created_at: Some(wire.created_at).filter(|&date| date != 0),
         })
     }

@@ -10,23 +10,30 @@ use crate::{Account, Control, Error, Limit, Result, Transfer, TransferKind};
 
 const MAX_TIMEOUT_SECONDS: u32 = 30 * 24 * 60 * 60;
 const MAX_REFERENCE_BYTES: usize = 35;
+const MAX_REASON_BYTES: usize = 4;
 
 impl Account {
     /// Validates the account's fields. Sending it does this too.
     pub fn check(&self) -> Result<()> {
         require(self.id.0 != 0, "an account's ID cannot be 0")?;
         require(self.bank != 0, "the bank cannot be 0")?;
-        let capitals =
-            self.currency.len() == 3 && self.currency.bytes().all(|c| c.is_ascii_uppercase());
-        require(
-            capitals,
-            "the currency must be three capital letters, such as GBP",
-        )?;
-        require(
-            i64::try_from(self.overdraft_limit).is_ok(),
-            "the overdraft limit must be below 2^63",
-        )
+        check_currency(&self.currency)?;
+        check_overdraft_limit(self.overdraft_limit)
     }
+}
+
+fn check_currency(currency: &str) -> Result<()> {
+    require(
+        currency.len() == 3 && currency.bytes().all(|c| c.is_ascii_uppercase()),
+        "the currency must be three capital letters, such as GBP",
+    )
+}
+
+fn check_overdraft_limit(limit: u64) -> Result<()> {
+    require(
+        i64::try_from(limit).is_ok(),
+        "the overdraft limit must be below 2^63",
+    )
 }
 
 impl Control {
@@ -44,14 +51,20 @@ impl Control {
             !matches!(self, Self::Archived { .. }),
             "only the cluster can log that history is archived",
         )?;
-        let Self::SetLimit { bank, limit, .. } = *self else {
-            return Ok(());
-        };
-        require(bank != Some(0), "a bank's number cannot be 0")?;
-        require(
-            bank.is_none() || limit != Limit::TotalOpenHolds,
-            "the limit on all banks' holds together cannot be set for one bank",
-        )
+        match self {
+            Self::SetLimit { bank: Some(0), .. }
+            | Self::SetBankStatus { bank: 0, .. }
+            | Self::SetNetDebitCap { bank: 0, .. } => require(false, "a bank's number cannot be 0"),
+            Self::SetLimit { bank, limit, .. } => require(
+                bank.is_none() || *limit != Limit::TotalOpenHolds,
+                "the limit on all banks' holds together cannot be set for one bank",
+            ),
+            Self::SetNetDebitCap { currency, .. } => check_currency(currency),
+            Self::SetOverdraftLimit {
+                overdraft_limit, ..
+            } => check_overdraft_limit(*overdraft_limit),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -79,7 +92,24 @@ impl Transfer {
             self.created_at != Some(0),
             "a transfer's date must be after 1970",
         )?;
+        let is_code = |c: u8| c.is_ascii_uppercase() || c.is_ascii_digit();
+        require(
+            self.reason.len() <= MAX_REASON_BYTES && self.reason.bytes().all(is_code),
+            "a reason is up to four capital letters or digits, such as AC04",
+        )?;
+        require(
+            self.reason.is_empty()
+                || matches!(
+                    self.kind,
+                    TransferKind::Void { .. } | TransferKind::Return { .. }
+                ),
+            "only a void or a return can have a reason",
+        )?;
         match self.kind {
+            TransferKind::Return { original } => require(
+                !original.id.is_nil(),
+                "the original payment's ID cannot be nil",
+            ),
             TransferKind::Immediate => Ok(()),
             TransferKind::Hold { timeout_seconds } => require(
                 (1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds),

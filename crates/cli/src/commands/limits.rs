@@ -190,6 +190,34 @@ pub fn describe(control: &Control) -> String {
             )
         }
         Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
+        Control::FreezeAccount {
+            account,
+            debits,
+            credits,
+        } => match (debits, credits) {
+            (true, true) => format!("account {account} frozen"),
+            (true, false) => format!("account {account} frozen for debits only"),
+            (false, true) => format!("account {account} frozen for credits only"),
+            (false, false) => format!("account {account} unfrozen"),
+        },
+        Control::CloseAccount { account } => format!("account {account} closed"),
+        Control::SetOverdraftLimit {
+            account,
+            overdraft_limit,
+        } => {
+            format!("account {account}'s overdraft limit to {overdraft_limit}")
+        }
+        Control::SetBankStatus { bank, status } => format!("bank {bank} {status}"),
+        Control::SetNetDebitCap {
+            bank,
+            ref currency,
+            cap,
+        } => {
+            let cap = cap.map_or("none".to_owned(), |cap| cap.to_string());
+            format!("bank {bank}'s net debit cap in {currency} to {cap}")
+        }
+        Control::CloseCycle { cycle: Some(cycle) } => format!("cycle {cycle} closed"),
+        Control::CloseCycle { cycle: None } => "the open cycle closed".to_owned(),
     }
 }
 

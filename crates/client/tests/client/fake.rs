@@ -294,6 +294,9 @@ impl LedgerService for Replica {
     empty_answer! {
         create_accounts(CreateAccountsRequest) -> WriteResponse;
         get_accounts(GetAccountsRequest) -> GetAccountsResponse;
+        get_positions(GetPositionsRequest) -> GetPositionsResponse;
+        get_cycle(GetCycleRequest) -> GetCycleResponse;
+        get_returnable(GetReturnableRequest) -> GetReturnableResponse;
     }
 
     async fn get_transfers(

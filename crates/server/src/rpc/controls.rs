@@ -37,6 +37,7 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         api::control::KindView::SetIdWindow(_) | api::control::KindView::MoveHorizon(_) => {
             return Err(".kind must not be one that only the cluster logs");
         }
+        _ => return Err(".kind must be one that this version knows"),
     };
     Ok(Operation::Control(control))
 }

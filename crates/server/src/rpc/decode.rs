@@ -192,6 +192,7 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
         },
         TRANSFER_KIND_POST => TransferKind::Post { hold: hold()? },
         TRANSFER_KIND_VOID => TransferKind::Void { hold: hold()? },
+        TRANSFER_KIND_RETURN => return Err(".kind is not one that this version knows"),
         TRANSFER_KIND_EXPIRE => {
             return Err(".kind must not be an expiry, which only the cluster logs");
         }

@@ -156,6 +156,36 @@ impl api::LedgerService for Ledger {
         })
     }
 
+    async fn get_positions(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, api::GetPositionsRequest>,
+    ) -> ServiceResult<api::GetPositionsResponse> {
+        Err(ConnectError::unimplemented(
+            "this version does not have this call",
+        ))
+    }
+
+    async fn get_cycle(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, api::GetCycleRequest>,
+    ) -> ServiceResult<api::GetCycleResponse> {
+        Err(ConnectError::unimplemented(
+            "this version does not have this call",
+        ))
+    }
+
+    async fn get_returnable(
+        &self,
+        _: RequestContext,
+        _: ServiceRequest<'_, api::GetReturnableRequest>,
+    ) -> ServiceResult<api::GetReturnableResponse> {
+        Err(ConnectError::unimplemented(
+            "this version does not have this call",
+        ))
+    }
+
     async fn get_accounts(
         &self,
         context: RequestContext,

@@ -300,6 +300,7 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
             other => Err(format!("linked {other:?} is not true or false"))?,
         },
         reference: row.optional("reference", "text")?.unwrap_or_default(),
+        reason: String::new(),
         created_at: None,
     };
     transfer.id = match (row.optional("id", UUID)?, ids) {
@@ -336,6 +337,7 @@ impl Ids<'_> {
             TransferKind::Void { hold_id } | TransferKind::Expire { hold_id } => {
                 (3, hold_id.as_u128())
             }
+            TransferKind::Return { original } => (4, original.position.into()),
         };
         let Transfer {
             debit,

@@ -1,0 +1,315 @@
+//! Banks' positions, settlement cycles and returns: their types, and the [`Client`] calls that read
+//! them.
+
+use std::fmt;
+
+use mendlog_api as api;
+use serde::Serialize;
+use uuid::Uuid;
+
+use crate::link::Failure;
+use crate::transfer::{id_from_wire, id_to_wire};
+use crate::{AccountId, Client, Result, Transfer, TransferKind};
+
+/// Whether a bank may pay and be paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BankStatus {
+    /// It may.
+    Active,
+    /// It can neither pay nor be paid. Holds can still be voided, and expire.
+    Suspended,
+    /// It is suspended, and the cluster expires every hold that debits one of its accounts.
+    Releasing,
+}
+
+/// What one bank has paid to other banks, and been paid by them, in one currency and one cycle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Totals {
+    /// The bank's number.
+    pub bank: u32,
+    /// The currency code.
+    pub currency: String,
+    /// The sum of its payments to other banks, in minor units.
+    pub sent: u128,
+    /// The sum of other banks' payments to it.
+    pub received: u128,
+    /// `received - sent`. Over all banks, it sums to 0 in each currency.
+    pub net: i128,
+    /// How many payments make up `sent`.
+    pub sent_count: u64,
+    /// How many payments make up `received`.
+    pub received_count: u64,
+}
+
+/// A bank's position in one currency, in the open cycle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct BankPosition {
+    /// Its totals so far.
+    #[serde(flatten)]
+    pub totals: Totals,
+    /// The open holds from its accounts to other banks'.
+    pub held: u128,
+    /// The most that `held - net` may be raised to, if the operator has set a cap.
+    pub net_debit_cap: Option<u64>,
+}
+
+/// A bank's status and its positions.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct BankState {
+    /// The bank's number.
+    pub bank: u32,
+    /// Whether it may pay and be paid.
+    pub status: BankStatus,
+    /// How many accounts it has opened for itself.
+    pub own_accounts: u64,
+    /// One for each currency in which it has an account or a cap.
+    pub positions: Vec<BankPosition>,
+}
+
+/// The answer to [`Client::positions`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Positions {
+    /// The log position at which they were read.
+    pub position: u64,
+    /// The number of the open cycle.
+    pub cycle: u64,
+    /// The first log position in that cycle.
+    pub first_position: u64,
+    /// In order of bank.
+    pub banks: Vec<BankState>,
+}
+
+/// A settlement cycle that has been closed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Cycle {
+    /// Cycles are numbered from 1.
+    pub cycle: u64,
+    /// The position of its first entry.
+    pub first_position: u64,
+    /// The position of its last entry, which is the one that closed it.
+    pub last_position: u64,
+    /// When the previous cycle was closed, or 0. In nanoseconds since 1970.
+    pub opened_at: u64,
+    /// When it was closed.
+    pub closed_at: u64,
+    /// By bank and then currency, leaving out those with nothing sent or received.
+    pub totals: Vec<Totals>,
+}
+
+/// The payment that a return pays back. It comes from [`Client::returnable`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Original {
+    /// The payment's ID.
+    pub id: Uuid,
+    /// Its position in the log.
+    pub position: u64,
+    /// When it was logged, in nanoseconds since 1970.
+    pub time: u64,
+    /// Its whole amount.
+    pub amount: u64,
+    /// The ledger's proof that this is a real payment. It never changes.
+    pub seal: u64,
+}
+
+/// A payment, with all that is needed to return it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Returnable {
+    /// The payment.
+    pub original: Original,
+    /// The account that a return debits, which is the one that the payment credited.
+    pub debit: AccountId,
+    /// The account that a return credits.
+    pub credit: AccountId,
+    /// The amount that has not been returned yet, or 0 once the payment is too old to return.
+    pub remaining: u64,
+}
+
+impl Client {
+    /// Reads a bank's status and its positions in the open cycle. A bank may ask only about itself,
+    /// which is also what `None` means for it. For the operator, `None` means every bank.
+    pub async fn positions(&self, bank: Option<u32>) -> Result<Positions> {
+        self.read(1, |services| async move {
+            let request = api::GetPositionsRequest {
+                bank,
+                ..Default::default()
+            };
+            let answer = services.ledger.get_positions(request).await?;
+            Positions::from_wire(answer.view()).ok_or_else(Failure::bad_answer)
+        })
+        .await
+    }
+
+    /// Reads a closed cycle, or with `None` the last one. `bank` is as for [`Self::positions`]. It
+    /// fails with [`Error::NotFound`](crate::Error::NotFound) if the cycle has not been closed.
+    pub async fn cycle(&self, cycle: Option<u64>, bank: Option<u32>) -> Result<Cycle> {
+        self.read(1, |services| async move {
+            let request = api::GetCycleRequest {
+                cycle: cycle.unwrap_or(0),
+                bank,
+                ..Default::default()
+            };
+            let answer = services.ledger.get_cycle(request).await?;
+            Cycle::from_wire(answer.view()).ok_or_else(Failure::bad_answer)
+        })
+        .await
+    }
+
+    /// Reads what is needed to return the payment at a position. It fails with
+    /// [`Error::NotFound`](crate::Error::NotFound) unless that is an accepted immediate transfer or
+    /// post which names one of the caller's accounts.
+    ///
+    /// ```no_run
+    /// # async fn example(client: mendlog_client::Client) -> mendlog_client::Result<()> {
+    /// let payment = client.returnable(17).await?;
+    /// let back = payment.pay_back(payment.remaining).with_reason("AC04");
+    /// client.transfer(back).await?;
+    /// # Ok(()) }
+    /// ```
+    pub async fn returnable(&self, payment_position: u64) -> Result<Returnable> {
+        self.read(1, |services| async move {
+            let request = api::GetReturnableRequest {
+                payment_position,
+                ..Default::default()
+            };
+            let answer = services.ledger.get_returnable(request).await?;
+            let wire = answer.view();
+            Ok(Returnable {
+                original: Original::from_wire(&wire.original).ok_or_else(Failure::bad_answer)?,
+                debit: AccountId(wire.debit_account),
+                credit: AccountId(wire.credit_account),
+                remaining: wire.remaining,
+            })
+        })
+        .await
+    }
+}
+
+impl Returnable {
+    /// The transfer that returns `amount` of this payment.
+    pub fn pay_back(&self, amount: u64) -> Transfer {
+        Transfer {
+            kind: TransferKind::Return {
+                original: self.original,
+            },
+            ..Transfer::new(self.debit, self.credit, amount)
+        }
+    }
+}
+
+impl BankPosition {
+    /// How much more the bank may pay to, or hold for, other banks. `None` if it has no cap.
+    pub fn headroom(&self) -> Option<i128> {
+        let cap = i128::from(self.net_debit_cap?);
+        Some((cap + self.totals.net - self.held.cast_signed()).max(0))
+    }
+
+    fn from_wire(wire: &api::BankPositionView) -> Option<Self> {
+        Some(Self {
+            totals: Totals::from_wire(&wire.totals)?,
+            held: wire.held.parse().ok()?,
+            net_debit_cap: wire.net_debit_cap,
+        })
+    }
+}
+
+impl BankStatus {
+    pub(crate) fn to_wire(self) -> api::BankStatus {
+        match self {
+            Self::Active => api::BankStatus::Active,
+            Self::Suspended => api::BankStatus::Suspended,
+            Self::Releasing => api::BankStatus::Releasing,
+        }
+    }
+
+    pub(crate) fn from_wire(wire: api::BankStatus) -> Option<Self> {
+        [Self::Active, Self::Suspended, Self::Releasing]
+            .into_iter()
+            .find(|status| status.to_wire() == wire)
+    }
+}
+
+impl fmt::Display for BankStatus {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Active => "active",
+            Self::Suspended => "suspended",
+            Self::Releasing => "suspended, with its holds released",
+        })
+    }
+}
+
+impl Totals {
+    fn from_wire(wire: &api::TotalsView) -> Option<Self> {
+        Some(Self {
+            bank: wire.bank,
+            currency: wire.currency.to_owned(),
+            sent: wire.sent.parse().ok()?,
+            received: wire.received.parse().ok()?,
+            net: wire.net.parse().ok()?,
+            sent_count: wire.sent_count,
+            received_count: wire.received_count,
+        })
+    }
+}
+
+impl BankState {
+    fn from_wire(wire: &api::BankStateView) -> Option<Self> {
+        let positions = wire.positions.iter().map(BankPosition::from_wire);
+        Some(Self {
+            bank: wire.bank,
+            status: BankStatus::from_wire(wire.status.as_known()?)?,
+            own_accounts: wire.own_accounts,
+            positions: positions.collect::<Option<_>>()?,
+        })
+    }
+}
+
+impl Positions {
+    fn from_wire(wire: &api::GetPositionsResponseView) -> Option<Self> {
+        let banks = wire.banks.iter().map(BankState::from_wire);
+        Some(Self {
+            position: wire.position,
+            cycle: wire.cycle,
+            first_position: wire.first_position,
+            banks: banks.collect::<Option<_>>()?,
+        })
+    }
+}
+
+impl Cycle {
+    fn from_wire(wire: &api::GetCycleResponseView) -> Option<Self> {
+        let totals = wire.totals.iter().map(Totals::from_wire);
+        Some(Self {
+            cycle: wire.cycle,
+            first_position: wire.first_position,
+            last_position: wire.last_position,
+            opened_at: wire.opened_at,
+            closed_at: wire.closed_at,
+            totals: totals.collect::<Option<_>>()?,
+        })
+    }
+}
+
+impl Original {
+    pub(crate) fn to_wire(self) -> api::Original {
+        api::Original {
+            id: id_to_wire(self.id),
+            position: self.position,
+            time: self.time,
+            amount: self.amount,
+            seal: self.seal,
+            ..Default::default()
+        }
+    }
+
+    pub(crate) fn from_wire(wire: &api::OriginalView) -> Option<Self> {
+        Some(Self {
+            id: id_from_wire(wire.id)?,
+            position: wire.position,
+            time: wire.time,
+            amount: wire.amount,
+            seal: wire.seal,
+        })
+    }
+}
