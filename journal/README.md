@@ -59,6 +59,8 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [peak-latency.md](peak-latency.md) | Where the time goes at the peak, and how long to wait for a batch |
 | [home-cores.md](home-cores.md) | Keeping a commit's threads on a few cores, which has since been removed |
 | [wake-ups.md](wake-ups.md) | What a transfer costs in processor time, and which tuning for one machine was removed or kept |
+| [allocator.md](allocator.md) | Pauses of a tenth of a second, and why mimalloc replaced trimming the heap |
+| [where-a-payment-waits.md](where-a-payment-waits.md) | The profile of a payment's wait at the peak, and what did and did not shorten it |
 | [page-cache.md](page-cache.md) | Why statements and duplicate IDs are read through the kernel's cache |
 | [sharing-a-disk.md](sharing-a-disk.md) | Discards, chores and reads, on a device that does one thing at a time |
 | [write-path.md](write-path.md) | Writing through io_uring, and when to seal a batch |

@@ -75,7 +75,7 @@ thread (about 2% of the total), and fewer rounds of heartbeats for reads.
 | The client's gap between writes | Removed | It protected one load machine that carried 900 banks on one interface. The check that a payment is not sent too late for its deadline stays |
 | 16 KiB segments between replicas | Removed | The stall was seen on clients' new connections, which keep the limit |
 | Growing the descriptor table at the start | Removed | No measurement ever showed a gain |
-| Trimming the heap | **Kept** | The memory limit in `docs/capacity.md` depends on it |
+| Trimming the heap | Kept, and [removed later](allocator.md) | The memory limit in `docs/capacity.md` depends on it |
 | The threads that fault in memory | **Kept** | The restart time in `docs/capacity.md` depends on them |
 
 **Trimming.** One replica with 100,000 accounts took full batches for a minute, with and without, side by side:

@@ -54,6 +54,8 @@ a third of a heartbeat, was afterwards made three of the disk's usual writes. Th
 
 ## Zeros in the background were not built
 
+They were [built later, measured and removed](where-a-payment-waits.md#attempts-on-the-disks-part-which-all-lost).
+
 One append in twenty takes zeros with it, and in the run above those took 3 to 4 ms at the median. So there is something to gain. Both ways cost too much:
 
 - **In the same file,** zeros would be in flight along with a record. A power cut that destroyed both would leave the replica unsure of its head.

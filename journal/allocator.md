@@ -1,0 +1,45 @@
+# The allocator, and pauses of a tenth of a second
+
+**The problem.** Two of twenty random workloads failed, each with one pause of about 110 ms. The suspects were maintenance I/O and
+the failure detector. A temporary probe logged every slow job, write and turn of the loop on all six replicas, beside each gap in commits.
+
+**Neither failure was reproduced.** The two workloads passed in four runs on a quiet 32-core machine, with no gap above 52 ms. (Two runs on a busy
+machine missed their limit, but the load generator itself was 200 to 650 ms late.) But the probe found one thing of ours that can stop a replica for that long.
+
+## The trimmer
+
+glibc keeps an arena for each thread at its peak size, so a thread called `malloc_trim` whenever a replica came near its memory budget.
+
+- One call took **29 to 64 ms** on the quiet machine and **32 to 90 ms** on a busy one. It holds each arena's lock in turn, so the loop
+  and the apply thread stop at their next allocation. It is repeated after each 16 MiB of growth.
+- In both workloads it begins at about 390 MiB, and they peak at 368 and 370 MiB. So a slightly larger backlog sets it off, on
+  all six at about the same time. That fits a failure in one run of ten.
+- With the threshold lowered by 60 MiB, the longest gaps in commits were 27 ms (quiet) and 53 ms (busy), both during a trim.
+
+So it is the likeliest cause, and not a proven one.
+
+## The options
+
+One replica with 100,000 accounts took full batches for 30 s, with its data in memory. The four ran side by side, once.
+
+| | Transfers a second | Peak, MiB | The documented limit |
+|---|---|---|---|
+| glibc and the trimmer | 1.76 million | 471 | 624 |
+| mimalloc, returning free memory after 1 s | 2.38 million | 545 | 660 |
+| After 100 ms | 2.13 million | 504 | 645 |
+| After 10 ms | 1.95 million | 460 | 635 |
+
+glibc without the trimmer [exceeds the limit](wake-ups.md#tuning-for-one-machine). mimalloc needs no trimmer, so that was deleted.
+
+At the peak the allocator makes no difference that I could measure: 74 or 75 µs for a transfer with mimalloc, and 71 to 80 with glibc.
+Huge pages for the whole heap gained nothing either, with mimalloc or jemalloc, and added 80 to 160 MiB. They stay off.
+
+## The other gaps
+
+Gaps of 20 to 60 ms remain, about one in a run.
+
+- In some, the shared disk stalls for all six while they write a segment's index. Smaller pieces, with or without rests between them,
+  changed nothing, so [deleting that pacing](write-path.md) was not to blame.
+- In others, the loops of one to four replicas stop, in no job and no turn. My guess was the ring. If a direct write ends before its
+  submission returns, the kernel flushes on the submitting thread, and that was seen in 3 of 27,600 sleeps of the loop.
+  But sending every write to a kernel worker (`IOSQE_ASYNC`) left those gaps as they were, and cost 0.15 ms. I suspect the host.
