@@ -29,7 +29,7 @@ that were in use when each page was written. This table translates them.
 | `Congestion` | CoDel-like shedding | (into `Admission`) |
 | `Shelf` | Which checkpoints are held | `CheckpointSet` |
 | `Keeper`, `Edition` | Opens and feeds the state machine | `Applier`, `Generation` |
-| `Filler`, `Remedy`, `Tidy` | | `StateSync`, `RecoveryAction`, `FileGc` |
+| `Filler`, `Remedy`, `Tidy` | | `StateTransfer`, `ReloadAction`, `FileGc` |
 | `Mender`, `Want`, `Ask`, `Give` | | `Repairer`, `BlockRepair`, `RequestBlocks`, `Blocks` |
 | `Donor`, `Conduct`, `Appetite`, `Piece`, remains | | `BlockServer`, `PeerScore`, `ReadAhead`, `Extent`, damaged copies |
 | `Follower`, `Router`, `Expected` | Pulls missed batches; relays | `LogPuller`, `RelayPicker`, `PendingRelays` |

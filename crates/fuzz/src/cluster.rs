@@ -297,7 +297,7 @@ impl World {
         } else {
             copy.sequence + 1
         };
-        superblock::write(disk, sequence, &copy.contents, Change::Other)
+        superblock::write(disk, sequence, &copy.contents, Change::Critical)
             .expect("the disk has room");
         if input.one_in(8) {
             disk.drive().medium.lose_file(FileName::Superblock);

@@ -337,7 +337,7 @@ pub enum Event {
     },
     /// A state transfer has begun, to the peers' checkpoint at this position.
     #[error("starting state transfer of the checkpoint at position {0}")]
-    Adopting(Position),
+    StateTransferStarted(Position),
     /// The log is being replayed from this position, to recreate a lost table.
     #[error("rebuilding the state by replaying the log from position {0}")]
     Recomputing(Position),

@@ -77,7 +77,7 @@ pub use offline::{Finding, Place, Verification, format, inspect, verify};
 pub use replica::Replica;
 pub use request::PeakDelay;
 pub use status::{
-    ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, CatchUp, ClockBounds, Counters,
-    FlowStatus, MemoryStatus, PeerClockStatus, PeerStatus, QueueStatus, Role, Status,
+    ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, ClockBounds, Counters, FlowStatus,
+    MemoryStatus, PeerClockStatus, PeerStatus, QueueStatus, Role, StateTransferProgress, Status,
 };
 pub use superblock::{OpenError, RecordedLog};

@@ -47,8 +47,8 @@ pub fn format(
         state,
     };
     let mut writer = Writer::new(DirectoryId(seed));
-    superblock.write(disk, &mut writer, Change::Other)?;
-    Ok(superblock.write(disk, &mut writer, Change::Growth)?)
+    superblock.write(disk, &mut writer, Change::Critical)?;
+    Ok(superblock.write(disk, &mut writer, Change::AppendOnly)?)
 }
 
 /// Reads the state that a start would find, without writing.

@@ -40,7 +40,7 @@ replica_events! {
     HorizonMoved => "HorizonMoved", "Archived history has left the ID window";
     IdWindowDiffers => "IdWindowDiffers", "The ledger's ID window is not the one that this replica was formatted with";
     Pruned => "Pruned", "Old history was deleted from this disk, and is now only in the archive";
-    Adopting => "StateTransferStarted", "This replica is fetching a checkpoint from its peers";
+    StateTransferStarted => "StateTransferStarted", "This replica is fetching a checkpoint from its peers";
     Recomputing => "Replaying", "The state is being rebuilt by replaying the log";
     Rewriting => "Rewriting", "A damaged account table is being rewritten from memory";
     Diverged => "Diverged", "A checkpoint differs from those of the other replicas, and is being rebuilt";

@@ -352,7 +352,7 @@ impl Mark {
             Event::FormattedTooLate => Self::FormattedDiskRebuilt,
             Event::Stopped(_) => Self::ForeignDiskStopped,
             Event::Checkpointed(_) => Self::CheckpointMade,
-            Event::Adopting(_) => Self::CheckpointAdopted,
+            Event::StateTransferStarted(_) => Self::CheckpointAdopted,
             Event::Recomputing(_) => Self::StateMachineRecomputed,
             Event::CaughtUp(_) => Self::HistoryFetched,
             Event::WriteFailed(_) => Self::WriteFailureSeen,

@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head};
-use mendlog_store::{BODY_SIZE, Damage, Floor, Geometry, Store, Table, TableKind, TableName};
+use mendlog_store::{BODY_SIZE, Damage, Geometry, PruneFloor, Store, Table, TableKind, TableName};
 
 use crate::work::{self, BoxedWork, malformed};
 use crate::{Checkpoint, SegmentIndex};
@@ -49,8 +49,8 @@ impl Epoch {
     }
 
     /// The floor of a replica that has pruned this epoch and no later one.
-    pub fn floor_after(&self) -> Floor {
-        Floor {
+    pub fn floor_after(&self) -> PruneFloor {
+        PruneFloor {
             segments: self.table.name.end,
             blocks: self.end.blocks,
         }

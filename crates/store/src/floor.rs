@@ -12,14 +12,14 @@ use crate::{Address, FileName, Geometry, TableKind, TableName};
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
-pub struct Floor {
+pub struct PruneFloor {
     /// How many segments are below it. Always a whole number of epochs.
     pub segments: u32,
     /// How many log blocks are below it.
     pub blocks: u64,
 }
 
-impl Floor {
+impl PruneFloor {
     /// How many epochs are below it.
     pub fn epochs(self, geometry: Geometry) -> u32 {
         self.segments / geometry.epoch_segments()

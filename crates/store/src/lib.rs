@@ -36,7 +36,7 @@ pub use chain_splicer::ChainSplicer;
 pub use disk::Disk;
 pub use durable_write::{DurableWrite, Extent};
 pub use entry::{LogBlock, RawEntry, Stamp};
-pub use floor::Floor;
+pub use floor::PruneFloor;
 pub use geometry::{ClusterId, FORMAT_VERSION, Geometry, LedgerId};
 pub use memory::MemoryDisk;
 pub use overlay::RepairOverlay;

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 
 use crate::cache::Cache;
 use crate::{
-    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, Flaw, Floor,
-    Geometry, LedgerId, TableKind, TableName,
+    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, Flaw,
+    Geometry, LedgerId, PruneFloor, TableKind, TableName,
 };
 
 /// The most blocks in one read or write call to the disk.
@@ -64,7 +64,7 @@ struct Shared {
     /// The cache for the newest index runs, filled as they are written.
     fresh_runs: Cache,
     written: AtomicU64,
-    floor: Mutex<Floor>,
+    floor: Mutex<PruneFloor>,
 }
 
 impl Store {
@@ -149,12 +149,12 @@ impl Store {
     }
 
     /// Where this disk's copy of the history begins.
-    pub fn floor(&self) -> Floor {
+    pub fn floor(&self) -> PruneFloor {
         *self.0.floor.lock()
     }
 
     /// Moves the [floor](Self::floor). It removes no files.
-    pub fn set_floor(&self, floor: Floor) {
+    pub fn set_floor(&self, floor: PruneFloor) {
         *self.0.floor.lock() = floor;
     }
 

@@ -72,10 +72,10 @@ pub struct DirectoryId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
     /// Only the log grew. If this version is lost, the head can be found by reading the log.
-    Growth,
+    AppendOnly,
     /// Something changed that cannot be recovered from the log, so this version is also written to
     /// the spare file.
-    Other,
+    Critical,
 }
 
 /// Assigns sequence numbers to one directory's superblock versions, and writes them in an order
@@ -132,9 +132,9 @@ impl Writer {
         let own = pair_for(self.next);
         let other = pair_for(self.next.wrapping_add(1));
         let mut pairs = match change {
-            Change::Growth => vec![own],
-            Change::Other if self.bad[other] => vec![other, SPARES, own],
-            Change::Other => vec![SPARES, own],
+            Change::AppendOnly => vec![own],
+            Change::Critical if self.bad[other] => vec![other, SPARES, own],
+            Change::Critical => vec![SPARES, own],
         };
         pairs.sort_by_key(|&pair| !self.bad[pair]);
         for pair in pairs {
@@ -145,9 +145,9 @@ impl Writer {
         Ok(())
     }
 
-    /// Begins a version that is only [`Change::Growth`], and returns its single write. The caller
-    /// performs the write, and calls [`end_growth`](Self::end_growth) if it succeeds. Otherwise the
-    /// same contents must be written again.
+    /// Begins a version that is only [`Change::AppendOnly`], and returns its single write. The
+    /// caller performs the write, and calls [`end_growth`](Self::end_growth) if it succeeds.
+    /// Otherwise the same contents must be written again.
     pub fn begin_growth(&mut self, contents: &[u8]) -> DurableWrite {
         self.begin_pair(pair_for(self.next), contents)
     }

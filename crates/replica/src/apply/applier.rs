@@ -7,16 +7,16 @@ use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position};
 use mendlog_state::{Manifest, StateMachine};
-use mendlog_store::{Address, BlockRef, FileName, Floor, TableName};
+use mendlog_store::{Address, BlockRef, FileName, PruneFloor, TableName};
 
 use super::file_gc::FileGc;
 use super::log_check::Check;
 use super::maintenance::MaintenanceRunner;
 use super::pipeline::{ApplyPipeline, Need};
-use super::state_sync::StateSync;
+use super::state_transfer::StateTransfer;
 use super::stepper::Stepper;
 use super::{
-    Applied, CheckpointSet, Manifests, RecoveryAction, StateMachineFinished, Swept, segments_in,
+    Applied, CheckpointSet, Manifests, ReloadAction, StateMachineFinished, Swept, segments_in,
 };
 use crate::budget::Budget;
 use crate::config::{MAX_LOADING_JOBS, SHORT_REPLAY_ENTRIES};
@@ -25,7 +25,7 @@ use crate::job::{Finished, Generation};
 use crate::log::Log;
 use crate::repair::{Cause, Repairer, StepId};
 use crate::superblock::Critical;
-use crate::{CallToken, CatchUp, Effect, Event, Lane, Reply};
+use crate::{CallToken, Effect, Event, Lane, Reply, StateTransferProgress};
 
 /// The state machine's life cycle, and the background work on its tables.
 pub(crate) struct Applier {
@@ -34,7 +34,7 @@ pub(crate) struct Applier {
     seed: u64,
     stage: Stage,
     check: Check,
-    state_sync: StateSync,
+    state_transfer: StateTransfer,
     file_gc: FileGc,
     /// While a table is being recomputed, how many blocks of the log must be replayed.
     replay_through: Option<u64>,
@@ -92,7 +92,7 @@ impl Applier {
             seed,
             stage: Stage::Unread(None),
             check: Check::new(log.commit(), log.tail(), gap.is_some()),
-            state_sync: StateSync::default(),
+            state_transfer: StateTransfer::default(),
             file_gc: FileGc::default(),
             replay_through: None,
             load_through: Some(log.commit().blocks),
@@ -155,7 +155,7 @@ impl Applier {
 
     /// How many blocks a state transfer has yet to fetch.
     pub fn missing_blocks(&self) -> u64 {
-        self.state_sync.missing_blocks(&self.checkpoints)
+        self.state_transfer.missing_blocks(&self.checkpoints)
     }
 
     /// How many maintenance tasks are running.
@@ -168,8 +168,8 @@ impl Applier {
     }
 
     /// The progress of the state transfer, if one is under way.
-    pub fn catch_up(&self, cx: &Context) -> Option<CatchUp> {
-        self.state_sync.status(cx, &self.checkpoints)
+    pub fn catch_up(&self, cx: &Context) -> Option<StateTransferProgress> {
+        self.state_transfer.status(cx, &self.checkpoints)
     }
 
     /// Queues a call for the state hash.
@@ -256,7 +256,7 @@ impl Applier {
 
     /// Advances the work that uses up disk space: state transfer and maintenance.
     pub fn poll_growth(&mut self, cx: &mut Context, repairer: &Repairer, budget: &mut Budget) {
-        self.state_sync
+        self.state_transfer
             .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
         if let Stage::Open(open) = &mut self.stage {
             open.maintenance
@@ -272,7 +272,7 @@ impl Applier {
         &mut self,
         cx: &mut Context,
         recorded: Option<&Critical>,
-        removable: Floor,
+        removable: PruneFloor,
     ) {
         self.file_gc
             .poll(cx, &self.checkpoints, recorded, removable);
@@ -285,7 +285,7 @@ impl Applier {
 
     /// Gives up the history below `floor`. Its files are removed later, once the superblock has the
     /// new floor.
-    pub fn raise_floor(&mut self, cx: &mut Context, floor: Floor, repairer: &mut Repairer) {
+    pub fn raise_floor(&mut self, cx: &mut Context, floor: PruneFloor, repairer: &mut Repairer) {
         self.checkpoints.raise_floor(floor);
         cx.store.set_floor(floor);
         repairer.retain(|block, cause| !cause.is_own() || !floor.covers(block.address));
@@ -394,7 +394,7 @@ impl Applier {
         swept: &Swept,
         repairer: &mut Repairer,
     ) {
-        self.state_sync
+        self.state_transfer
             .on_swept(cx, id, swept, repairer, &self.checkpoints);
     }
 
@@ -405,7 +405,7 @@ impl Applier {
         files: io::Result<Vec<FileName>>,
         recorded: Option<&Critical>,
         wanted: &[u32],
-        removable: Floor,
+        removable: PruneFloor,
     ) {
         self.file_gc
             .on_listed(cx, files, &self.checkpoints, recorded, wanted, removable);
@@ -433,16 +433,16 @@ impl Applier {
     pub fn start_over(
         &mut self,
         cx: &mut Context,
-        recovery_action: RecoveryAction,
+        reload_action: ReloadAction,
         log: &mut Log,
         repairer: &mut Repairer,
     ) {
-        cx.event(recovery_action.event());
+        cx.event(reload_action.event());
         self.worked_at = cx.now;
         self.load_through = None;
         self.replay_through =
-            matches!(recovery_action, RecoveryAction::Recompute(_)).then_some(log.commit().blocks);
-        let checkpoints = recovery_action.applied_to(&self.checkpoints);
+            matches!(reload_action, ReloadAction::Recompute(_)).then_some(log.commit().blocks);
+        let checkpoints = reload_action.applied_to(&self.checkpoints);
         cx.store.set_floor(checkpoints.floor);
         let closed = (
             std::mem::replace(&mut self.checkpoints, checkpoints),
@@ -452,11 +452,11 @@ impl Applier {
             drop(closed);
             Finished::Nothing
         });
-        log.tail_mut().rebase(recovery_action.head().blocks);
+        log.tail_mut().rebase(reload_action.head().blocks);
         self.generation.0 += 1;
         self.check = Check::new(log.commit(), log.tail(), true);
         self.hash_calls.append(&mut self.hashing_for);
-        self.state_sync.restart(self.checkpoints.gap.is_some());
+        self.state_transfer.restart(self.checkpoints.gap.is_some());
         repairer.retain(|block, cause| {
             matches!(
                 (block.address, cause),

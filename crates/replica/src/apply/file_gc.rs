@@ -9,7 +9,7 @@ use std::io;
 
 use mendlog_base::Instant;
 use mendlog_state::index::schedule;
-use mendlog_store::{FileName, Floor, Geometry, TableKind, TableName};
+use mendlog_store::{FileName, Geometry, PruneFloor, TableKind, TableName};
 
 use super::{CheckpointSet, lists};
 use crate::Lane;
@@ -23,7 +23,7 @@ pub(super) struct FileGc {
     /// How many segments the checkpoint had at the last collection.
     after: u32,
     /// The floor up to which history has been deleted.
-    removed: Floor,
+    removed: PruneFloor,
     /// For each horizon of the ID window, the segments of the first checkpoint seen to have it.
     horizons: BTreeMap<u32, u32>,
     listing: bool,
@@ -35,7 +35,7 @@ pub(super) struct FileGc {
 
 impl FileGc {
     /// Whether the history below this floor has been deleted.
-    pub fn has_removed(&self, floor: Floor) -> bool {
+    pub fn has_removed(&self, floor: PruneFloor) -> bool {
         self.removed >= floor && !self.removing
     }
 
@@ -46,7 +46,7 @@ impl FileGc {
         cx: &mut Context,
         checkpoints: &CheckpointSet,
         recorded: Option<&Critical>,
-        removable: Floor,
+        removable: PruneFloor,
     ) {
         self.removed = self.removed.min(checkpoints.floor);
         if (self.after != checkpoints.segments() || self.removed < removable)
@@ -71,7 +71,7 @@ impl FileGc {
         checkpoints: &CheckpointSet,
         recorded: Option<&Critical>,
         wanted: &[u32],
-        removable: Floor,
+        removable: PruneFloor,
     ) {
         self.listing = false;
         if !is_safe(checkpoints, recorded) {

@@ -7,8 +7,8 @@
 //! |---|---|
 //! | `pipeline` | Applies committed batches |
 //! | `maintenance` | Runs flushes, compactions and checkpoints |
-//! | `state_sync` | State transfer: fetches a peer's checkpoint, and then the history |
-//! | `recovery_action` | Decides when to restart from another checkpoint |
+//! | `state_transfer` | State transfer: fetches a peer's checkpoint, and then the history |
+//! | `reload_action` | Decides when to restart from another checkpoint |
 //! | `log_check` | Verifies the log after the checkpoint, at a start |
 //! | `file_gc` | Deletes obsolete tables |
 
@@ -17,8 +17,8 @@ mod file_gc;
 mod log_check;
 mod maintenance;
 mod pipeline;
-mod recovery_action;
-mod state_sync;
+mod reload_action;
+mod state_transfer;
 mod stepper;
 mod sweep;
 
@@ -26,11 +26,11 @@ use std::ops::Range;
 
 use mendlog_base::{Hash, Position};
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
-use mendlog_store::{Address, Damage, Floor, Store, Table, TableKind, TableName};
+use mendlog_store::{Address, Damage, PruneFloor, Store, Table, TableKind, TableName};
 
 pub(crate) use applier::Applier;
 pub(crate) use pipeline::{Applied, Need, Progress};
-pub(crate) use recovery_action::{RecoveryAction, RecoveryActions, Situation};
+pub(crate) use reload_action::{ReloadAction, ReloadActions, Situation};
 pub(crate) use stepper::Stepped;
 pub(crate) use sweep::{ScanRange, Sweep, Swept};
 
@@ -127,7 +127,7 @@ pub(crate) struct CheckpointSet {
     pub gap: Option<Gap>,
     /// The *floor*: history before it has been pruned, and is only in the archive. It is never past
     /// either checkpoint.
-    pub floor: Floor,
+    pub floor: PruneFloor,
     /// See [`Unread::listing`].
     listing: Option<Manifest>,
     /// `None` until the manifests have been read.
@@ -142,7 +142,7 @@ impl CheckpointSet {
         current: Option<Checkpoint>,
         previous: Option<Checkpoint>,
         gap: Option<Gap>,
-        floor: Floor,
+        floor: PruneFloor,
     ) -> Self {
         Self {
             current,
@@ -238,7 +238,7 @@ impl CheckpointSet {
         self.floor.covers(address) || matches!(address, Address::Table(name, _) if is_old_run(name))
     }
 
-    fn raise_floor(&mut self, floor: Floor) {
+    fn raise_floor(&mut self, floor: PruneFloor) {
         assert!(floor > self.floor && floor.segments <= self.segments());
         self.floor = floor;
         self.gap = self.gap.map(|gap| gap.above(floor));

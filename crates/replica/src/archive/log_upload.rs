@@ -15,8 +15,8 @@ use mendlog_store::{BlockRef, LogBlock, Store};
 
 use super::backlog::Backlog;
 use super::task::Failure;
-use super::turns::Team;
-use super::{Pacer, Surroundings};
+use super::turns::BucketPeers;
+use super::{Pacer, ReplicaContext};
 use crate::config::{MAX_LOG_UPLOADS, MIN_UPLOAD_TAKEOVER, UPLOAD_PERIOD, UPLOAD_TURN};
 use crate::context::Context;
 use crate::message::LogEnd;
@@ -85,20 +85,20 @@ impl LogUpload {
 
     /// Whether an upload has taken so long that others should take over.
     pub fn is_overdue(&self, cx: &Context) -> bool {
-        self.puts
-            .iter()
-            .any(|put| put.finished.is_none() && cx.now - put.started_at > self.patience(cx))
+        self.puts.iter().any(|put| {
+            put.finished.is_none() && cx.now - put.started_at > self.takeover_timeout(cx)
+        })
     }
 
     /// Halves the latency estimate. Without this, a replica that has stopped uploading would keep
     /// an old, high estimate, and be slow to take over again.
-    pub fn forget_latency(&mut self) {
+    pub fn halve_latency_estimate(&mut self) {
         self.latency /= 2;
     }
 
     /// How long another replica gets to upload before this one takes over. It grows with the
     /// latency, or every replica would send each block to a bucket that is slow for all of them.
-    fn patience(&self, cx: &Context) -> Duration {
+    fn takeover_timeout(&self, cx: &Context) -> Duration {
         cx.tuning.gossip_period() + MIN_UPLOAD_TAKEOVER.max(self.latency * 2)
     }
 
@@ -107,21 +107,21 @@ impl LogUpload {
     pub fn next(
         &mut self,
         cx: &Context,
-        around: Surroundings,
-        team: &Team,
+        replica: ReplicaContext,
+        bucket_peers: &BucketPeers,
         backlog: &Backlog,
         pacer: &mut Pacer,
         running: usize,
     ) -> Option<Upload> {
         let commit = backlog.commit();
-        let rank = team.rank(
+        let rank = bucket_peers.rank(
             commit.time.0 / UPLOAD_TURN.as_nanos() as u64,
             ReplicaSet::NONE,
         );
         let stalled_since = self
             .advanced_at
             .max(backlog.waiting_since(self.end.blocks)? + UPLOAD_PERIOD);
-        let is_our_turn = rank == 0 || cx.now >= stalled_since + self.patience(cx) * rank;
+        let is_our_turn = rank == 0 || cx.now >= stalled_since + self.takeover_timeout(cx) * rank;
         if !is_our_turn || running.max(self.puts.len()) >= MAX_LOG_UPLOADS {
             return None;
         }
@@ -133,10 +133,10 @@ impl LogUpload {
         if commit.blocks < limit && !has_waited {
             return None;
         }
-        let upload = Upload::find(around, free.start..limit.min(commit.blocks))?;
+        let upload = Upload::find(replica, free.start..limit.min(commit.blocks))?;
         let blocks = upload.blocks();
         let is_catching_up = commit.blocks - blocks.end > part * MAX_LOG_UPLOADS as u64;
-        if is_catching_up && !pacer.try_spend(cx.now, blocks.end - blocks.start, around.rate) {
+        if is_catching_up && !pacer.try_spend(cx.now, blocks.end - blocks.start, replica.rate) {
             return None;
         }
         self.puts.push(Put {
@@ -178,12 +178,12 @@ impl LogUpload {
 impl Upload {
     /// The longest prefix of these committed blocks whose hashes are all in the tail, or all in one
     /// segment index.
-    fn find(around: Surroundings, blocks: Range<u64>) -> Option<Self> {
-        if blocks.start >= around.log.tail().base() {
-            let names = around.log.tail().names(blocks);
+    fn find(replica: ReplicaContext, blocks: Range<u64>) -> Option<Self> {
+        if blocks.start >= replica.log.tail().base() {
+            let names = replica.log.tail().names(blocks);
             return (!names.is_empty()).then_some(Self::Tail(names));
         }
-        let segments = &around.checkpoints.manifest()?.segments;
+        let segments = &replica.checkpoints.manifest()?.segments;
         let segment =
             segments.get(segments.partition_point(|segment| segment.end.blocks <= blocks.start))?;
         let end = blocks.end.min(segment.end.blocks);

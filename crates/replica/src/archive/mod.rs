@@ -91,7 +91,7 @@ struct Sources {
 
 /// What the archiver needs to know of the rest of the replica.
 #[derive(Clone, Copy)]
-pub(crate) struct Surroundings<'a> {
+pub(crate) struct ReplicaContext<'a> {
     pub log: &'a Log,
     pub checkpoints: &'a CheckpointSet,
     pub peers: &'a Peers,
@@ -104,7 +104,7 @@ pub(crate) struct Surroundings<'a> {
     pub rate: Option<f64>,
 }
 
-impl<'a> Surroundings<'a> {
+impl<'a> ReplicaContext<'a> {
     fn epochs(&self) -> &'a [Epoch] {
         self.checkpoints.epochs()
     }
@@ -229,7 +229,7 @@ impl Archiver {
     }
 
     /// Starts whatever jobs are due.
-    pub fn poll(&mut self, cx: &mut Context, around: Surroundings) {
+    pub fn poll(&mut self, cx: &mut Context, replica: ReplicaContext) {
         let Some(founding) = cx.founding.filter(|_| self.is_configured()) else {
             return;
         };
@@ -242,7 +242,7 @@ impl Archiver {
             Some(connected) => connected,
             none => none.insert(Connected::new(cx, &self.config, &self.cluster, founding)),
         };
-        connected.review(cx, around);
+        connected.review(cx, replica);
     }
 
     /// Takes the result of one of its jobs.
@@ -340,27 +340,27 @@ impl Connected {
         }
     }
 
-    fn review(&mut self, cx: &mut Context, around: Surroundings) {
+    fn review(&mut self, cx: &mut Context, replica: ReplicaContext) {
         let uploaded = self
             .targets
             .iter()
             .map(|target| target.log_end().blocks)
             .min()
             .unwrap_or(0);
-        self.backlog.observe(cx.now, around.log.commit(), uploaded);
+        self.backlog.observe(cx.now, replica.log.commit(), uploaded);
         if let Some(healthy) = self.targets.iter().position(|target| !target.is_failing())
             && self.targets.iter().any(Target::is_failing)
         {
             self.sources.reader.prefer(healthy);
         }
-        self.inspect_missing(cx, around);
+        self.inspect_missing(cx, replica);
         for target in &mut self.targets {
-            target.poll(cx, around, &self.backlog, &self.sources);
+            target.poll(cx, replica, &self.backlog, &self.sources);
         }
         let loss = self
             .targets
             .iter()
-            .filter_map(|target| target.passes.loss(cx, around))
+            .filter_map(|target| target.passes.loss(cx, replica))
             .min_by_key(|it| it.epoch);
         if let Some(loss) = loss.filter(|_| self.loss.is_none()) {
             cx.event(Event::ArchivedEntriesLost(loss));
@@ -378,8 +378,8 @@ impl Connected {
     /// Checks a block that a read or a peer could not find in the archive. If this replica still
     /// has it, it uploads it again. Otherwise it records the loss too, so that the loss is not
     /// forgotten when that peer restarts.
-    fn inspect_missing(&mut self, cx: &Context, around: Surroundings) {
-        let missing = around
+    fn inspect_missing(&mut self, cx: &Context, replica: ReplicaContext) {
+        let missing = replica
             .peers
             .gossip(cx)
             .find_map(|(_, gossip)| gossip.archive.missing);
@@ -388,7 +388,7 @@ impl Connected {
         {
             self.inspect_at = cx.now + cx.tuning.archive_inspection_period();
             for target in &mut self.targets {
-                target.passes.inspect(around, epoch, address);
+                target.passes.inspect(replica, epoch, address);
             }
         }
     }

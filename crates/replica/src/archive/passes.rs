@@ -13,8 +13,8 @@ use mendlog_store::{Address, Damage, Flaw};
 use super::pass::{Obstacle, Pass};
 use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Task, list_log};
-use super::turns::Team;
-use super::{Pacer, Surroundings, draw};
+use super::turns::BucketPeers;
+use super::{Pacer, ReplicaContext, draw};
 use crate::config::{ARCHIVE_SCRUB_RATE, MAX_PASS_STEPS, SEAL_ALL_WITHIN};
 use crate::context::Context;
 use crate::{ArchiveLoss, Event};
@@ -65,9 +65,9 @@ pub(super) struct Step {
 
 /// What is known of one bucket, for deciding on passes.
 #[derive(Clone, Copy)]
-pub(super) struct Prospect<'a> {
+pub(super) struct BucketState<'a> {
     pub seals: &'a Seals,
-    pub team: &'a Team,
+    pub bucket_peers: &'a BucketPeers,
     /// How many blocks the bucket's log has.
     pub log_blocks: u64,
     /// Whether `seals` may be missing something that a peer has announced.
@@ -111,8 +111,8 @@ impl Passes {
     }
 
     /// Checks the part with one block ahead of the scrub.
-    pub fn inspect(&mut self, around: Surroundings, epoch: u32, address: Address) {
-        if (epoch as usize) < around.epochs().len() {
+    pub fn inspect(&mut self, replica: ReplicaContext, epoch: u32, address: Address) {
+        if (epoch as usize) < replica.epochs().len() {
             self.to_inspect = Some((epoch, address));
         }
     }
@@ -138,14 +138,14 @@ impl Passes {
     }
 
     /// Entries that a pass has found to be lost, and that the operator has not accepted.
-    pub fn loss(&self, cx: &Context, around: Surroundings) -> Option<ArchiveLoss> {
+    pub fn loss(&self, cx: &Context, replica: ReplicaContext) -> Option<ArchiveLoss> {
         let obstacles = self
             .slots
             .iter()
             .filter_map(|slot| slot.pass.as_ref()?.obstacle());
         let Obstacle { epoch, damage, .. } = obstacles
             .into_iter()
-            .find(|it| it.has_entries && is_lost(cx, around, it))?;
+            .find(|it| it.has_entries && is_lost(cx, replica, it))?;
         Some(ArchiveLoss {
             epoch: epoch.number,
             first: epoch.start.position + 1,
@@ -155,41 +155,41 @@ impl Passes {
     }
 
     /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
-    pub fn plan(&mut self, cx: &mut Context, around: Surroundings, prospect: Prospect) {
-        self.retire(cx, around, prospect.seals);
+    pub fn plan(&mut self, cx: &mut Context, replica: ReplicaContext, bucket_state: BucketState) {
+        self.retire(cx, replica, bucket_state.seals);
         // A replica that is still fetching history makes no passes. It would read the history from
         // the archive, and so only check the archive against itself.
-        if prospect.is_stale
-            || around.checkpoints.gap.is_some()
-            || around.epochs().len() < prospect.seals.sealed() as usize
+        if bucket_state.is_stale
+            || replica.checkpoints.gap.is_some()
+            || replica.epochs().len() < bucket_state.seals.sealed() as usize
         {
             return;
         }
         if self.slots[Goal::Seal as usize].pass.is_none()
             && let Some(blocks) = self.to_patch.take()
         {
-            self.slots[Goal::Seal as usize].pass = Some(self.log_pass(cx, around, blocks));
+            self.slots[Goal::Seal as usize].pass = Some(self.log_pass(cx, replica, blocks));
         }
-        let seal = self.seal_wanted(around, prospect);
-        self.begin_in_turn(cx, around, Goal::Seal, seal);
-        let read_back = self.read_back_wanted(cx, prospect);
-        self.begin_in_turn(cx, around, Goal::ReadBack, read_back);
-        self.plan_scrub(cx, around, prospect);
+        let seal = self.seal_wanted(replica, bucket_state);
+        self.begin_in_turn(cx, replica, Goal::Seal, seal);
+        let read_back = self.read_back_wanted(cx, bucket_state);
+        self.begin_in_turn(cx, replica, Goal::ReadBack, read_back);
+        self.plan_scrub(cx, replica, bucket_state);
     }
 
-    fn retire(&mut self, cx: &mut Context, around: Surroundings, seals: &Seals) {
+    fn retire(&mut self, cx: &mut Context, replica: ReplicaContext, seals: &Seals) {
         self.missing = None;
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
             let Some(pass) = &mut slot.pass else { continue };
             let (reached, newest) = match goal {
-                Goal::Seal => (seals.sealed(), around.epochs().len() as u32),
+                Goal::Seal => (seals.sealed(), replica.epochs().len() as u32),
                 Goal::ReadBack => (seals.verified(), seals.sealed()),
                 Goal::Scrub if pass.is_for_unsealed_log => (seals.verified(), 0),
                 Goal::Scrub => (0, 0),
             };
-            if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(around, it)) {
-                let is_accepted = obstacle.epoch.number < around.marks().loss_accepted_epochs;
-                if is_accepted || !obstacle.has_entries && is_lost(cx, around, &obstacle) {
+            if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(replica, it)) {
+                let is_accepted = obstacle.epoch.number < replica.marks().loss_accepted_epochs;
+                if is_accepted || !obstacle.has_entries && is_lost(cx, replica, &obstacle) {
                     if pass.skip(cx.now) {
                         cx.event(Event::ArchivedBlockGivenUp(obstacle.damage.block.address));
                     }
@@ -209,13 +209,22 @@ impl Passes {
     }
 
     /// The seal that this replica could write next, if no other replica is working on one.
-    fn seal_wanted(&self, around: Surroundings, prospect: Prospect) -> Option<Wanted> {
-        let Prospect { seals, team, .. } = prospect;
-        if seals.has_later() || team.peers.iter().any(|(_, peer)| peer.sealing.is_some()) {
+    fn seal_wanted(&self, replica: ReplicaContext, bucket_state: BucketState) -> Option<Wanted> {
+        let BucketState {
+            seals,
+            bucket_peers,
+            ..
+        } = bucket_state;
+        if seals.has_later()
+            || bucket_peers
+                .peers
+                .iter()
+                .any(|(_, peer)| peer.sealing.is_some())
+        {
             return None;
         }
         let after = seals.sealed().max(self.slots[Goal::Seal as usize].given_up);
-        let behind = (around.epochs().len() as u32)
+        let behind = (replica.epochs().len() as u32)
             .checked_sub(after)
             .filter(|&behind| behind > 0)?;
         let epochs = after
@@ -226,20 +235,24 @@ impl Passes {
             };
         // Wait until the log upload has passed the epoch, or the pass would send the same blocks
         // again.
-        if around.epochs()[epochs as usize - 1].end.blocks > prospect.log_blocks {
+        if replica.epochs()[epochs as usize - 1].end.blocks > bucket_state.log_blocks {
             return None;
         }
         Some(Wanted {
             from: seals.sealed(),
             epochs,
-            waits: team.rank(epochs.into(), ReplicaSet::NONE),
+            waits: bucket_peers.rank(epochs.into(), ReplicaSet::NONE),
         })
     }
 
     /// The seal that this replica could read back next, if it still needs a reader. It prefers one
     /// that another replica has read or is reading, since both must read the same one.
-    fn read_back_wanted(&self, cx: &Context, prospect: Prospect) -> Option<Wanted> {
-        let Prospect { seals, team, .. } = prospect;
+    fn read_back_wanted(&self, cx: &Context, bucket_state: BucketState) -> Option<Wanted> {
+        let BucketState {
+            seals,
+            bucket_peers,
+            ..
+        } = bucket_state;
         let ours = seals
             .after(seals.verified())
             .rfind(|(_, readers)| readers.contains(cx.me));
@@ -247,7 +260,7 @@ impl Passes {
         let mut open = seals
             .after(from.max(self.slots[Goal::ReadBack as usize].given_up))
             .map(|(epochs, readers)| {
-                let reading = team
+                let reading = bucket_peers
                     .peers
                     .iter()
                     .filter(|(_, peer)| peer.reading == Some(epochs));
@@ -267,7 +280,7 @@ impl Passes {
             .checked_sub(readers.len())
             .filter(|&needed| needed > 0)?;
         // Use the turn after the sealer's, so that different replicas seal and read back.
-        let rank = team.rank(u64::from(epochs) + 1, readers);
+        let rank = bucket_peers.rank(u64::from(epochs) + 1, readers);
         Some(Wanted {
             from,
             epochs,
@@ -278,7 +291,7 @@ impl Passes {
     fn begin_in_turn(
         &mut self,
         cx: &Context,
-        around: Surroundings,
+        replica: ReplicaContext,
         goal: Goal,
         wanted: Option<Wanted>,
     ) {
@@ -290,15 +303,15 @@ impl Passes {
         let since = *slot.needed_since.get_or_insert(cx.now);
         if cx.now >= since + cx.tuning.pass_takeover() * wanted.waits {
             self.slots[goal as usize].pass =
-                Some(self.pass(cx, around, wanted.from, wanted.epochs));
+                Some(self.pass(cx, replica, wanted.from, wanted.epochs));
         }
     }
 
     /// Starts the next pass of the scrub. Each replica cycles through the verified seals and the
     /// log after them, from a random starting point. So nothing has to be remembered across
     /// restarts, and no epoch depends on one replica.
-    fn plan_scrub(&mut self, cx: &Context, around: Surroundings, prospect: Prospect) {
-        let seals = prospect.seals;
+    fn plan_scrub(&mut self, cx: &Context, replica: ReplicaContext, bucket_state: BucketState) {
+        let seals = bucket_state.seals;
         let current = self.slots[Goal::Scrub as usize].pass.as_ref();
         let may_be_interrupted =
             current.is_none_or(|pass| pass.only.is_none() && pass.obstacle().is_none());
@@ -312,7 +325,9 @@ impl Passes {
                 self.scrubbed = Some(seals.before(interrupted.epochs));
                 self.scrub_at = cx.now;
             }
-            let pass = self.pass(cx, around, epoch, epoch + 1).narrowed_to(address);
+            let pass = self
+                .pass(cx, replica, epoch, epoch + 1)
+                .narrowed_to(address);
             self.slots[Goal::Scrub as usize].pass = Some(pass);
             return;
         }
@@ -331,14 +346,17 @@ impl Passes {
         let (pass, epochs_covered) = if let Some((epochs, _)) = next {
             let from = seals.before(epochs);
             self.scrubbed = Some(epochs);
-            (self.pass(cx, around, from, epochs), epochs - from)
+            (self.pass(cx, replica, from, epochs), epochs - from)
         } else {
-            let start = around.epochs()[..verified as usize]
+            let start = replica.epochs()[..verified as usize]
                 .last()
                 .map_or(0, |epoch| epoch.end.blocks);
             self.scrubbed = Some(0);
             self.is_scrub_requested = false;
-            (self.log_pass(cx, around, start..prospect.log_blocks), 1)
+            (
+                self.log_pass(cx, replica, start..bucket_state.log_blocks),
+                1,
+            )
         };
         self.slots[Goal::Scrub as usize].pass = Some(pass);
         let share = f64::from(epochs_covered) / f64::from(verified + 1);
@@ -347,28 +365,28 @@ impl Passes {
                 .archive_scrub_rest(share, cx.quorums.everyone().len());
     }
 
-    fn log_pass(&mut self, cx: &Context, around: Surroundings, blocks: Range<u64>) -> Pass {
+    fn log_pass(&mut self, cx: &Context, replica: ReplicaContext, blocks: Range<u64>) -> Pass {
         self.numbered += 1;
         let tasks = list_log(
-            around,
+            replica,
             mendlog_archive::part_blocks(cx.store.geometry()),
             blocks,
         );
         Pass::over_unsealed_log(
             self.numbered,
             cx.now,
-            around.epochs().len() as u32 + 1,
+            replica.epochs().len() as u32 + 1,
             tasks,
         )
     }
 
-    fn pass(&mut self, cx: &Context, around: Surroundings, from: u32, epochs: u32) -> Pass {
+    fn pass(&mut self, cx: &Context, replica: ReplicaContext, from: u32, epochs: u32) -> Pass {
         self.numbered += 1;
         Pass::new(
             self.numbered,
             cx.now,
             cx.me,
-            &around.epochs()[..epochs as usize],
+            &replica.epochs()[..epochs as usize],
             from,
         )
     }
@@ -446,18 +464,18 @@ struct Wanted {
 }
 
 /// Whether this replica should have the block itself, so that its repairer deals with it.
-fn is_local(around: Surroundings, obstacle: &Obstacle) -> bool {
-    !around.checkpoints.is_pruned(obstacle.damage.block.address)
+fn is_local(replica: ReplicaContext, obstacle: &Obstacle) -> bool {
+    !replica.checkpoints.is_pruned(obstacle.damage.block.address)
 }
 
 /// Whether no bucket has the block, and every reachable replica has pruned its epoch.
-fn is_lost(cx: &Context, around: Surroundings, obstacle: &Obstacle) -> bool {
-    let is_kept = around
+fn is_lost(cx: &Context, replica: ReplicaContext, obstacle: &Obstacle) -> bool {
+    let is_kept = replica
         .peers
         .gossip(cx)
         .any(|(_, peer)| peer.pruned_epochs <= obstacle.epoch.number);
     obstacle.is_conclusive()
-        && !is_local(around, obstacle)
-        && around.peers.detector.has_majority(cx)
+        && !is_local(replica, obstacle)
+        && replica.peers.detector.has_majority(cx)
         && !(is_kept && obstacle.has_entries)
 }

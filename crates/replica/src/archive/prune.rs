@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use mendlog_base::{Instant, Timestamp};
 use mendlog_state::Epoch;
-use mendlog_store::{BLOCK_SIZE, Floor};
+use mendlog_store::{BLOCK_SIZE, PruneFloor};
 
 use crate::PruneReason;
 use crate::apply::{Applier, CheckpointSet};
@@ -119,9 +119,9 @@ impl Pruner {
 }
 
 /// As much of the history below the floor as may be removed from the disk at present.
-pub(crate) fn removable(checkpoints: &CheckpointSet, verified_epochs: u32) -> Floor {
+pub(crate) fn removable(checkpoints: &CheckpointSet, verified_epochs: u32) -> PruneFloor {
     let safe = safe_epochs(checkpoints, verified_epochs).last();
-    safe.map_or(Floor::default(), Epoch::floor_after)
+    safe.map_or(PruneFloor::default(), Epoch::floor_after)
         .min(checkpoints.floor)
 }
 

@@ -13,12 +13,12 @@ use mendlog_store::{Damage, Flaw, Store, Table};
 
 use super::backlog::Backlog;
 use super::log_upload::LogUpload;
-use super::passes::{Passes, Prospect, Step};
+use super::passes::{BucketState, Passes, Step};
 use super::probe::{ProbeRequest, Probed};
 use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Tools, Work};
-use super::turns::Team;
-use super::{ArchiveJob, Discovery, Pacer, Sources, Surroundings, draw, pruned_epochs};
+use super::turns::BucketPeers;
+use super::{ArchiveJob, Discovery, Pacer, ReplicaContext, Sources, draw, pruned_epochs};
 use crate::config::{
     BUCKET_FAILURES_TO_REPORT, BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP,
     LOG_RELIST_PERIOD, MAX_BUCKET_RETRY_WAIT, SEAL_OMISSIONS_TO_RESET,
@@ -191,28 +191,30 @@ impl Target {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        around: Surroundings,
+        replica: ReplicaContext,
         backlog: &Backlog,
         sources: &Sources,
     ) {
         self.update_health(cx);
-        self.seals.match_with(cx, around.epochs());
-        let may_write = around.is_trusted && self.probes.outage().is_none();
+        self.seals.match_with(cx, replica.epochs());
+        let may_write = replica.is_trusted && self.probes.outage().is_none();
         self.is_fit = may_write
-            && around.checkpoints.gap.is_none()
+            && replica.checkpoints.gap.is_none()
             && self.health == BucketHealth::Healthy
             && self.writes.count == 0
             && !self.log.is_overdue(cx);
-        let team = self
+        let bucket_peers = self
             .id
-            .map(|id| (id, Team::of(cx, around, id, self.is_fit)));
-        if let Some((_, team)) = &team {
-            self.hear_team(cx, around, team);
+            .map(|id| (id, BucketPeers::of(cx, replica, id, self.is_fit)));
+        if let Some((_, bucket_peers)) = &bucket_peers {
+            self.hear_peers(cx, replica, bucket_peers);
         }
-        self.poll_probe(cx, around);
-        if let Some((id, team)) = team.filter(|_| may_write && cx.now >= self.writes.retry_at) {
-            self.poll_log(cx, around, backlog, id, &team);
-            self.poll_passes(cx, around, sources, &team);
+        self.poll_probe(cx, replica);
+        if let Some((id, bucket_peers)) =
+            bucket_peers.filter(|_| may_write && cx.now >= self.writes.retry_at)
+        {
+            self.poll_log(cx, replica, backlog, id, &bucket_peers);
+            self.poll_passes(cx, replica, sources, &bucket_peers);
         }
     }
 
@@ -252,11 +254,11 @@ impl Target {
         self.health = health;
     }
 
-    fn hear_team(&mut self, cx: &Context, around: Surroundings, team: &Team) {
-        for (_, peer) in &team.peers {
+    fn hear_peers(&mut self, cx: &Context, replica: ReplicaContext, bucket_peers: &BucketPeers) {
+        for (_, peer) in &bucket_peers.peers {
             self.log.advance(cx.now, peer.log_end);
         }
-        let markers = team
+        let markers = bucket_peers
             .peers
             .iter()
             .map(|(_, peer)| u64::from(peer.markers))
@@ -266,7 +268,7 @@ impl Target {
         // History that is no longer on this disk is left to a pass, which can get it from the other
         // bucket.
         let end_of = |epochs: u32| {
-            around
+            replica
                 .epochs()
                 .get(epochs.checked_sub(1)? as usize)
                 .map(|it| LogEnd::at(it.end))
@@ -280,12 +282,12 @@ impl Target {
         self.hole = (sealed < pruned).then(|| (end_of(sealed).unwrap_or_default(), since));
     }
 
-    fn poll_probe(&mut self, cx: &mut Context, around: Surroundings) {
+    fn poll_probe(&mut self, cx: &mut Context, replica: ReplicaContext) {
         // The first probe that writes must know this replica's epochs, to find the parent
         // incarnation's matching seal.
         let knows_epochs =
-            around.checkpoints.current.is_none() || around.checkpoints.manifest().is_some();
-        let may_write = around.is_trusted && knows_epochs;
+            replica.checkpoints.current.is_none() || replica.checkpoints.manifest().is_some();
+        let may_write = replica.is_trusted && knows_epochs;
         let has_reason =
             self.probe.has_news || may_write && self.id.is_none() || cx.now >= self.probe.due_at;
         if self.probe.started_at.is_some() || !has_reason || cx.now < self.probes.retry_at {
@@ -295,7 +297,7 @@ impl Target {
         self.probe.is_for_news = std::mem::take(&mut self.probe.has_news);
         let relist = (may_write && self.id.is_some() && cx.now >= self.relist_at).then(|| {
             self.relist_at = cx.now + LOG_RELIST_PERIOD;
-            let sealed = around
+            let sealed = replica
                 .epochs()
                 .iter()
                 .take(self.seals.sealed() as usize)
@@ -306,7 +308,7 @@ impl Target {
         let request = ProbeRequest {
             relist,
             bases: if self.id.is_none() {
-                around.epochs().iter().map(|epoch| epoch.base).collect()
+                replica.epochs().iter().map(|epoch| epoch.base).collect()
             } else {
                 Vec::new()
             },
@@ -327,16 +329,21 @@ impl Target {
     fn poll_log(
         &mut self,
         cx: &mut Context,
-        around: Surroundings,
+        replica: ReplicaContext,
         backlog: &Backlog,
         id: BucketId,
-        team: &Team,
+        bucket_peers: &BucketPeers,
     ) {
         // While uploads fail, one at a time is enough to find out when they work again.
         while (self.writes.count == 0 || self.log_jobs == 0)
-            && let Some(upload) =
-                self.log
-                    .next(cx, around, team, backlog, &mut self.pacer, self.log_jobs)
+            && let Some(upload) = self.log.next(
+                cx,
+                replica,
+                bucket_peers,
+                backlog,
+                &mut self.pacer,
+                self.log_jobs,
+            )
         {
             self.log_jobs += 1;
             let first = upload.blocks().start;
@@ -351,19 +358,19 @@ impl Target {
     fn poll_passes(
         &mut self,
         cx: &mut Context,
-        around: Surroundings,
+        replica: ReplicaContext,
         sources: &Sources,
-        team: &Team,
+        bucket_peers: &BucketPeers,
     ) {
         let is_stale = self.probe.has_news || self.probe.is_for_news;
-        let prospect = Prospect {
+        let bucket_state = BucketState {
             seals: &self.seals,
-            team,
+            bucket_peers,
             log_blocks: self.log.end().blocks,
             is_stale,
         };
-        self.passes.plan(cx, around, prospect);
-        while let Some(step) = self.passes.next_step(cx, &mut self.pacer, around.rate) {
+        self.passes.plan(cx, replica, bucket_state);
+        while let Some(step) = self.passes.next_step(cx, &mut self.pacer, replica.rate) {
             let tools = Tools {
                 store: sources.store.clone(),
                 reader: sources.reader.clone(),
@@ -413,7 +420,7 @@ impl Target {
             has_news: self.probe.has_news,
             ..Probing::default()
         };
-        self.log.forget_latency();
+        self.log.halve_latency_estimate();
         let probed = match result {
             Ok(probed) => probed,
             Err(outage) => {

@@ -14,7 +14,7 @@ use mendlog_base::ReplicaId;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
 
-use super::Surroundings;
+use super::ReplicaContext;
 
 /// What a pass is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -263,16 +263,16 @@ fn table_tasks(
 }
 
 /// The steps for a stretch of committed log that is on this replica's disk.
-pub(super) fn list_log(around: Surroundings, part_blocks: u64, blocks: Range<u64>) -> Vec<Task> {
+pub(super) fn list_log(replica: ReplicaContext, part_blocks: u64, blocks: Range<u64>) -> Vec<Task> {
     let within = |start: u64, end: u64| {
         let overlap = blocks.start.max(start)..blocks.end.min(end);
         parts(part_blocks, overlap).filter(|part| !part.is_empty())
     };
-    let history = around.checkpoints.history().iter().flat_map(|segment| {
+    let history = replica.checkpoints.history().iter().flat_map(|segment| {
         within(segment.start.blocks, segment.end.blocks).map(|part| Work::Log(*segment, part))
     });
-    let tail = around.log.tail();
-    let names = within(tail.base(), around.log.commit().blocks).map(|part| tail.names(part));
+    let tail = replica.log.tail();
+    let names = within(tail.base(), replica.log.commit().blocks).map(|part| tail.names(part));
     let tail = names.filter(|names| !names.is_empty()).map(Work::Tail);
     history
         .chain(tail)

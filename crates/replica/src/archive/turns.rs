@@ -8,12 +8,12 @@
 use mendlog_archive::BucketId;
 use mendlog_base::{ReplicaId, ReplicaSet};
 
-use super::Surroundings;
+use super::ReplicaContext;
 use crate::context::Context;
 use crate::message::BucketGossip;
 
 /// The other replicas that use one bucket, and this replica's place among them.
-pub(super) struct Team {
+pub(super) struct BucketPeers {
     /// What each reachable one last said about the bucket.
     pub peers: Vec<(ReplicaId, BucketGossip)>,
     me: ReplicaId,
@@ -21,9 +21,9 @@ pub(super) struct Team {
     primary: Option<ReplicaId>,
 }
 
-impl Team {
-    pub fn of(cx: &Context, around: Surroundings, id: BucketId, is_fit: bool) -> Self {
-        let peers = around.peers.gossip(cx).filter_map(|(peer, gossip)| {
+impl BucketPeers {
+    pub fn of(cx: &Context, replica: ReplicaContext, id: BucketId, is_fit: bool) -> Self {
+        let peers = replica.peers.gossip(cx).filter_map(|(peer, gossip)| {
             Some((
                 peer,
                 gossip
@@ -44,7 +44,7 @@ impl Team {
             peers,
             me: cx.me,
             fit,
-            primary: around.primary,
+            primary: replica.primary,
         }
     }
 

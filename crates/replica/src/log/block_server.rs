@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use mendlog_base::{ReplicaId, View};
 use mendlog_state::SegmentIndex;
-use mendlog_store::{Address, Batch, BlockRef, Damage, Floor, MAX_BATCH_BLOCKS, Store};
+use mendlog_store::{Address, Batch, BlockRef, Damage, MAX_BATCH_BLOCKS, PruneFloor, Store};
 
 use super::Log;
 use crate::Lane;
@@ -74,7 +74,7 @@ impl BlockServer {
         ours: View,
         log: &Log,
         segments: &[SegmentIndex],
-        floor: Floor,
+        floor: PruneFloor,
     ) {
         let end = match log.matched() {
             _ if !log.may_be_copied() => 0,

@@ -152,8 +152,8 @@ impl Plan {
         .short();
         let reading = read_own_superblock(&*disk, Some((&superblock.cluster, superblock.me)))?;
         let mut writer = Writer::resume(&reading, DirectoryId(fresh_id));
-        superblock.write(&*disk, &mut writer, Change::Other)?;
-        superblock.write(&*disk, &mut writer, Change::Growth)?;
+        superblock.write(&*disk, &mut writer, Change::Critical)?;
+        superblock.write(&*disk, &mut writer, Change::AppendOnly)?;
         Ok(applied)
     }
 

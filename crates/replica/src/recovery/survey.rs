@@ -14,8 +14,8 @@ use mendlog_base::{Hash, Head, Position, ReplicaId, View};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::superblock::Reading;
 use mendlog_store::{
-    Address, BLOCK_SIZE, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, Floor, LedgerId, LogBlock,
-    RepairOverlay, Store,
+    Address, BLOCK_SIZE, BlockRef, Disk, FORMAT_VERSION, FileName, Flaw, LedgerId, LogBlock,
+    PruneFloor, RepairOverlay, Store,
 };
 
 use super::{RecoveryError, SuperblockStatus};
@@ -90,7 +90,7 @@ pub(super) struct Metadata {
     /// A checkpoint whose manifest is on the disk, and which a lost superblock may have named.
     pub found_checkpoint: Option<Checkpoint>,
     /// History before this has been pruned, so the archive has it.
-    pub floor: Floor,
+    pub floor: PruneFloor,
     /// If the superblock names no founding, the latest recovery that has left a file here. See
     /// [`Founding::generation`].
     pub marked_generation: u64,
@@ -225,7 +225,7 @@ impl Metadata {
             sequence: reading.newest.as_ref().map_or(0, |copy| copy.sequence),
             ledger: superblock.state.critical.membership.ledger(),
             found_checkpoint: None,
-            floor: Floor::default(),
+            floor: PruneFloor::default(),
             marked_generation: 0,
             logged_view: View(0),
             label: assignment

@@ -9,7 +9,7 @@ use mendlog_store::{Address, BLOCK_SIZE};
 use mendlog_vsr::RoleInfo;
 
 use super::Replica;
-use crate::apply::{RecoveryAction, RecoveryActions, Situation};
+use crate::apply::{ReloadAction, ReloadActions, Situation};
 use crate::archive::Conditions;
 use crate::cluster::fitness::Condition;
 use crate::message::{Alarms, Gossip};
@@ -264,7 +264,7 @@ impl Replica {
         self.prune();
         if self.has_working_state_machine()
             && let Some(account_table) = self
-                .recovery_actions
+                .reload_actions
                 .for_lost_account_table(&self.cx, &self.repairer)
         {
             self.applier.write_again(&mut self.cx, account_table);
@@ -283,10 +283,10 @@ impl Replica {
             is_recomputing: self.applier.is_recomputing(),
             held,
         };
-        let awaited = self.recovery_actions.awaiting_archive;
-        let recovery_action = RecoveryActions::for_divergence(cx, &self.peers, checkpoints)
-            .or_else(|| {
-                self.recovery_actions.for_loss(
+        let awaited = self.reload_actions.awaiting_archive;
+        let reload_action =
+            ReloadActions::for_divergence(cx, &self.peers, checkpoints).or_else(|| {
+                self.reload_actions.for_loss(
                     cx,
                     &self.peers,
                     checkpoints,
@@ -295,7 +295,7 @@ impl Replica {
                 )
             });
         if let Some(block) = self
-            .recovery_actions
+            .reload_actions
             .awaiting_archive
             .filter(|&it| Some(it) != awaited)
         {
@@ -304,13 +304,13 @@ impl Replica {
         // Do not close a state machine that still answers most reads, if there is no room to
         // recompute its tables.
         let has_room = !self.alarms.full || !has_working_state_machine;
-        let can_be_done = |recovery_action: &RecoveryAction| {
-            recovery_action.head().blocks <= held.blocks
-                && !self.log.contradicts(recovery_action.head())
-                && (has_room || !matches!(recovery_action, RecoveryAction::Recompute(_)))
+        let can_be_done = |reload_action: &ReloadAction| {
+            reload_action.head().blocks <= held.blocks
+                && !self.log.contradicts(reload_action.head())
+                && (has_room || !matches!(reload_action, ReloadAction::Recompute(_)))
         };
-        if let Some(recovery_action) = recovery_action.filter(can_be_done) {
-            self.start_over(recovery_action);
+        if let Some(reload_action) = reload_action.filter(can_be_done) {
+            self.start_over(reload_action);
         }
         if matches!(self.node.role_info(), RoleInfo::Primary { .. })
             && self.alarms.unfit_to_lead

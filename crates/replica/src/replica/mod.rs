@@ -23,8 +23,8 @@ use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo
 use divergence::{Agreement, Divergence, OwnLog};
 use unreadable::Unreadable;
 
-use crate::apply::{Applier, Need, RecoveryAction, RecoveryActions};
-use crate::archive::{Archiver, Pruner, Surroundings, removable};
+use crate::apply::{Applier, Need, ReloadAction, ReloadActions};
+use crate::archive::{Archiver, Pruner, ReplicaContext, removable};
 use crate::budget::Budget;
 use crate::cluster::clock::Clocks;
 use crate::cluster::fitness::Fitness;
@@ -74,7 +74,7 @@ pub struct Replica {
     fetch: Option<Fetch>,
     block_server: BlockServer,
     applier: Applier,
-    recovery_actions: RecoveryActions,
+    reload_actions: ReloadActions,
     repairer: Repairer,
     scrubber: Scrubber,
     archiver: Archiver,
@@ -240,7 +240,7 @@ impl Replica {
             puller: LogPuller::default(),
             fetch: None,
             block_server: BlockServer::default(),
-            recovery_actions: RecoveryActions::default(),
+            reload_actions: ReloadActions::default(),
             repairer,
             scrubber,
             pruner: Pruner::new(archiver.keep()),
@@ -324,7 +324,7 @@ impl Replica {
     }
 
     fn poll_archive(&mut self) {
-        let around = Surroundings {
+        let replica_context = ReplicaContext {
             log: &self.log,
             checkpoints: &self.applier.checkpoints,
             peers: &self.peers,
@@ -335,7 +335,7 @@ impl Replica {
             is_trusted: self.node.is_confirmed() && self.log.may_be_copied(),
             rate: self.budget.archive_rate,
         };
-        self.archiver.poll(&mut self.cx, around);
+        self.archiver.poll(&mut self.cx, replica_context);
     }
 
     fn poll_repair(&mut self) {
@@ -376,11 +376,11 @@ impl Replica {
                 || agreement.is_some_and(|agreement| agreement == Agreement::Includes || starved);
             includes_ours && gossip.may_be_copied
         };
-        match RecoveryActions::for_lag(&self.cx, &self.peers, view, &self.log, starved, is_ours) {
-            Some(recovery_action) if self.log.is_idle() => {
+        match ReloadActions::for_lag(&self.cx, &self.peers, view, &self.log, starved, is_ours) {
+            Some(reload_action) if self.log.is_idle() => {
                 self.log
-                    .skip_to_checkpoint(&mut self.cx, recovery_action.head());
-                self.start_over(recovery_action);
+                    .skip_to_checkpoint(&mut self.cx, reload_action.head());
+                self.start_over(reload_action);
             }
             Some(_) => {}
             None => self
@@ -389,10 +389,10 @@ impl Replica {
         }
     }
 
-    fn start_over(&mut self, recovery_action: RecoveryAction) {
+    fn start_over(&mut self, reload_action: ReloadAction) {
         self.applier.start_over(
             &mut self.cx,
-            recovery_action,
+            reload_action,
             &mut self.log,
             &mut self.repairer,
         );

@@ -32,7 +32,7 @@ impl Replica {
         let awaited = self.repairer.summary().awaiting_archive;
         let why = match self.why_halted() {
             Some(why) => why,
-            None if let Some(block) = awaited.or(self.recovery_actions.awaiting_archive) => {
+            None if let Some(block) = awaited.or(self.reload_actions.awaiting_archive) => {
                 let what = self.describe(block, None);
                 return Some(format!(
                     "no replica in reach has an intact copy of {what}, and the archive is not answering; whatever \

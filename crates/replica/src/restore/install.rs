@@ -14,7 +14,7 @@ use mendlog_base::{Hash, ReplicaId};
 use mendlog_state::Manifest;
 use mendlog_store::superblock::{Change, DirectoryId, Writer};
 use mendlog_store::{
-    Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, Floor, Store,
+    Address, BLOCK_SIZE, Block, BlockRef, Disk, FORMAT_VERSION, FileName, PruneFloor, Store,
 };
 use mendlog_vsr::HardState;
 
@@ -193,7 +193,7 @@ impl Plan {
             ..sources.clone()
         })?;
 
-        let mut floor = Floor::default();
+        let mut floor = PruneFloor::default();
         if let Some(base) = self.base {
             let manifest =
                 Manifest::read_listing(source.store(), base).map_err(|it| source.explain(it))?;
@@ -253,8 +253,8 @@ impl Plan {
         if state.critical.membership != Membership::Member(self.founding) {
             return Err(RestoreError::NotEmpty(*replica));
         }
-        let is_unused =
-            state.critical.hard_state == self.first_state(Floor::default()).critical.hard_state;
+        let is_unused = state.critical.hard_state
+            == self.first_state(PruneFloor::default()).critical.hard_state;
         Ok(if is_unused && !is_flagged {
             Progress::Begun
         } else {
@@ -263,7 +263,7 @@ impl Plan {
     }
 
     /// The state of a replica in a view that started from the restored log, and committed it.
-    fn first_state(&self, floor: Floor) -> State {
+    fn first_state(&self, floor: PruneFloor) -> State {
         let view = self.founding.first_view();
         let mut state = State {
             head: self.head(),
@@ -282,7 +282,7 @@ impl Plan {
         state
     }
 
-    fn write_superblock(&self, destination: &Destination, floor: Floor) -> io::Result<()> {
+    fn write_superblock(&self, destination: &Destination, floor: PruneFloor) -> io::Result<()> {
         let &Destination {
             ref disk,
             replica: me,
@@ -295,8 +295,8 @@ impl Plan {
         };
         let reading = read_own_superblock(&**disk, Some((&self.cluster, me)))?;
         let mut writer = Writer::resume(&reading, DirectoryId(seed));
-        superblock.write(&**disk, &mut writer, Change::Other)?;
-        superblock.write(&**disk, &mut writer, Change::Growth)
+        superblock.write(&**disk, &mut writer, Change::Critical)?;
+        superblock.write(&**disk, &mut writer, Change::AppendOnly)
     }
 }
 

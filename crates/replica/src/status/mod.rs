@@ -63,7 +63,7 @@ pub struct Status {
     /// How many maintenance tasks are running: flushes, compactions and checkpoints.
     pub maintenance: usize,
     /// The progress of a state transfer, if one is under way.
-    pub catch_up: Option<CatchUp>,
+    pub catch_up: Option<StateTransferProgress>,
     /// How far the background scrubber is through its current pass, from 0 to 1.
     pub scrub_progress: f64,
     /// The size of its log and of its checkpoint's tables.
@@ -172,7 +172,7 @@ pub struct QueueStatus {
 
 /// The progress of a state transfer.
 #[derive(Clone, Copy, Debug)]
-pub struct CatchUp {
+pub struct StateTransferProgress {
     /// The fraction of the blocks that have been fetched, from 0 to 1.
     pub progress: f64,
     /// An estimate from the speed so far.

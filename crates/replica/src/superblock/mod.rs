@@ -22,7 +22,7 @@ use mendlog_base::{Head, ReplicaId, View};
 use mendlog_ledger::IdWindow;
 use mendlog_state::{Checkpoint, SegmentIndex};
 use mendlog_store::superblock::{self, Change, Reading, Writer};
-use mendlog_store::{BlockRef, Disk, FORMAT_VERSION, Floor};
+use mendlog_store::{BlockRef, Disk, FORMAT_VERSION, PruneFloor};
 use mendlog_vsr::HardState;
 
 use crate::founding::Membership;
@@ -60,7 +60,7 @@ pub(crate) struct Critical {
     pub previous: Option<Checkpoint>,
     pub gap: Option<Gap>,
     /// History before this has been pruned, or is about to be.
-    pub floor: Floor,
+    pub floor: PruneFloor,
     pub loss: Option<Loss>,
     pub membership: Membership,
     /// The ID window that `format` was given. Only the one in the log decides anything.
@@ -85,7 +85,7 @@ pub(crate) struct Gap {
 impl Gap {
     /// The gap of a replica that may lack any part of a checkpoint and of its history above the
     /// floor.
-    pub fn all_of(checkpoint: Checkpoint, floor: Floor) -> Self {
+    pub fn all_of(checkpoint: Checkpoint, floor: PruneFloor) -> Self {
         Self {
             checkpoint: true,
             from: floor.segments,
@@ -95,7 +95,7 @@ impl Gap {
     }
 
     /// Leaves out the history that is pruned.
-    pub fn above(self, floor: Floor) -> Self {
+    pub fn above(self, floor: PruneFloor) -> Self {
         Self {
             from: self.from.max(floor.segments).min(self.until),
             ..self
@@ -137,7 +137,7 @@ pub struct RecordedLog {
     /// The end of the log.
     pub head: Head,
     /// Where the local log begins, after pruning.
-    pub floor: Floor,
+    pub floor: PruneFloor,
 }
 
 impl RecordedLog {
@@ -258,7 +258,7 @@ mod tests {
             change(&mut superblock);
             let disk = MemoryDisk::default();
             superblock
-                .write(&disk, &mut Writer::new(DirectoryId(1)), Change::Other)
+                .write(&disk, &mut Writer::new(DirectoryId(1)), Change::Critical)
                 .unwrap();
             Superblock::decode(&superblock::read(&disk)).is_ok()
         };

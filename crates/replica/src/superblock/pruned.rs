@@ -8,15 +8,19 @@
 use std::io;
 
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
-use mendlog_store::{FileName, Floor, Store, TableName};
+use mendlog_store::{FileName, PruneFloor, Store, TableName};
 
 use super::{Gap, State, checkpoints_on_disk};
 
 /// The end of the last epoch that a checkpoint calls archived, and whose files are gone. `files` is
 /// in order.
-pub(crate) fn floor_on_disk(store: &Store, files: &[FileName], checkpoint: Checkpoint) -> Floor {
+pub(crate) fn floor_on_disk(
+    store: &Store,
+    files: &[FileName],
+    checkpoint: Checkpoint,
+) -> PruneFloor {
     let Ok(manifest) = Manifest::read_listing(store, checkpoint) else {
-        return Floor::default();
+        return PruneFloor::default();
     };
     let is_absent = |name| files.binary_search(&FileName::Table(name)).is_err();
     // A power cut can bring back some of the files that were removed just before it.
@@ -29,7 +33,7 @@ pub(crate) fn floor_on_disk(store: &Store, files: &[FileName], checkpoint: Check
         .take(manifest.archive.archived_epochs as usize);
     archived
         .rfind(is_gone)
-        .map_or(Floor::default(), Epoch::floor_after)
+        .map_or(PruneFloor::default(), Epoch::floor_after)
 }
 
 /// Raises the floor of a recorded state to where the files show it to be. If the recorded
@@ -40,7 +44,7 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
     let critical = &mut state.critical;
     let files = store.disk().list()?;
     let has = |name: TableName| files.binary_search(&FileName::Table(name)).is_ok();
-    let is_usable = |checkpoint: &Checkpoint, floor: Floor| {
+    let is_usable = |checkpoint: &Checkpoint, floor: PruneFloor| {
         checkpoint.head.blocks >= floor.blocks && has(checkpoint.manifest.name)
     };
     let geometry = store.geometry();
@@ -57,7 +61,7 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
         return Ok(());
     };
     let floor = floor_on_disk(store, &files, newest).max(critical.floor);
-    if floor == Floor::default() {
+    if floor == PruneFloor::default() {
         return Ok(());
     }
     // The tables of a checkpoint that was being fetched may simply not have arrived.

@@ -137,7 +137,7 @@ impl SuperblockWriter {
             return;
         };
         let change = if state.head.blocks < log.debris_end {
-            Change::Other
+            Change::Critical
         } else {
             change
         };
@@ -152,7 +152,7 @@ impl SuperblockWriter {
             superblock.is_sane(),
             "a start would refuse this superblock: {superblock:?}"
         );
-        if change == Change::Growth {
+        if change == Change::AppendOnly {
             let data = writer
                 .begin_growth(&borsh::to_vec(&superblock).expect("a superblock can be encoded"));
             return cx.write(data, Purpose::Superblock(writer));
@@ -168,12 +168,12 @@ impl SuperblockWriter {
     fn change(&self, cx: &mut Context, wanted: &State) -> Option<Change> {
         let have = self.state();
         if wanted.critical != have.critical || self.renewals == 2 {
-            Some(Change::Other)
+            Some(Change::Critical)
         } else if wanted.head != have.head
             || self.renewals > 0
             || wanted.hints != have.hints && cx.due(self.hints_at)
         {
-            Some(Change::Growth)
+            Some(Change::AppendOnly)
         } else {
             None
         }
@@ -192,7 +192,7 @@ impl SuperblockWriter {
         }
         let (state, change) = self.attempt.take().expect("a superblock was being written");
         self.durable.state = state;
-        self.spare = (change == Change::Other)
+        self.spare = (change == Change::Critical)
             .then_some(writer.sequence())
             .or(self.spare);
         self.booted = true;

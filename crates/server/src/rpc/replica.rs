@@ -11,7 +11,8 @@ use std::sync::Arc;
 use connectrpc::{ConnectError, RequestContext, Response, ServiceRequest, ServiceResult};
 use mendlog_api as api;
 use mendlog_replica::{
-    ArchiveStatus, BucketHealth, BucketStatus, Call, CatchUp, PeerStatus, Reply, Role, Status,
+    ArchiveStatus, BucketHealth, BucketStatus, Call, PeerStatus, Reply, Role,
+    StateTransferProgress, Status,
 };
 
 use super::dispatch::Dispatcher;
@@ -155,7 +156,7 @@ fn archive(archive: ArchiveStatus) -> api::ArchiveStatus {
     }
 }
 
-fn catch_up(catch_up: CatchUp) -> api::CatchUp {
+fn catch_up(catch_up: StateTransferProgress) -> api::CatchUp {
     let seconds_left = catch_up.time_left.map(|left| left.as_secs());
     api::CatchUp {
         progress: catch_up.progress,

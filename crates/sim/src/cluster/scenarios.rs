@@ -57,7 +57,7 @@ impl Cluster {
             .lose(Messages::of("pulled").to([replica]))
             .start([replica]);
         self.run_until_event(replica, "takes a checkpoint", |event| {
-            matches!(event, Event::Adopting(_))
+            matches!(event, Event::StateTransferStarted(_))
         })
         .clear_rules_for("pulled")
     }

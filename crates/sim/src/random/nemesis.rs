@@ -309,7 +309,7 @@ impl Nemesis {
         let (replica, event) = &world.replica_events[nth];
         let odds = match event {
             Event::Leading { .. }
-            | Event::Adopting(_)
+            | Event::StateTransferStarted(_)
             | Event::Recomputing(_)
             | Event::SetAside(_) => 3,
             Event::Truncated(_)

@@ -454,7 +454,7 @@ impl World {
         Mark::of_event(&event)
             .into_iter()
             .for_each(|mark| self.coverage.reach(mark));
-        if matches!(event, Event::Adopting(_))
+        if matches!(event, Event::StateTransferStarted(_))
             && self
                 .setup
                 .everyone()

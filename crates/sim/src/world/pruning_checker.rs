@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::RecordedLog;
-use mendlog_store::{FileName, Floor, TableKind};
+use mendlog_store::{FileName, PruneFloor, TableKind};
 
 use super::World;
 use crate::check::{Guarantee, ensure};
@@ -15,7 +15,7 @@ use crate::check::{Guarantee, ensure};
 #[derive(Default)]
 pub(super) struct PruningChecker {
     /// For each replica, the floor in the last superblock that it flushed.
-    flushed: BTreeMap<ReplicaId, Floor>,
+    flushed: BTreeMap<ReplicaId, PruneFloor>,
 }
 
 impl PruningChecker {
@@ -27,7 +27,7 @@ impl PruningChecker {
 
 impl World {
     /// The highest floor that any of these replicas has flushed.
-    pub(crate) fn highest_floor(&self, among: ReplicaSet) -> Floor {
+    pub(crate) fn highest_floor(&self, among: ReplicaSet) -> PruneFloor {
         let floors = among
             .iter()
             .filter_map(|it| self.pruning_checker.flushed.get(&it));

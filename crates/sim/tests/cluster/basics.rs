@@ -58,7 +58,7 @@ fn a_wiped_replica_takes_a_checkpoint_and_then_the_history() {
     cluster.run_until("it adopts", |cluster| {
         cluster
             .replica_events(5)
-            .any(|event| matches!(event, Event::Adopting(_)))
+            .any(|event| matches!(event, Event::StateTransferStarted(_)))
     });
     cluster.heal().assert_repairs().assert_holds(paid);
 }

@@ -192,7 +192,7 @@ fn a_replica_takes_a_checkpoint_that_it_has_the_log_for_when_the_newest_is_beyon
     assert!(
         cluster
             .replica_events(F)
-            .any(|event| *event == Event::Adopting(reachable))
+            .any(|event| *event == Event::StateTransferStarted(reachable))
     );
     cluster.heal().assert_repairs();
 }
@@ -226,7 +226,7 @@ fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
         .damage_block(ALL, (file, 0), Corruption::Zero)
         .call(A, Call::Scrub);
     cluster.run_until_event(A, "takes a checkpoint", |event| {
-        matches!(event, Event::Adopting(_))
+        matches!(event, Event::StateTransferStarted(_))
     });
 
     let token = cluster
@@ -304,7 +304,7 @@ pub fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
         store.disk(),
         newest.sequence + 1,
         &replace(&newest.contents, &old, &new),
-        Change::Other,
+        Change::Critical,
     )
     .unwrap();
 }

@@ -44,7 +44,7 @@ fn a_replica_that_is_recomputing_goes_further_back_rather_than_adopt_what_is_los
         .run_until("one goes back to the start", |cluster| {
             cluster.has_event(|event| *event == Event::Recomputing(Position(0)))
         });
-    assert!(!cluster.has_event(|event| matches!(event, Event::Adopting(_))));
+    assert!(!cluster.has_event(|event| matches!(event, Event::StateTransferStarted(_))));
     cluster
         .assert_serves()
         .assert_repairs()

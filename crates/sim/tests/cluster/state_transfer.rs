@@ -39,7 +39,7 @@ fn a_checkpoint_is_kept_for_a_peer_that_is_slow_to_fetch_it() {
     let adoptions = |cluster: &Cluster| {
         cluster
             .replica_events(5)
-            .filter(|event| matches!(event, Event::Adopting(_)))
+            .filter(|event| matches!(event, Event::StateTransferStarted(_)))
             .count()
     };
     cluster
@@ -69,7 +69,7 @@ fn a_catch_up_flushes_what_a_killed_process_had_fetched() {
         cluster.run_until("it adopts", |cluster| {
             cluster
                 .replica_events(5)
-                .any(|event| matches!(event, Event::Adopting(_)))
+                .any(|event| matches!(event, Event::StateTransferStarted(_)))
         });
         cluster.heal().crash_after([5], calls).world.machines[5].crash_kind = CrashKind::Kill;
         cluster.run_until("it dies", |cluster| !cluster.world.machines[5].is_up());
@@ -118,7 +118,7 @@ fn a_catch_up_overwrites_nothing_that_the_superblock_still_covers() {
 
     cluster.stall([5], Lane::Superblock).start([5]);
     cluster.run_until_event(5, "takes a checkpoint", |event| {
-        matches!(event, Event::Adopting(_))
+        matches!(event, Event::StateTransferStarted(_))
     });
     cluster.run_for(seconds(1)).crash([5]).assert_verifies(5);
 }
@@ -274,7 +274,7 @@ fn a_replica_takes_no_checkpoint_while_writes_that_could_land_in_its_history_are
         !cluster
             .resume([B])
             .run_for(seconds(1))
-            .has_event(|event| matches!(event, Event::Adopting(_)))
+            .has_event(|event| matches!(event, Event::StateTransferStarted(_)))
     );
     cluster
         .unstall([B], Lane::Log)
@@ -378,7 +378,7 @@ fn a_backup_that_is_far_behind_pulls_from_other_backups_and_one_that_is_near_fro
             cluster.status(F).counters.catch_up_bytes,
             behind as u64 * BLOCK_SIZE as u64
         );
-        assert!(!cluster.has_event(|event| matches!(event, Event::Adopting(_))));
+        assert!(!cluster.has_event(|event| matches!(event, Event::StateTransferStarted(_))));
     }
 }
 
@@ -412,7 +412,7 @@ fn a_backup_that_nobody_can_give_the_next_block_takes_a_checkpoint_beyond_it() {
     cluster
         .start([F])
         .run_until_event(F, "takes a checkpoint", |event| {
-            matches!(event, Event::Adopting(_))
+            matches!(event, Event::StateTransferStarted(_))
         });
     cluster.heal().assert_repairs();
 }

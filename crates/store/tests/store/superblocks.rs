@@ -20,7 +20,7 @@ const SPARE: [Place; 2] = [
 /// says. Each version holds its own number.
 fn disk_after(later: &[Change]) -> FallibleDisk {
     let disk = FallibleDisk::default();
-    for (&change, sequence) in [Change::Other; 4].iter().chain(later).zip(0..) {
+    for (&change, sequence) in [Change::Critical; 4].iter().chain(later).zip(0..) {
         superblock::write(&disk, sequence, &[sequence as u8; 100], change).unwrap();
     }
     assert_eq!(disk.faults.lock().unflushed, []);
@@ -57,7 +57,7 @@ fn an_empty_disk_could_have_said_anything() {
 
 #[test]
 fn any_flipped_bit_of_a_sector_spoils_that_copy_and_is_reported() {
-    let disk = disk_after(&[Change::Growth]);
+    let disk = disk_after(&[Change::AppendOnly]);
     assert_eq!(superblock::read(&disk).damaged, []);
     for bit in 0..SECTOR * 8 {
         let bit = bit % 8 * SECTOR * 8 + bit;
@@ -72,7 +72,7 @@ fn any_flipped_bit_of_a_sector_spoils_that_copy_and_is_reported() {
 
 #[test]
 fn one_sector_of_the_sixteen_is_enough() {
-    let disk = disk_after(&[Change::Growth]).destroy(&[EVEN[0]]);
+    let disk = disk_after(&[Change::AppendOnly]).destroy(&[EVEN[0]]);
     disk.tamper(EVEN[1], |bytes| bytes[..BLOCK_SIZE - SECTOR].fill(0xff));
     assert_eq!(disk.says(), (Some(4), Doubt::None));
 }
@@ -92,7 +92,7 @@ fn the_doubt_depends_on_which_pairs_are_gone() {
         (vec![EVEN, ODD, SPARE], None, Doubt::Anything),
     ] {
         assert_eq!(
-            disk_after(&[Change::Growth; 3])
+            disk_after(&[Change::AppendOnly; 3])
                 .destroy(&gone.concat())
                 .says(),
             (newest, doubt),
@@ -107,14 +107,14 @@ fn whatever_blocks_are_destroyed_the_doubt_covers_all_that_is_forgotten() {
     for history in 0..8 {
         let later = [0, 1, 2].map(|nth| {
             if history >> nth & 1 == 1 {
-                Change::Other
+                Change::Critical
             } else {
-                Change::Growth
+                Change::AppendOnly
             }
         });
         let last_promise = later
             .iter()
-            .rposition(|&change| change == Change::Other)
+            .rposition(|&change| change == Change::Critical)
             .map_or(3, |nth| 4 + nth);
         for chosen in 0..64 {
             let gone: Vec<Place> = (0..6)
@@ -135,7 +135,7 @@ fn whatever_blocks_are_destroyed_the_doubt_covers_all_that_is_forgotten() {
 #[test]
 fn a_write_torn_at_any_sectors_leaves_the_new_superblock_or_the_last_without_doubt() {
     let before = disk_after(&[]);
-    let after = disk_after(&[Change::Growth]);
+    let after = disk_after(&[Change::AppendOnly]);
     let torn = disk_after(&[]);
     for (first, second) in (0..=255u8).flat_map(|kept| [(kept, 0), (0, kept), (kept, !kept)]) {
         for (place, kept) in EVEN.into_iter().zip([first, second]) {
@@ -165,7 +165,7 @@ fn a_write_torn_at_any_sectors_leaves_the_new_superblock_or_the_last_without_dou
 #[test]
 fn a_write_torn_within_every_sector_costs_only_the_superblock_being_written() {
     let torn = disk_after(&[]);
-    let after = disk_after(&[Change::Other]);
+    let after = disk_after(&[Change::Critical]);
     for place in EVEN {
         let new = after.copy_of(place);
         torn.tamper(place, |bytes| {
@@ -179,7 +179,7 @@ fn a_write_torn_within_every_sector_costs_only_the_superblock_being_written() {
 
 #[test]
 fn an_old_superblock_that_landed_on_the_newest_is_not_taken_for_its_predecessor() {
-    let disk = disk_after(&[Change::Growth]);
+    let disk = disk_after(&[Change::AppendOnly]);
     let stray = disk.copy_of(ODD[0]);
     EVEN.into_iter()
         .for_each(|place| disk.tamper(place, |bytes| bytes.copy_from_slice(&stray)));
@@ -190,10 +190,10 @@ fn an_old_superblock_that_landed_on_the_newest_is_not_taken_for_its_predecessor(
 fn a_failed_flush_is_reported_and_harms_no_earlier_superblock() {
     let disk = disk_after(&[]);
     disk.faults.lock().flushes = 1;
-    superblock::write(&disk, 4, &[4; 100], Change::Other).unwrap_err();
+    superblock::write(&disk, 4, &[4; 100], Change::Critical).unwrap_err();
     assert_eq!(disk.says().0, Some(3));
 
-    superblock::write(&disk, 4, &[4; 100], Change::Other).unwrap();
+    superblock::write(&disk, 4, &[4; 100], Change::Critical).unwrap();
     disk.remove(FileName::Superblock).unwrap();
     assert_eq!(disk.says(), (Some(4), Doubt::Growth));
 }
@@ -212,13 +212,13 @@ fn no_series_of_destroyed_writes_costs_more_than_one_pair() {
     for history in 0..3usize.pow(CUTS) {
         let disk = disk_after(&[]);
         disk.faults.lock().flushes = 1;
-        superblock::write(&disk, 4, &[4; 100], Change::Growth).unwrap_err();
+        superblock::write(&disk, 4, &[4; 100], Change::AppendOnly).unwrap_err();
 
         for good_flushes in (0..CUTS).map(|cut| history / 3usize.pow(cut) % 3) {
             let mut writer = Writer::resume(&superblock::read(&disk), DirectoryId(1));
             disk.faults.lock().good_flushes = good_flushes;
             disk.faults.lock().flushes = 1;
-            while writer.write(&disk, &[9; 100], Change::Other).is_ok() {}
+            while writer.write(&disk, &[9; 100], Change::Critical).is_ok() {}
 
             let reading = superblock::read(&disk);
             assert_eq!(

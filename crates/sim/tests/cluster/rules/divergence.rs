@@ -74,7 +74,7 @@ fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
     assert!(
         !cluster
             .replica_events(replica)
-            .any(|event| matches!(event, Event::Adopting(_) | Event::Diverged(_)))
+            .any(|event| matches!(event, Event::StateTransferStarted(_) | Event::Diverged(_)))
     );
 }
 
@@ -189,7 +189,7 @@ fn rule_17_nobody_skips_to_the_checkpoint_of_a_replica_that_has_run_ahead_of_the
         .mount_foreign([E], &staging)
         .start([E])
         .assert_stay_suspect([E], seconds(2));
-    assert!(!cluster.has_event(|event| matches!(event, Event::Adopting(_))));
+    assert!(!cluster.has_event(|event| matches!(event, Event::StateTransferStarted(_))));
     let x = cluster.commit(transfer(1, 2, 100));
     assert_stops(&mut cluster, E);
     cluster.stop([E]).assert_holds(x);

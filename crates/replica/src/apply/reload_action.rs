@@ -18,7 +18,7 @@
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_state::Checkpoint;
-use mendlog_store::{Address, BlockRef, Floor, TableKind, TableName};
+use mendlog_store::{Address, BlockRef, PruneFloor, TableKind, TableName};
 
 use super::{CheckpointSet, lists, segments_in};
 use crate::Event;
@@ -31,20 +31,20 @@ use crate::superblock::Gap;
 
 /// A way to restart the state machine from another checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum RecoveryAction {
+pub(crate) enum ReloadAction {
     /// Fetch a peer's newer checkpoint. This is state transfer.
-    Adopt(Checkpoint),
+    StateTransfer(Checkpoint),
     /// Replace this replica's checkpoint with the majority's at the same position, which differs.
     ReplaceDiverged(Checkpoint),
     /// Replay the log from an earlier local checkpoint, or from the beginning.
     Recompute(Option<Checkpoint>),
 }
 
-impl RecoveryAction {
+impl ReloadAction {
     /// The checkpoint to restart from, or `None` for the empty log.
     pub fn checkpoint(self) -> Option<Checkpoint> {
         match self {
-            Self::Adopt(checkpoint) | Self::ReplaceDiverged(checkpoint) => Some(checkpoint),
+            Self::StateTransfer(checkpoint) | Self::ReplaceDiverged(checkpoint) => Some(checkpoint),
             Self::Recompute(checkpoint) => checkpoint,
         }
     }
@@ -59,7 +59,7 @@ impl RecoveryAction {
     pub(super) fn event(self) -> Event {
         let position = self.head().position;
         match self {
-            Self::Adopt(_) => Event::Adopting(position),
+            Self::StateTransfer(_) => Event::StateTransferStarted(position),
             Self::ReplaceDiverged(_) => Event::Diverged(position),
             Self::Recompute(_) => Event::Recomputing(position),
         }
@@ -79,7 +79,7 @@ impl RecoveryAction {
             })
         };
         match self {
-            Self::Adopt(_) => {
+            Self::StateTransfer(_) => {
                 let previous = if old.has_whole_checkpoint() {
                     old.current
                 } else {
@@ -117,7 +117,7 @@ impl RecoveryAction {
                 // any pruned log after it.
                 gap.checkpoint =
                     checkpoint.is_some() && checkpoint != old.current && checkpoint != old.previous;
-                let floor = old.floor.min(Floor {
+                let floor = old.floor.min(PruneFloor {
                     segments: until,
                     blocks: self.head().blocks,
                 });
@@ -134,7 +134,7 @@ impl RecoveryAction {
 
 /// Decides on recovery actions, and remembers what has been tried.
 #[derive(Default)]
-pub(crate) struct RecoveryActions {
+pub(crate) struct ReloadActions {
     /// When a peer last said that it was recomputing.
     peer_recomputed_at: Instant,
     /// A lost block that a newer checkpoint was adopted to get rid of, and how many segments the
@@ -161,7 +161,7 @@ pub(crate) struct Situation {
     pub held: Head,
 }
 
-impl RecoveryActions {
+impl ReloadActions {
     /// For a backup: starts a state transfer if a peer's checkpoint is so far ahead that fetching
     /// it beats pulling the log, or if no peer can supply the log (`starved`).
     ///
@@ -174,7 +174,7 @@ impl RecoveryActions {
         log: &Log,
         starved: bool,
         is_ours: impl Fn(ReplicaId, &Gossip) -> bool,
-    ) -> Option<RecoveryAction> {
+    ) -> Option<ReloadAction> {
         let sources = peers
             .gossip(cx)
             .filter(|&(peer, gossip)| is_ours(peer, gossip));
@@ -193,7 +193,7 @@ impl RecoveryActions {
             });
         offers
             .max_by_key(|offer| offer.head.blocks)
-            .map(RecoveryAction::Adopt)
+            .map(ReloadAction::StateTransfer)
     }
 
     /// Replaces a local checkpoint if a majority has a different one at the same head.
@@ -201,7 +201,7 @@ impl RecoveryActions {
         cx: &Context,
         peers: &Peers,
         checkpoints: &CheckpointSet,
-    ) -> Option<RecoveryAction> {
+    ) -> Option<ReloadAction> {
         let theirs = peers
             .gossip(cx)
             .flat_map(|(_, gossip)| gossip.checkpoints)
@@ -221,7 +221,7 @@ impl RecoveryActions {
             .clone()
             .filter(rivals)
             .find(agreed)
-            .map(RecoveryAction::ReplaceDiverged)
+            .map(ReloadAction::ReplaceDiverged)
     }
 
     /// Returns a lost account table that should be rewritten from memory. It is usually older than
@@ -266,7 +266,7 @@ impl RecoveryActions {
             is_recomputing,
             held,
         }: Situation,
-    ) -> Option<RecoveryAction> {
+    ) -> Option<ReloadAction> {
         self.awaiting_archive = None;
         if peers
             .gossip(cx)
@@ -313,7 +313,7 @@ impl RecoveryActions {
         );
         if let Some(newer) = newer.filter(|_| !is_permanent && !tried) {
             self.adopted_for = Some((block, checkpoints.segments()));
-            return Some(RecoveryAction::Adopt(newer));
+            return Some(ReloadAction::StateTransfer(newer));
         }
         let rewrote = self.rewrote.filter(|&(last, _)| last == name);
         let since = rewrote.map_or(since, |(_, at)| {
@@ -348,13 +348,13 @@ impl RecoveryActions {
         block: BlockRef,
         name: TableName,
         risk: ReplayRisk,
-    ) -> Option<RecoveryAction> {
+    ) -> Option<ReloadAction> {
         if let Some(later) = checkpoints.archived_epochs().get(self.bases.len()..) {
             self.bases.extend(later.iter().map(|epoch| epoch.base));
         }
         let own = own_before(checkpoints, name);
-        if own.is_some() || checkpoints.floor == Floor::default() {
-            return Some(RecoveryAction::Recompute(own));
+        if own.is_some() || checkpoints.floor == PruneFloor::default() {
+            return Some(ReloadAction::Recompute(own));
         }
         // An account table's name does not say when it was written, so each attempt goes back one
         // epoch further.
@@ -373,7 +373,7 @@ impl RecoveryActions {
             risk.has_working_state_machine || segments_in(base) < checkpoints.floor.segments;
         let must_wait = risk.archive_may_have_it && is_costly;
         self.awaiting_archive = must_wait.then_some(block);
-        (!must_wait).then_some(RecoveryAction::Recompute(base))
+        (!must_wait).then_some(ReloadAction::Recompute(base))
     }
 }
 

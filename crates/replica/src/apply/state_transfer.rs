@@ -1,7 +1,7 @@
 //! State transfer: fetching what is missing after this replica has adopted a peer's checkpoint.
 //!
 //! A replica that is empty or far behind does not pull the whole log. It adopts the newest
-//! checkpoint that a peer gossips (`RecoveryActions::for_lag`), moves its head there
+//! checkpoint that a peer gossips (`ReloadActions::for_lag`), moves its head there
 //! (`Log::skip_to_checkpoint`), and records a [`Gap`] in its superblock. This module then fills the
 //! gap: first the checkpoint's tables, so that the state machine can open, and then the history.
 //!
@@ -10,7 +10,7 @@
 
 use mendlog_base::Instant;
 use mendlog_state::Manifest;
-use mendlog_store::{Floor, Table, TableKind};
+use mendlog_store::{PruneFloor, Table, TableKind};
 
 use super::{CheckpointSet, ScanRange, Sweep, Swept, tables_of};
 use crate::budget::RateLimit;
@@ -18,11 +18,11 @@ use crate::config::MAX_STATE_SYNC_JOBS;
 use crate::context::Context;
 use crate::repair::{Repairer, StepId};
 use crate::superblock::Gap;
-use crate::{CatchUp, Event};
+use crate::{Event, StateTransferProgress};
 
 /// The progress of a state transfer.
 #[derive(Default)]
-pub(super) struct StateSync {
+pub(super) struct StateTransfer {
     sweep: Option<Sweep>,
     /// The checkpoint's tables that have yet to be fetched, with the next one last.
     tables: Vec<Table>,
@@ -35,7 +35,7 @@ pub(super) struct StateSync {
     unswept: u64,
 }
 
-impl StateSync {
+impl StateTransfer {
     /// Drops the current sweep, because another checkpoint has been adopted.
     pub fn restart(&mut self, has_gap: bool) {
         if !has_gap {
@@ -53,11 +53,15 @@ impl StateSync {
     }
 
     /// The progress, if a transfer has begun.
-    pub fn status(&self, cx: &Context, checkpoints: &CheckpointSet) -> Option<CatchUp> {
+    pub fn status(
+        &self,
+        cx: &Context,
+        checkpoints: &CheckpointSet,
+    ) -> Option<StateTransferProgress> {
         let done = (self.fetched + self.sweep.as_ref().map_or(0, Sweep::blocks_passed)) as f64;
         let left = self.missing_blocks(checkpoints) as f64;
         let spent = cx.now - self.began?;
-        Some(CatchUp {
+        Some(StateTransferProgress {
             progress: done / (done + left).max(1.0),
             time_left: (done > 0.0).then(|| spent.mul_f64(left / done)),
         })
@@ -121,7 +125,7 @@ impl StateSync {
 
     /// Starts the next sweep. There is one for each large table of the checkpoint, then one for all
     /// its small tables, and then one for all the history.
-    fn plan(&mut self, gap: Gap, manifest: &Manifest, floor: Floor) {
+    fn plan(&mut self, gap: Gap, manifest: &Manifest, floor: PruneFloor) {
         let history = manifest
             .segments
             .iter()
