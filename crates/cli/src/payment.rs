@@ -4,7 +4,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
-    AccountId, Client, Entry, Outcome, Search, Sender, Transfer, TransferKind, Uuid,
+    AccountId, Client, Entry, Outcome, Period, Search, Sender, Transfer, TransferKind, Uuid,
 };
 use serde::Serialize;
 
@@ -43,6 +43,27 @@ pub fn parse_account(text: &str) -> Result<AccountId, &'static str> {
 pub fn parse_id(text: &str) -> Result<Uuid, &'static str> {
     text.parse()
         .map_err(|_| "a transfer's ID is a UUID, such as 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90")
+}
+
+/// The flags that limit a statement or a feed to a range of time.
+#[derive(clap::Args, Clone, Copy)]
+pub struct PeriodFilter {
+    /// Only what was logged from this time on, in UTC
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    since: Option<SystemTime>,
+    /// Only what was logged up to this time, in UTC. A day stands for its start
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    until: Option<SystemTime>,
+}
+
+impl PeriodFilter {
+    /// The range that the flags give.
+    pub fn period(self) -> Period {
+        Period {
+            since: self.since,
+            until: self.until,
+        }
+    }
 }
 
 /// Parses an RFC 3339 time, or a date, which means the start of that day in UTC.

@@ -91,6 +91,17 @@ pub struct Statement {
     pub account: AccountState,
     /// Accepted transfers that name the account, newest first.
     pub entries: Vec<Entry>,
+    /// For each of `entries`, the account's balance just after it.
+    pub balances: Vec<i64>,
+}
+
+/// A range of time by the cluster's clock, with both ends included. The default is all time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Period {
+    /// Its start.
+    pub since: Option<SystemTime>,
+    /// Its end.
+    pub until: Option<SystemTime>,
 }
 
 impl Client {
@@ -362,6 +373,18 @@ impl Client {
         before: Option<u64>,
         limit: u32,
     ) -> Result<Statement> {
+        self.statement_during(account, Period::default(), before, limit)
+            .await
+    }
+
+    /// Like [`statement`](Self::statement), but only the transfers that were logged in a period.
+    pub async fn statement_during(
+        &self,
+        account: AccountId,
+        period: Period,
+        before: Option<u64>,
+        limit: u32,
+    ) -> Result<Statement> {
         self.read(limit as usize, |services| async move {
             let request = api::GetStatementRequest {
                 account: account.0,
@@ -369,6 +392,8 @@ impl Client {
                 // below either.
                 before_position: before.map_or(0, |position| position.max(1)),
                 limit,
+                since: period.since.map(nanos_since_1970),
+                until: period.until.map(nanos_since_1970),
                 ..Default::default()
             };
             let answer = services.ledger.get_statement(request).await?;
@@ -378,6 +403,7 @@ impl Client {
                 position: page.position,
                 account: AccountState::from_wire(&page.account),
                 entries,
+                balances: page.balances.to_vec(),
             })
         })
         .await

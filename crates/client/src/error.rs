@@ -46,7 +46,7 @@ pub enum Error {
     /// The caller may not do this, or one side did not accept the other's certificate. Nothing ran.
     #[error("access denied: {0}")]
     Denied(String),
-    /// A statement was requested for an account that does not exist.
+    /// A read names something that does not exist, such as the account of a statement.
     #[error("{0}")]
     NotFound(String),
     /// The ledger has been restored to a point before a feed's cursor, so some of the entries that

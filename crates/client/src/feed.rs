@@ -15,7 +15,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::link::{Failure, Link};
 use crate::route::{AnswerLatency, Retries, Route};
-use crate::{Entry, Error, Result};
+use crate::transfer::nanos_since_1970;
+use crate::{Entry, Error, Period, Result};
 
 /// How long a feed may be silent before its replica is probed with a read.
 const QUIET: Duration = Duration::from_millis(500);
@@ -32,6 +33,8 @@ pub struct Feed {
     remaining: Option<u64>,
     follow: bool,
     bank: Option<u32>,
+    period: Period,
+    last: Option<u64>,
     interruptions: u64,
     open: Option<(Arc<Link>, Stream)>,
 }
@@ -46,6 +49,8 @@ impl Feed {
             remaining: None,
             follow: false,
             bank: None,
+            period: Period::default(),
+            last: None,
             interruptions: 0,
             open: None,
         }
@@ -64,6 +69,25 @@ impl Feed {
     pub fn limit(self, entries: u64) -> Self {
         Self {
             remaining: Some(entries),
+            open: None,
+            ..self
+        }
+    }
+
+    /// Leaves out the entries that were not logged in a period. A feed that follows cannot have an
+    /// `until`.
+    pub fn during(self, period: Period) -> Self {
+        Self {
+            period,
+            open: None,
+            ..self
+        }
+    }
+
+    /// Makes the feed end at this position, if not before. It cannot also follow.
+    pub fn through(self, position: u64) -> Self {
+        Self {
+            last: Some(position),
             open: None,
             ..self
         }
@@ -130,7 +154,7 @@ impl Feed {
             retries: Retries::default(),
             healthy_at: Instant::now(),
         };
-        while self.remaining != Some(0) {
+        while self.remaining != Some(0) && self.last.is_none_or(|last| self.after < last) {
             let link = self
                 .open
                 .as_ref()
@@ -170,6 +194,9 @@ impl Feed {
                     limit: self.remaining.unwrap_or(0),
                     follow: self.follow,
                     bank: self.bank.unwrap_or(0),
+                    since: self.period.since.map(nanos_since_1970),
+                    until: self.period.until.map(nanos_since_1970),
+                    last_position: self.last.unwrap_or(0),
                     ..Default::default()
                 };
                 closed.insert((

@@ -41,6 +41,7 @@ mod answer_timer;
 mod batcher;
 mod client;
 mod control;
+mod enquiries;
 mod entry;
 mod error;
 mod feed;
@@ -57,8 +58,9 @@ mod transfer;
 mod validation;
 
 pub use account::{Account, AccountId, AccountState};
-pub use client::{Client, Found, Search, Sender, Statement};
+pub use client::{Client, Found, Period, Search, Sender, Statement};
 pub use control::{BankLimits, Control, Limit, LimitValue};
+pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
 pub use feed::Feed;

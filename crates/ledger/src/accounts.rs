@@ -5,6 +5,7 @@ use mendlog_base::Position;
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot};
 use mendlog_base::memory::Burst;
 
+use crate::bank_accounts::BankAccounts;
 use crate::{
     Account, AccountHead, AccountId, AccountState, BankId, Link, PackedLink, Side, StatementLink,
 };
@@ -68,6 +69,7 @@ impl Balances {
             previous,
             ordinal: self.count,
             bank,
+            balance: self.balance,
         }
     }
 }
@@ -75,6 +77,7 @@ impl Balances {
 /// All accounts, with a hash index by ID.
 pub(crate) struct Accounts {
     pub records: Slab<Record>,
+    pub by_bank: BankAccounts,
     index: Index,
     hasher: Hasher<1>,
 }
@@ -84,14 +87,15 @@ impl Accounts {
     pub fn new(seed: u64) -> Self {
         Self {
             records: Slab::new(Pages::Huge),
+            by_bank: BankAccounts::new(seed),
             index: Index::new(Pages::Huge),
             hasher: Hasher::new(seed),
         }
     }
 
-    /// Returns the bytes of memory used by the records and their index.
+    /// Returns the bytes of memory used by the records and their indexes.
     pub fn bytes(&self) -> usize {
-        self.records.bytes() + self.index.bytes()
+        self.records.bytes() + self.index.bytes() + self.by_bank.bytes()
     }
 
     /// Returns the slot of the account with this ID.
@@ -108,6 +112,7 @@ impl Accounts {
         let id = record.account.id;
         let new = self.find(id).is_none();
         if new {
+            self.by_bank.push(record.account.bank);
             self.index
                 .insert(self.hasher.tag([id.0]), self.records.push(record));
         }

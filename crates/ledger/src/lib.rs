@@ -11,6 +11,7 @@
 #![warn(missing_docs)]
 
 mod accounts;
+mod bank_accounts;
 mod chunks;
 mod clients;
 mod codec;
@@ -31,7 +32,7 @@ pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
 pub use control::{Control, Restored};
 pub use ids::{AccountId, BankId, Caller, TransferId};
-pub use ledger::{Ledger, ScanId, SnapshotLoader};
+pub use ledger::{Ledger, PlacedHold, ScanId, SnapshotLoader};
 pub use limits::{Limit, Limits, SetLimit};
 pub use operation::{
     Account, AccountState, Currency, Operation, Outcome, Reference, Transfer, TransferKind,

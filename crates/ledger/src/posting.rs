@@ -71,6 +71,8 @@ pub struct StatementLink {
     pub ordinal: u64,
     /// The bank that owns the account, whose feed gets the transfer.
     pub bank: BankId,
+    /// The account's balance after the transfer.
+    pub balance: i64,
 }
 
 /// The result of applying one entry. An accepted transfer has both statement links, and anything
@@ -83,6 +85,8 @@ pub struct Posting {
     pub debit: Option<StatementLink>,
     /// The transfer's place in the credit account's statement.
     pub credit: Option<StatementLink>,
+    /// The position of the hold that the entry closed.
+    pub closed_hold: Option<Position>,
 }
 
 impl From<Outcome> for Posting {
@@ -91,6 +95,7 @@ impl From<Outcome> for Posting {
             outcome,
             debit: None,
             credit: None,
+            closed_hold: None,
         }
     }
 }

@@ -333,6 +333,14 @@ pub const COALESCE_MIN_CALLS: usize = 25;
 /// one write per page.
 pub const MAX_BANK_SUBSCRIPTIONS: usize = 32;
 
+/// The most items in a page of accounts or open holds. A page is copied under the ledger's lock, so
+/// that it is consistent, and `apply` waits meanwhile. It also limits the holds in one look-up, each
+/// of which takes several reads.
+pub const MAX_LIST_ITEMS: usize = 1000;
+
+/// The size of such a page when the request gives no limit.
+pub const DEFAULT_LIST_ITEMS: usize = 100;
+
 /// How often the replica proves, for its feeds, that it can reach a quorum. An idle feed is sent
 /// its position after every second check, which is sooner than the 500 ms after which clients
 /// suspect a silent replica.

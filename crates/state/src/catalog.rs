@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_base::{Head, Position};
+use mendlog_base::{Head, Position, Timestamp};
 use mendlog_store::{Damage, Geometry, Store, Table};
 
 use crate::client_table::ClientTables;
@@ -105,6 +105,18 @@ impl Catalog {
         let written = self.segments_in(next - 1..next).first();
         let open = self.open_segments.iter().find(|it| it.number == next);
         written.map(|it| it.end).or(open.map(|it| it.start))
+    }
+
+    /// The last start of a segment or of an epoch whose time is at or before `time`, among those
+    /// that the catalog lists. It needs no I/O.
+    pub fn last_boundary_at(&self, time: Timestamp) -> Head {
+        let open = self.open_segments.iter().rfind(|it| it.start.time <= time);
+        let written = &self.segments[..self.segments.partition_point(|it| it.start.time <= time)];
+        let epochs = &self.epochs[..self.epochs.partition_point(|it| it.start.time <= time)];
+        open.map(|it| it.start)
+            .or(written.last().map(|it| it.start))
+            .or(epochs.last().map(|it| it.start))
+            .unwrap_or(Head::GENESIS)
     }
 
     /// The index of some epochs.

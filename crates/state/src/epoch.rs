@@ -102,17 +102,19 @@ impl Epoch {
 pub(crate) struct SegmentRow {
     end: Head,
     table: Table,
+    annotation_leaves: u32,
 }
 
 impl SegmentRow {
     /// A head is three numbers and a hash. A table is a kind, three shorter numbers and a hash.
-    const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE);
+    const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE) + 4;
 
     /// Returns the row for a segment.
     pub fn of(segment: &SegmentIndex) -> Self {
         Self {
             end: segment.end,
             table: segment.table,
+            annotation_leaves: segment.annotation_leaves,
         }
     }
 
@@ -122,10 +124,16 @@ impl SegmentRow {
         if rows.len() != numbers.len() {
             return None;
         }
-        let segment = |(&Self { end, table }, number): (&Self, u32)| {
+        let segment = |(row, number): (&Self, u32)| {
+            let Self { end, table, .. } = *row;
             let start = std::mem::replace(&mut start, end);
             let is_sound = advances(start, end) && table.name == SegmentIndex::table_name(number);
-            is_sound.then_some(SegmentIndex { start, end, table })
+            is_sound.then_some(SegmentIndex {
+                start,
+                end,
+                table,
+                annotation_leaves: row.annotation_leaves,
+            })
         };
         rows.iter().zip(numbers).map(segment).collect()
     }

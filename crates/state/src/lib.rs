@@ -14,6 +14,7 @@
 
 #![warn(missing_docs)]
 
+mod annotations;
 mod archive_marks;
 mod bank_index;
 mod catalog;
@@ -39,7 +40,7 @@ pub use checkpoint::Checkpoint;
 pub use epoch::Epoch;
 pub use manifest::Manifest;
 pub use payload::{MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, seal_prefix, weight};
-pub use query::{Answer, BankLimits, Found, LimitValue, Query};
+pub use query::{Answer, BankLimits, Found, HoldStatus, LimitValue, Query};
 pub use reader::Entry;
 pub use segment_index::SegmentIndex;
 pub use state_machine::{

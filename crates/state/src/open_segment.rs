@@ -8,10 +8,11 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use mendlog_base::{Head, Position};
-use mendlog_ledger::{BankId, Outcome};
+use mendlog_ledger::{BankId, Link, Outcome};
 use mendlog_store::{Batch, BlockRef, Store, TableWriter};
 use parking_lot::RwLock;
 
+use crate::annotations::Annotations;
 use crate::bank_index::{self, BankKey, Recipients};
 use crate::index::{AnyBankKey, Key, Memtable, Run};
 use crate::outcome::OutcomeRecord;
@@ -42,6 +43,7 @@ struct Contents {
     records: Vec<Vec<OutcomeRecord>>,
     /// The recipients of each entry, in chunks of the same size as `records`.
     recipients: Vec<Vec<Recipients>>,
+    annotations: Annotations,
 }
 
 impl OpenSegment {
@@ -52,6 +54,7 @@ impl OpenSegment {
             rows: Vec::new(),
             records: Vec::new(),
             recipients: Vec::new(),
+            annotations: Annotations::default(),
         });
         Self {
             number,
@@ -72,6 +75,30 @@ impl OpenSegment {
         contents.rows.extend(rows);
         append_in_leaves(&mut contents.records, records);
         append_in_leaves(&mut contents.recipients, recipients);
+    }
+
+    /// Appends the annotations of an applied batch.
+    pub fn annotate(&self, annotations: &Annotations) {
+        self.contents.write().annotations.extend(annotations);
+    }
+
+    /// Returns the balance after a transfer, if it is annotated.
+    pub fn balance(&self, link: Link) -> Option<i64> {
+        self.contents.read().annotations.balance(link)
+    }
+
+    /// Returns the position of the entry that closed a hold, if both are in this segment.
+    pub fn closed_by(&self, hold: Position) -> Option<Position> {
+        let contents = self.contents.read();
+        let closings = &contents.annotations.closings;
+        let later = closings.partition_point(|it| it.closed_by < hold)..closings.len();
+        drop(contents);
+        later.clone().step_by(ENTRIES_PER_TURN).find_map(|start| {
+            let closings = &self.contents.read().annotations.closings;
+            let turn = &closings[start..later.end.min(start + ENTRIES_PER_TURN)];
+            let closing = turn.iter().find(|it| it.hold == hold)?;
+            Some(closing.closed_by)
+        })
     }
 
     /// Inserts each key with its position. If a key is already present, `lost` is called with the
@@ -188,14 +215,29 @@ impl OpenSegment {
         let start = self.start;
         let end = self.end();
         let name = SegmentIndex::table_name(self.number);
-        let mut index_leaves = None;
-        let table = work::write_table(store, name, move |writer| {
+        // Encoding takes milliseconds, so it is left to the first step, which runs in a job.
+        let segment = self.clone();
+        let encoding = work::steps(move || {
+            let annotations = segment.contents.read().annotations.encode();
             let positions = start.position + 1..end.position + 1;
-            let index_leaves =
-                index_leaves.get_or_insert_with(|| bank_index::encode(self.bank_keys(positions)));
-            self.contents.read().fill(writer, index_leaves)
+            let bank_index = bank_index::encode(segment.bank_keys(positions));
+            Ok(Some((annotations, bank_index)))
         });
-        work::map(table, move |table| SegmentIndex { start, end, table })
+        let store = store.clone();
+        work::then(encoding, move |(annotations, bank_index)| {
+            let annotation_leaves = annotations.len() as u32;
+            let mut last_leaves = annotations;
+            last_leaves.extend(bank_index);
+            let table = work::write_table(&store, name, move |writer| {
+                self.contents.read().fill(writer, &last_leaves)
+            });
+            work::map(table, move |table| SegmentIndex {
+                start,
+                end,
+                table,
+                annotation_leaves,
+            })
+        })
     }
 
     /// Writes the segment's index run. The segment must be finished.
@@ -231,10 +273,10 @@ impl Contents {
     }
 
     /// Adds the table's next leaves, and says whether they were the last.
-    fn fill(&self, writer: &mut TableWriter, index_leaves: &[Vec<u8>]) -> bool {
+    fn fill(&self, writer: &mut TableWriter, last_leaves: &[Vec<u8>]) -> bool {
         let table_end = self.rows.len().div_ceil(ROWS_PER_LEAF);
         let records_end = table_end + self.records.len();
-        let leaves = records_end + index_leaves.len();
+        let leaves = records_end + last_leaves.len();
         let mut body = Vec::new();
         for leaf in (writer.leaves() as usize..leaves).take(STEP_BLOCKS) {
             body.clear();
@@ -250,7 +292,7 @@ impl Contents {
                     .iter()
                     .for_each(|record| body.extend_from_slice(&record.0));
             } else {
-                body.extend_from_slice(&index_leaves[leaf - records_end]);
+                body.extend_from_slice(&last_leaves[leaf - records_end]);
             }
             writer.push(&body);
         }

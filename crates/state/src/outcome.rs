@@ -62,6 +62,7 @@ mod tests {
                 previous,
                 ordinal: 1,
                 bank: BankId(1),
+                balance: 0,
             })
         };
         for (debit, credit) in [(far, None), (None, far)] {
@@ -69,6 +70,7 @@ mod tests {
                 outcome: Outcome::Accepted,
                 debit: link(debit),
                 credit: link(credit),
+                closed_hold: None,
             };
             let record = OutcomeRecord::of(&posting);
             assert_eq!(record.outcome(), Some(Outcome::Accepted));

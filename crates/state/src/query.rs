@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::Limit;
-use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Horizon, Restores, TransferId};
+use mendlog_ledger::{
+    AccountId, AccountState, BankId, Caller, Horizon, PlacedHold, Restores, TransferId,
+};
 
 use crate::Entry;
 
@@ -39,6 +41,40 @@ pub enum Query {
         /// The most transfers to return.
         limit: usize,
     },
+    /// Like `Statement`, but only the transfers that were logged at these times.
+    StatementDuring {
+        /// The account.
+        account: AccountId,
+        /// Only transfers below this position are returned.
+        before: Option<Position>,
+        /// The most transfers to return.
+        limit: usize,
+        /// By the cluster's clock.
+        times: RangeInclusive<Timestamp>,
+    },
+    /// What has become of the holds that were placed at these positions.
+    Holds(Vec<Position>),
+    /// One page of the open holds that debit a bank's accounts. Another bank gets none.
+    OpenHolds {
+        /// The bank.
+        bank: BankId,
+        /// The page starts above this deadline and position.
+        after: (Timestamp, Position),
+        /// The most holds to return.
+        limit: usize,
+    },
+    /// One page of accounts, in the order of opening.
+    AccountList {
+        /// Whose accounts. With `None` a bank gets its own, and the operator gets all. A bank that
+        /// names another gets none.
+        bank: Option<BankId>,
+        /// The last account of the page before.
+        after: Option<AccountId>,
+        /// The most accounts to return.
+        limit: usize,
+    },
+    /// The last position that was logged at or before a time.
+    PositionAt(Timestamp),
     /// One page of the caller's feed, with at most `limit` entries. It may have fewer, even before
     /// the log's end.
     Log {
@@ -63,7 +99,13 @@ impl Query {
             Self::Transfers(ids)
             | Self::TransfersFrom(_, ids)
             | Self::TransfersDuring { ids, .. } => ids.len(),
-            Self::Statement { limit, .. } | Self::Log { limit, .. } => *limit,
+            Self::Holds(positions) => positions.len(),
+            Self::Statement { limit, .. }
+            | Self::StatementDuring { limit, .. }
+            | Self::OpenHolds { limit, .. }
+            | Self::AccountList { limit, .. }
+            | Self::Log { limit, .. } => *limit,
+            Self::PositionAt(_) => 1,
             Self::Limits(_) | Self::Restores => 1,
         }
     }
@@ -86,10 +128,16 @@ pub enum Found {
     /// With the horizon at the answer's position. Of an ID that a search of the window does not
     /// find, nothing is known before that.
     Transfers(Vec<Entry>, Horizon),
-    /// The account's state, and one page of its transfers.
-    Statement(AccountState, Vec<Entry>),
-    /// For a statement of an account that does not exist, or that the caller may not see.
+    /// The account's state, one page of its transfers, and its balance after each of them.
+    Statement(AccountState, Vec<Entry>, Vec<i64>),
+    /// The query names an account that does not exist, or that the caller may not see.
     NoAccount,
+    /// The requested holds that the caller may see.
+    Holds(Vec<HoldStatus>),
+    /// The answer to [`Query::OpenHolds`].
+    OpenHolds(Vec<PlacedHold>),
+    /// The answer to [`Query::PositionAt`]. It is 0 if nothing had been logged by then.
+    Position(Position),
     /// One page of a feed. A bank sees only entries that name its accounts, so there may be fewer
     /// entries than positions.
     Log {
@@ -102,6 +150,15 @@ pub enum Found {
     Limits(Vec<BankLimits>),
     /// The answer to [`Query::Restores`].
     Restores(Arc<Restores>),
+}
+
+/// A hold, and what has become of it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HoldStatus {
+    /// The hold as it was placed.
+    pub hold: PlacedHold,
+    /// The post, void or expiry that closed it. `None` while it is open.
+    pub closed_by: Option<Entry>,
 }
 
 /// The limits of one bank, or the defaults, at one position.

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{BankId, Caller, ClientId, Operation, Outcome, RequestId};
+use mendlog_ledger::{BankId, Caller, ClientId, Link, Operation, Outcome, RequestId};
 use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
 
 use crate::catalog::Catalog;
@@ -229,6 +229,65 @@ impl<'a> LogReader<'a> {
             Source::Disk(segment) => segment.scan_bank(self.store, bank, stretch, visit),
             Source::Memory(open_segment) => Ok(open_segment.scan_bank(bank, stretch, visit)),
         }
+    }
+
+    /// Returns an account's balance after one of its transfers, if that transfer has a skip key.
+    pub fn balance_after(&self, link: Link) -> Result<Option<i64>, Damage> {
+        match self.source(link.position)? {
+            Source::Disk(segment) => segment.annotations().balance(self.store, link),
+            Source::Memory(open_segment) => Ok(open_segment.balance(link)),
+        }
+    }
+
+    /// Returns the position of the entry that closed a hold, if the two are in one segment.
+    pub fn closed_in_segment(&self, hold: Position) -> Result<Option<Position>, Damage> {
+        match self.source(hold)? {
+            Source::Disk(segment) => segment.annotations().closed_by(self.store, hold),
+            Source::Memory(open_segment) => Ok(open_segment.closed_by(hold)),
+        }
+    }
+
+    /// Returns the last position that was logged at or before `time`, or 0. Times never decrease,
+    /// so this is a binary search: of the epochs, of one epoch's segments, and of one segment's
+    /// blocks.
+    pub fn position_at(&self, time: Timestamp) -> Result<Position, Damage> {
+        let mut start = self.catalog.last_boundary_at(time);
+        if let Some(epoch) = self.pruned_epoch(start.position + 1) {
+            let segments = epoch.segments(self.store)?;
+            let reached = segments.iter().rfind(|it| it.start.time <= time);
+            start = reached.map_or(start, |segment| segment.start);
+        }
+        let source = self.source(start.position + 1)?;
+        let end = match source {
+            Source::Disk(segment) => segment.end,
+            Source::Memory(open_segment) => open_segment.end(),
+        };
+        let mut last = end.position;
+        let mut candidates = start.blocks..end.blocks;
+        while time < end.time && !candidates.is_empty() {
+            let middle = candidates.start.midpoint(candidates.end);
+            let name = match source {
+                Source::Disk(segment) => segment.log_blocks(self.store, middle..middle + 1)?,
+                Source::Memory(open_segment) => open_segment.log_blocks(middle..middle + 1),
+            };
+            let mut first_later = None;
+            self.visit(
+                &name,
+                Caching::PageCache,
+                |_| true,
+                |payload| {
+                    first_later = first_later.or((payload.time > time).then_some(payload.position));
+                },
+            )?;
+            match first_later {
+                Some(position) => {
+                    last = Position(position.0 - 1);
+                    candidates.end = middle;
+                }
+                None => candidates.start = middle + 1,
+            }
+        }
+        Ok(last.min(self.position))
     }
 
     /// The segment that holds a position, if it is still in memory.

@@ -1,9 +1,9 @@
 //! A segment is a range of the log. Its segment index is the table that describes that range.
 //!
-//! The table has three parts. First comes a [`Row`] for each log block, with its hash and its first
+//! The table has these parts. First comes a [`Row`] for each log block, with its hash and its first
 //! position, so that an old block can be found and verified without following the hash chain back
-//! to it. Next comes an [`OutcomeRecord`] for each entry. Last is the [bank
-//! index](crate::bank_index).
+//! to it. Next comes an [`OutcomeRecord`] for each entry, and then the
+//! [annotations](crate::annotations). Last is the [bank index](crate::bank_index).
 
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
@@ -14,6 +14,7 @@ use mendlog_store::{
     Address, BODY_SIZE, Block, BlockRef, Damage, Store, Table, TableKind, TableName,
 };
 
+use crate::annotations::StoredAnnotations;
 use crate::bank_index::{self, BankKey};
 use crate::outcome::OutcomeRecord;
 use crate::work::malformed;
@@ -90,6 +91,8 @@ pub struct SegmentIndex {
     pub end: Head,
     /// The table that describes it.
     pub table: Table,
+    /// How many of the table's leaves hold annotations.
+    pub annotation_leaves: u32,
 }
 
 impl SegmentIndex {
@@ -244,7 +247,7 @@ impl SegmentIndex {
         }
         let first = self.start.position + 1;
         let bound = |position: Position| BankKey::lower_bound(bank, position - first);
-        let first_leaf = self.table_leaves() + entries.div_ceil(RECORDS_PER_LEAF as u64);
+        let first_leaf = self.annotations().leaves.end;
         bank_index::scan(
             store,
             self.table,
@@ -252,6 +255,17 @@ impl SegmentIndex {
             bound(positions.start)..bound(positions.end),
             |key| visit(first + key.offset(), key.is_accepted()),
         )
+    }
+
+    /// The part of the table that holds the annotations.
+    pub(crate) fn annotations(&self) -> StoredAnnotations {
+        let entries = self.end.position - self.start.position;
+        let first_leaf = self.table_leaves() + entries.div_ceil(RECORDS_PER_LEAF as u64);
+        StoredAnnotations {
+            table: self.table,
+            leaves: first_leaf..first_leaf + u64::from(self.annotation_leaves),
+            positions: self.start.position + 1..self.end.position + 1,
+        }
     }
 
     fn table_leaves(&self) -> u64 {

@@ -5,14 +5,17 @@
 //! *skip key*, which the index finds by account and ordinal. Their positions rise with their
 //! ordinals, so they can be searched by bisection.
 //!
+//! A transfer with a skip key is also [annotated](crate::annotations) with the account's balance.
+//! So the running balance of any page follows from fewer than `skip_key_gap` transfers beyond it.
+//!
 //! In the archive each link costs a round trip. There the walk starts from all of a page's skip
 //! keys at once.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
-use mendlog_base::Position;
-use mendlog_ledger::{AccountHead, AccountId, Link, Operation, Outcome, Side};
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{AccountHead, AccountId, Link, Operation, Outcome, Side, TransferKind};
 use mendlog_store::Damage;
 
 use crate::Entry;
@@ -27,16 +30,33 @@ struct Line {
     ordinal: u64,
 }
 
-/// The account's newest `limit` transfers below `before`, newest first.
+/// Which of an account's transfers are wanted.
+pub(crate) struct Bounds {
+    /// Only those below this position.
+    pub before: Option<Position>,
+    /// Only those that were logged at these times.
+    pub times: RangeInclusive<Timestamp>,
+    /// The most to return.
+    pub limit: usize,
+}
+
+/// One page of a statement.
+#[derive(Default)]
+pub(crate) struct Page {
+    /// Newest first.
+    pub entries: Vec<Entry>,
+    /// The account's balance after each of them.
+    pub balances: Vec<i64>,
+}
+
+/// Reads the newest of the account's transfers that are within the bounds.
 pub(crate) fn page(
     reader: &LogReader,
     account_head: AccountHead,
-    before: Option<Position>,
-    limit: usize,
-) -> Result<Vec<Entry>, Damage> {
-    let before = before.unwrap_or(Position(u64::MAX));
+    bounds: &Bounds,
+) -> Result<Page, Damage> {
     let Some(link) = account_head.newest else {
-        return Ok(Vec::new());
+        return Ok(Page::default());
     };
     let walk = Walk {
         reader,
@@ -47,16 +67,18 @@ pub(crate) fn page(
         link,
         ordinal: account_head.count,
     };
+    let positions = positions_within(reader, bounds)?;
+    let before = positions.end;
+    let limit = bounds.limit;
+
     let mut known = BTreeMap::new();
     let resumed = if link.position >= before {
         walk.forgotten_line_at(before)?
     } else {
         None
     };
-    let first = if let Some(link) = resumed {
-        link
-    } else {
-        let mut start = newest;
+    let mut start = newest;
+    if resumed.is_none() {
         let mut most_links = limit as u64;
         if link.position >= before {
             start = walk.first_skip_key_from(newest, before)?.unwrap_or(newest);
@@ -65,16 +87,16 @@ pub(crate) fn page(
         if reader.store.is_read_through() {
             known = walk.links_in_parallel(start, most_links)?;
         }
-        start.link
-    };
+    }
 
-    let mut lines = Vec::new();
-    let mut next = Some(first);
-    while let Some(link) = next {
-        if link.position < before && lines.len() < limit {
-            lines.push((link.position, Some(Outcome::Accepted)));
-        }
-        if lines.len() == limit {
+    // The walk passes some `skipped` transfers on its way to the page.
+    let mut links = Vec::new();
+    let mut skipped = 0;
+    let mut next = Some(resumed.unwrap_or(start.link));
+    while let Some(link) = next.filter(|link| link.position >= positions.start) {
+        links.push(link);
+        skipped += usize::from(link.position >= before);
+        if links.len() - skipped >= limit {
             break;
         }
         next = match known.get(&link.position) {
@@ -82,10 +104,85 @@ pub(crate) fn page(
             None => previous_of(link, reader.record(link.position)?),
         };
     }
-    lines.reverse();
-    let mut entries = reader.entries(&lines)?;
-    entries.reverse();
-    Ok(entries)
+    if links.len() == skipped {
+        return Ok(Page::default());
+    }
+
+    let anchor = if resumed.is_some() {
+        walk.anchor_from(skipped, &mut links)?
+    } else if start.link == newest.link && skipped == 0 {
+        Anchor::at(0, account_head.state.balance)
+    } else {
+        // Prefer a skip key on the page itself, which saves reading the skipped transfers.
+        let has_skip_key = |&nth: &usize| {
+            start
+                .ordinal
+                .saturating_sub(nth as u64)
+                .is_multiple_of(walk.gap)
+        };
+        match (skipped..links.len()).find(has_skip_key) {
+            None if start.link == newest.link => Anchor::at(0, account_head.state.balance),
+            nth => walk.anchor_from(nth.unwrap_or(0), &mut links)?,
+        }
+    };
+    let unread = skipped.min(anchor.nth);
+    let page = walk.read(
+        &links[unread..],
+        Anchor::at(anchor.nth - unread, anchor.balance),
+    )?;
+    let is_wanted = |entry: &Entry| entry.position < before && bounds.times.contains(&entry.time);
+    let lines = page.entries.into_iter().zip(page.balances);
+    let (entries, balances) = lines
+        .filter(|(entry, _)| is_wanted(entry))
+        .take(limit)
+        .unzip();
+    Ok(Page { entries, balances })
+}
+
+/// A range of positions that holds every entry within the bounds. Its end is exact. Its start is
+/// only the start of a segment or an epoch, since finding the exact one could need the archive when
+/// no line of the page does.
+fn positions_within(reader: &LogReader, bounds: &Bounds) -> Result<Range<Position>, Damage> {
+    let until = *bounds.times.end();
+    let mut end = bounds.before.unwrap_or(Position(u64::MAX));
+    if until < Timestamp(u64::MAX) && reader.catalog.last_boundary_at(until).position + 1 < end {
+        end = end.min(reader.position_at(until)? + 1);
+    }
+    let start = match bounds.times.start().0.checked_sub(1) {
+        Some(earlier) => reader.catalog.last_boundary_at(Timestamp(earlier)).position,
+        None => Position(0),
+    };
+    Ok(start + 1..end)
+}
+
+/// A point in a walk at which the balance is known.
+#[derive(Clone, Copy)]
+struct Anchor {
+    /// The index of a transfer in the walk. It is one past the last for the account's opening.
+    nth: usize,
+    /// The balance after that transfer.
+    balance: i64,
+}
+
+impl Anchor {
+    fn at(nth: usize, balance: i64) -> Self {
+        Self { nth, balance }
+    }
+}
+
+/// How much an accepted transfer changed the balance of the account on one side.
+fn change_in_balance(entry: &Entry, side: Side) -> i64 {
+    let Some((Operation::Transfer(transfer), _)) = &entry.result else {
+        return 0;
+    };
+    let moved = match transfer.kind {
+        TransferKind::Hold { .. } | TransferKind::Void { .. } | TransferKind::Expire { .. } => 0,
+        _ => transfer.amount.cast_signed(),
+    };
+    match side {
+        Side::Debit => -moved,
+        Side::Credit => moved,
+    }
 }
 
 /// The transfer before this one on the same account. Only a link that leads back is followed, so
@@ -105,6 +202,46 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
+    /// Finds the first of `links`, from the `nth` on, whose balance is annotated. If none is, it
+    /// extends them to the next skip key, or to the account's first transfer.
+    fn anchor_from(&self, mut nth: usize, links: &mut Vec<Link>) -> Result<Anchor, Damage> {
+        while let Some(&link) = links.get(nth) {
+            if let Some(balance) = self.reader.balance_after(link)? {
+                return Ok(Anchor::at(nth, balance));
+            }
+            nth += 1;
+            if nth == links.len() {
+                links.extend(previous_of(link, self.reader.record(link.position)?));
+            }
+        }
+        Ok(Anchor::at(nth, 0))
+    }
+
+    /// Reads consecutive transfers of the account, newest first, and works out their balances from
+    /// the anchor's.
+    fn read(&self, links: &[Link], anchor: Anchor) -> Result<Page, Damage> {
+        let oldest_first = links.iter().rev();
+        let wanted = oldest_first.map(|link| (link.position, Some(Outcome::Accepted)));
+        let mut entries = self.reader.entries(&wanted.collect::<Vec<_>>())?;
+        entries.reverse();
+
+        // A sum of changes may overflow, but each balance fits, so wrapping gives the right one.
+        let changes = entries
+            .iter()
+            .zip(links)
+            .map(|(entry, link)| change_in_balance(entry, link.side));
+        let mut balance = changes
+            .clone()
+            .take(anchor.nth)
+            .fold(anchor.balance, i64::wrapping_add);
+        let mut balances = Vec::with_capacity(entries.len());
+        for change in changes {
+            balances.push(balance);
+            balance = balance.wrapping_sub(change);
+        }
+        Ok(Page { entries, balances })
+    }
+
     /// The account's transfer at a position before the ID window, if it has one there. The next
     /// page of a statement begins at the last line of the one before, so this usually saves a
     /// search of the archived index.

@@ -1,6 +1,6 @@
 //! `mendlog account`: opens accounts, and shows their balances.
 
-use mendlog_client::{Account, AccountId, Outcome};
+use mendlog_client::{Account, AccountId, MAX_LIST_ITEMS, Outcome};
 use serde::Serialize;
 
 use crate::connect::Cluster;
@@ -20,6 +20,7 @@ pub struct Args {
 enum Action {
     Create(Create),
     Show(Show),
+    List(List),
 }
 
 /// Open accounts; only the operator may
@@ -67,6 +68,30 @@ struct Show {
     cluster: Cluster,
 }
 
+/// List a bank's accounts, in the order in which they were opened
+#[derive(clap::Args)]
+#[command(after_help = "\
+Accounts are read a thousand at a time, and each thousand is shown as it stood at one moment.
+
+Examples:
+  mendlog account list --bank 7
+  mendlog account list --after 4711 --limit 100 --json")]
+struct List {
+    /// The bank. A bank gets its own anyway, and without this the operator gets every account
+    #[arg(long, value_parser = parse_bank)]
+    bank: Option<u32>,
+    /// Start with the account that was opened after this one
+    #[arg(long, value_name = "ACCOUNT", value_parser = parse_account)]
+    after: Option<AccountId>,
+    /// Stop after this many accounts
+    #[arg(long)]
+    limit: Option<u32>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
 #[derive(Serialize)]
 struct Opened {
     #[serde(flatten)]
@@ -86,6 +111,7 @@ pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Create(args) => create(args).await,
         Action::Show(args) => show(args).await,
+        Action::List(args) => list(args).await,
     }
 }
 
@@ -143,4 +169,21 @@ async fn show(args: Show) -> Result {
         .iter()
         .filter(|&&id| states.iter().all(|state| state.account.id != id));
     Error::if_any_missing("account", missing)
+}
+
+async fn list(args: List) -> Result {
+    let client = args.cluster.client()?;
+    let mut remaining = args.limit.unwrap_or(u32::MAX);
+    let mut after = args.after;
+    while remaining > 0 {
+        let limit = remaining.min(MAX_LIST_ITEMS);
+        let page = client.list_accounts(args.bank, after, limit).await?;
+        args.format.print(&page, output::accounts)?;
+        if page.len() < limit as usize {
+            break;
+        }
+        remaining -= limit;
+        after = page.last().map(|state| state.account.id);
+    }
+    Ok(())
 }

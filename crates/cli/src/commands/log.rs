@@ -5,6 +5,7 @@ use mendlog_client::{Account, Entry, Feed, Operation, Outcome, Transfer};
 use crate::connect::Cluster;
 use crate::error::{Error, Result};
 use crate::output::{self, Format};
+use crate::payment::PeriodFilter;
 
 /// Print the log, or follow it as it grows
 #[derive(clap::Args)]
@@ -13,6 +14,7 @@ Each entry is printed once and in order, even if replicas fail meanwhile.
 
 Examples:
   mendlog log --limit 20
+  mendlog log --since 2027-01-30T09:00:00Z --until 2027-01-30T10:00:00Z
   mendlog log --after 48211 --follow --json
   mendlog log --bank 7 --follow --progress")]
 pub struct Args {
@@ -27,7 +29,7 @@ pub struct Args {
     #[arg(long)]
     limit: Option<u64>,
     /// Wait for new entries at the end, and for the cluster if it is down
-    #[arg(long, short)]
+    #[arg(long, short, conflicts_with = "until")]
     follow: bool,
     /// Print only this bank's feed, as the bank sees it. A bank's own certificate gives that anyway
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
@@ -36,6 +38,8 @@ pub struct Args {
     /// with --after
     #[arg(long)]
     progress: bool,
+    #[command(flatten)]
+    period: PeriodFilter,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -68,6 +72,7 @@ pub async fn run(args: Args) -> Result {
         .cluster
         .client()?
         .read_log(args.after)
+        .during(args.period.period())
         .in_incarnation(args.incarnation);
     if args.follow {
         feed = feed.follow();

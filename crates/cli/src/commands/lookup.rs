@@ -1,8 +1,11 @@
 //! `mendlog lookup`: shows transfers and their outcomes, by ID.
 
+use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use mendlog_client::{Entry, Found, Outcome, Search, TransferKind, Uuid};
+use mendlog_client::{
+    Client, Entry, Found, Hold, HoldState, MAX_LIST_ITEMS, Outcome, Search, TransferKind, Uuid,
+};
 
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
@@ -14,6 +17,7 @@ use crate::payment::{SenderFilter, parse_id, parse_time};
 #[command(after_help = "\
 Each bank has its own IDs. This shows your own transfer if you have one, and otherwise every other sender's
 that you may see. If the ledger has an archive, this searches only the ID window, unless you give a time.
+For a hold, it also shows whether that is open, posted, voided or expired, and by which entry.
 
 Examples:
   mendlog lookup 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --since 2027-01-30 --until 2027-01-31
@@ -45,18 +49,16 @@ pub async fn run(args: Args) -> Result {
         until: args.until,
         ..args.sender.search()
     };
+    let client = args.cluster.client()?;
     let Found {
         entries,
         not_in_window,
         window_start,
-    } = args
-        .cluster
-        .client()?
-        .search_transfers(search, &args.ids)
-        .await?;
-    args.format.print(&entries, |all| {
-        all.iter().filter_map(card).collect::<Vec<_>>().join("\n\n")
-    })?;
+    } = client.search_transfers(search, &args.ids).await?;
+    args.format
+        .print(&with_holds(&client, &entries).await?, |all| {
+            all.iter().filter_map(card).collect::<Vec<_>>().join("\n\n")
+        })?;
     if !not_in_window.is_empty() {
         let ids: Vec<String> = not_in_window.iter().map(Uuid::to_string).collect();
         return Err(
@@ -77,7 +79,58 @@ pub async fn run(args: Args) -> Result {
     Error::if_any_missing("transfer", args.ids.iter().filter(|&&id| !found(id)))
 }
 
-fn card(entry: &Entry) -> Option<String> {
+/// An entry that was found and, if it is an accepted hold, what has become of that.
+#[derive(serde::Serialize)]
+struct Shown<'a> {
+    #[serde(flatten)]
+    entry: &'a Entry,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<Hold>,
+}
+
+async fn with_holds<'a>(client: &Client, entries: &'a [Entry]) -> Result<Vec<Shown<'a>>> {
+    let is_accepted_hold = |entry: &&Entry| {
+        let kind = entry.transfer().map(|transfer| transfer.kind);
+        entry.outcome == Some(Outcome::Accepted) && matches!(kind, Some(TransferKind::Hold { .. }))
+    };
+    let positions: Vec<u64> = entries
+        .iter()
+        .filter(is_accepted_hold)
+        .map(|it| it.position)
+        .collect();
+    let mut holds = BTreeMap::new();
+    for positions in positions.chunks(MAX_LIST_ITEMS as usize) {
+        let found = client.holds(positions).await?;
+        holds.extend(found.into_iter().map(|hold| (hold.position, hold)));
+    }
+    let shown = entries.iter().map(|entry| Shown {
+        entry,
+        hold: holds.get(&entry.position).cloned(),
+    });
+    Ok(shown.collect())
+}
+
+fn describe_state(hold: &Hold) -> String {
+    let Some((entry, closing)) = hold
+        .closed_by
+        .as_ref()
+        .and_then(|it| Some((it, it.transfer()?)))
+    else {
+        return format!("open until {}", output::time(hold.deadline));
+    };
+    let how = match hold.state {
+        HoldState::Posted => format!("posted for {} by {}", closing.amount, closing.id),
+        HoldState::Voided => format!("voided by {}", closing.id),
+        HoldState::Expired | HoldState::Open => "expired".to_owned(),
+    };
+    format!(
+        "{how} at position {}, {}",
+        entry.position,
+        output::time(entry.time)
+    )
+}
+
+fn card(Shown { entry, hold }: &Shown) -> Option<String> {
     let transfer = entry.transfer()?;
     let name = output::kind(transfer.kind);
     let kind = match transfer.kind {
@@ -116,6 +169,10 @@ fn card(entry: &Entry) -> Option<String> {
                 .unwrap_or_default(),
         ),
         ("outcome", outcome),
+        (
+            "state",
+            hold.as_ref().map(describe_state).unwrap_or_default(),
+        ),
         ("position", entry.position.to_string()),
         ("time", output::time(entry.time)),
     ];

@@ -9,6 +9,7 @@ mod demo;
 mod dev;
 mod format;
 mod hold;
+mod holds;
 mod import;
 mod inspect;
 mod limits;
@@ -16,6 +17,7 @@ mod log;
 mod lookup;
 mod open;
 mod pay;
+mod position_at;
 mod post;
 mod recover;
 mod restore;
@@ -39,8 +41,10 @@ pub enum Command {
     Post(post::Args),
     Void(void::Args),
     Lookup(lookup::Args),
+    Holds(holds::Args),
     Statement(statement::Args),
     Log(log::Args),
+    PositionAt(position_at::Args),
     Import(import::Args),
     Limits(limits::Args),
     Certs(certs::Args),
@@ -71,8 +75,10 @@ impl Command {
             Self::Post(args) => block_on(post::run(args)),
             Self::Void(args) => block_on(void::run(args)),
             Self::Lookup(args) => block_on(lookup::run(args)),
+            Self::Holds(args) => block_on(holds::run(args)),
             Self::Statement(args) => block_on(statement::run(args)),
             Self::Log(args) => block_on(log::run(args)),
+            Self::PositionAt(args) => block_on(position_at::run(args)),
             Self::Import(args) => block_on(import::run(args)),
             Self::Limits(args) => block_on(limits::run(args)),
             Self::Certs(args) => certs::run(args),

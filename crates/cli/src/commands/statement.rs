@@ -5,7 +5,7 @@ use mendlog_client::{AccountId, Entry, Statement, TransferKind};
 use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::{self, Format};
-use crate::payment::parse_account;
+use crate::payment::{PeriodFilter, parse_account};
 
 /// Show an account and its accepted transfers, newest first
 #[derive(clap::Args)]
@@ -14,6 +14,7 @@ Amounts in brackets were held or released, and did not change the balance.
 
 Examples:
   mendlog statement 2
+  mendlog statement 2 --since 2027-01-30 --until 2027-01-31
   mendlog statement 2 --limit 100 --before 48211")]
 pub struct Args {
     #[arg(value_parser = parse_account)]
@@ -25,6 +26,8 @@ pub struct Args {
     #[arg(long, value_name = "POSITION")]
     before: Option<u64>,
     #[command(flatten)]
+    period: PeriodFilter,
+    #[command(flatten)]
     format: Format,
     #[command(flatten)]
     cluster: Cluster,
@@ -35,7 +38,7 @@ pub async fn run(args: Args) -> Result {
     let page = args
         .cluster
         .client()?
-        .statement(args.account, args.before, args.limit)
+        .statement_during(args.account, args.period.period(), args.before, args.limit)
         .await?;
     args.format.print_one(&page, || text(&page))?;
     if let Some(oldest) = page
@@ -52,7 +55,8 @@ fn text(page: &Statement) -> String {
     let rows = page
         .entries
         .iter()
-        .filter_map(|entry| row(page.account.account.id, entry));
+        .zip(&page.balances)
+        .filter_map(|(entry, &balance)| row(page.account.account.id, entry, balance));
     let transfers = match page.entries.is_empty() {
         true => "no transfers".to_owned(),
         false => output::table(
@@ -62,6 +66,7 @@ fn text(page: &Statement) -> String {
                 "KIND",
                 ">WITH",
                 ">AMOUNT",
+                ">BALANCE",
                 "ID",
                 "REFERENCE",
             ],
@@ -74,7 +79,7 @@ fn text(page: &Statement) -> String {
     )
 }
 
-fn row(account: AccountId, entry: &Entry) -> Option<[String; 7]> {
+fn row(account: AccountId, entry: &Entry, balance: i64) -> Option<[String; 8]> {
     let transfer = entry.transfer()?;
     let (sign, other) = if transfer.debit == account {
         ('-', transfer.credit)
@@ -91,6 +96,7 @@ fn row(account: AccountId, entry: &Entry) -> Option<[String; 7]> {
         output::kind(transfer.kind).to_owned(),
         other.to_string(),
         amount,
+        balance.to_string(),
         if transfer.id.is_nil() {
             String::new()
         } else {

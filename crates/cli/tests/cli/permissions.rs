@@ -48,7 +48,9 @@ fn request(call: &str) -> Value {
             let control = json!({"setLimit": {"bank": 1, "limit": "LIMIT_OPEN_HOLDS", "value": 9}});
             json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "controls": [control]})
         }
-        "GetLimits" => json!({"bank": 1}),
+        "GetHolds" => json!({"positions": [1]}),
+        "GetLogPosition" => json!({"time": 1}),
+        "ListAccounts" | "ListOpenHolds" | "GetLimits" => json!({"bank": 1}),
         "GetAccounts" => json!({"ids": [1]}),
         "GetTransfers" => json!({"ids": [Uuid::new_v4()]}),
         "GetStatement" => json!({"account": 1}),
@@ -60,7 +62,7 @@ fn request(call: &str) -> Value {
 #[tokio::test]
 async fn each_identity_may_make_its_own_calls_and_no_others() {
     let cluster = Cluster::secure(1).await;
-    assert_eq!(every_call().len(), 12);
+    assert_eq!(every_call().len(), 16);
     for call in every_call() {
         let [operator, owner, other] = ["operator", "bank-1", "bank-3"]
             .map(|who| cluster.curl(&format!("certs/{who}"), &call, &request(&call)));
@@ -92,6 +94,7 @@ async fn each_identity_may_make_its_own_calls_and_no_others() {
                 owner["entries"][0].is_object() && other == "not_found",
                 "{other}"
             ),
+            "ListAccounts" | "ListOpenHolds" => assert_eq!(other, "permission_denied"),
             "GetLimits" => assert!(
                 owner["banks"][0]["bank"] == 1 && other == "permission_denied",
                 "{other}"

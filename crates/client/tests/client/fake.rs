@@ -297,6 +297,10 @@ impl LedgerService for Replica {
         get_positions(GetPositionsRequest) -> GetPositionsResponse;
         get_cycle(GetCycleRequest) -> GetCycleResponse;
         get_returnable(GetReturnableRequest) -> GetReturnableResponse;
+        get_holds(GetHoldsRequest) -> GetHoldsResponse;
+        list_open_holds(ListOpenHoldsRequest) -> ListOpenHoldsResponse;
+        list_accounts(ListAccountsRequest) -> ListAccountsResponse;
+        get_log_position(GetLogPositionRequest) -> GetLogPositionResponse;
     }
 
     async fn get_transfers(

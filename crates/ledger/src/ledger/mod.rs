@@ -1,5 +1,6 @@
 //! The [`Ledger`]: applies committed operations in log order, and returns a [`Posting`] for each.
 
+mod lists;
 mod rules;
 mod snapshot;
 
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use mendlog_base::memory::Burst;
 use mendlog_base::{Position, Timestamp};
 
+pub use self::lists::PlacedHold;
 use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader};

@@ -343,6 +343,7 @@ impl Ledger {
             outcome: Outcome::Accepted,
             debit,
             credit,
+            closed_hold: change.closed.map(|hold| hold.expiry_key.position),
         }
     }
 

@@ -124,18 +124,31 @@ impl Model {
                     (_, true) => ChainFailed,
                     _ => self.check_transfer(caller, transfer, &self.history[before.len()..]),
                 };
-                let link = |id| {
+                let moved = match transfer.kind {
+                    TransferKind::Hold { .. }
+                    | TransferKind::Void { .. }
+                    | TransferKind::Expire { .. } => 0,
+                    _ => transfer.amount.cast_signed(),
+                };
+                let closed_hold = self.history.iter().rfind(|(.., hold)| {
+                    matches!(hold.kind, TransferKind::Hold { .. })
+                        && (Some(hold.id), hold.debit, hold.credit)
+                            == (transfer.kind.closes(), transfer.debit, transfer.credit)
+                });
+                let link = |id, change: i64| {
                     let account_head = self.account_head(id).filter(|_| outcome == Accepted)?;
                     Some(StatementLink {
                         previous: account_head.newest,
                         ordinal: account_head.count + 1,
                         bank: account_head.state.account.bank,
+                        balance: account_head.state.balance + change,
                     })
                 };
                 let posting = Posting {
                     outcome,
-                    debit: link(transfer.debit),
-                    credit: link(transfer.credit),
+                    debit: link(transfer.debit, -moved),
+                    credit: link(transfer.credit, moved),
+                    closed_hold: closed_hold.map(|it| it.0).filter(|_| outcome == Accepted),
                 };
                 if outcome == Accepted {
                     self.history

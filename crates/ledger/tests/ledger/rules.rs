@@ -235,14 +235,15 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
     let postings =
         world.apply(&[pay(1, 2, 10), pay(2, 3, 99), hold(2, 1, 5, 60)].map(Operation::Transfer));
 
-    let first = |bank| {
+    let first = |bank, balance| {
         Some(StatementLink {
             previous: None,
             ordinal: 1,
             bank: BankId(bank),
+            balance,
         })
     };
-    let second = |side, bank| {
+    let second = |side, bank, balance| {
         Some(StatementLink {
             previous: Some(Link {
                 position: Position(4),
@@ -250,14 +251,16 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
             }),
             ordinal: 2,
             bank: BankId(bank),
+            balance,
         })
     };
     assert_eq!(
         postings[0],
         Posting {
             outcome: Accepted,
-            debit: first(1),
-            credit: first(2)
+            debit: first(1, -10),
+            credit: first(2, 10),
+            closed_hold: None
         }
     );
     assert_eq!(
@@ -265,15 +268,17 @@ fn each_accepted_transfer_points_back_along_both_of_its_accounts() {
         Posting {
             outcome: InsufficientFunds,
             debit: None,
-            credit: None
+            credit: None,
+            closed_hold: None
         }
     );
     assert_eq!(
         postings[2],
         Posting {
             outcome: Accepted,
-            debit: second(Side::Credit, 2),
-            credit: second(Side::Debit, 1)
+            debit: second(Side::Credit, 2, 10),
+            credit: second(Side::Debit, 1, -10),
+            closed_hold: None
         }
     );
 

@@ -98,10 +98,17 @@ impl Lookup {
     }
 
     /// Even a short statement counts as a scan, since each of its lines may take a disk read that
-    /// depends on the one before.
+    /// depends on the one before. So does each step of a search by time.
     fn kind(&self) -> Kind {
-        let is_statement = matches!(self, Self::Query(_, _, Query::Statement { .. }));
-        if is_statement || self.items() > MAX_POINT_READ_ITEMS {
+        let is_serial = matches!(
+            self,
+            Self::Query(
+                _,
+                _,
+                Query::Statement { .. } | Query::StatementDuring { .. } | Query::PositionAt(_)
+            )
+        );
+        if is_serial || self.items() > MAX_POINT_READ_ITEMS {
             Kind::Scan
         } else {
             Kind::Point

@@ -4,6 +4,8 @@
 //! timeout on a transfer that is not a hold. [`Request::new`] does the rest of the validation.
 //! Every error message starts with the name of the offending field.
 
+use std::ops::RangeInclusive;
+
 use connectrpc::ConnectError;
 use mendlog_api as api;
 use mendlog_base::{Position, Timestamp};
@@ -78,14 +80,7 @@ pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> R
             ));
         }
     };
-    if request.since.is_some() || request.until.is_some() {
-        let times =
-            Timestamp(request.since.unwrap_or(0))..=Timestamp(request.until.unwrap_or(u64::MAX));
-        if times.is_empty() {
-            return Err(ConnectError::invalid_argument(
-                "since must not be later than until",
-            ));
-        }
+    if let Some(times) = times(request.since, request.until)? {
         return Ok(Query::TransfersDuring { sender, ids, times });
     }
     Ok(match sender {
@@ -106,11 +101,31 @@ pub fn statement(request: &api::GetStatementRequestView) -> Result<Query> {
         }
     };
     let before = (request.before_position != 0).then_some(Position(request.before_position));
-    Ok(Query::Statement {
-        account: AccountId(request.account),
-        before,
-        limit,
+    let account = AccountId(request.account);
+    Ok(match times(request.since, request.until)? {
+        None => Query::Statement {
+            account,
+            before,
+            limit,
+        },
+        Some(times) => Query::StatementDuring {
+            account,
+            before,
+            limit,
+            times,
+        },
     })
+}
+
+/// Decodes a request's `since` and `until`. The result is `None` if neither is set.
+pub fn times(since: Option<u64>, until: Option<u64>) -> Result<Option<RangeInclusive<Timestamp>>> {
+    let times = Timestamp(since.unwrap_or(0))..=Timestamp(until.unwrap_or(u64::MAX));
+    if times.is_empty() {
+        return Err(ConnectError::invalid_argument(
+            "since must not be later than until",
+        ));
+    }
+    Ok((since.is_some() || until.is_some()).then_some(times))
 }
 
 fn write(id: RequestId, operations: &[Operation]) -> Result<Request> {

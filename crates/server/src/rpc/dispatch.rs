@@ -9,9 +9,9 @@ use std::mem::swap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use mendlog_ledger::AccountState;
+use mendlog_ledger::{AccountState, PlacedHold};
 use mendlog_replica::{Call, Overload, Rejection, Reply, Unavailability};
-use mendlog_state::{BankLimits, Entry, Query};
+use mendlog_state::{Answer, BankLimits, Entry, HoldStatus, Query};
 
 use parking_lot::Mutex;
 use tokio::runtime;
@@ -237,7 +237,19 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
             | Query::TransfersFrom(_, ids)
             | Query::TransfersDuring { ids, .. },
         ) => (CallKind::Read, entries(ids.len())),
-        Call::Read(_, Query::Statement { limit, .. }) => (CallKind::Read, entries(*limit)),
+        Call::Read(_, Query::Statement { limit, .. } | Query::StatementDuring { limit, .. }) => {
+            (CallKind::Read, entries(*limit) + limit * size_of::<i64>())
+        }
+        Call::Read(_, Query::Holds(positions)) => {
+            (CallKind::Read, positions.len() * size_of::<HoldStatus>())
+        }
+        Call::Read(_, Query::OpenHolds { limit, .. }) => {
+            (CallKind::Read, limit * size_of::<PlacedHold>())
+        }
+        Call::Read(_, Query::AccountList { limit, .. }) => {
+            (CallKind::Read, limit * size_of::<AccountState>())
+        }
+        Call::Read(_, Query::PositionAt(_)) => (CallKind::Read, size_of::<Answer>()),
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
         Call::Tail(_) | Call::Read(_, Query::Restores) => (CallKind::Feed, 0),

@@ -95,7 +95,8 @@ pub fn entries(entries: Vec<Entry>) -> Vec<api::Entry> {
     entries.into_iter().map(entry).collect()
 }
 
-fn entry(entry: Entry) -> api::Entry {
+/// Encodes one log entry.
+pub fn entry(entry: Entry) -> api::Entry {
     let mut message = api::Entry {
         position: entry.position.0,
         time: entry.time.0,

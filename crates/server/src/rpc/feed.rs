@@ -5,12 +5,13 @@
 //! is fetched only when HTTP/2 can send it, and only a position is kept between pages. So a stalled
 //! consumer holds one page, which is charged to its quota, and delays nobody.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use connectrpc::ConnectError;
 use futures::{Stream, stream};
 use mendlog_api as api;
-use mendlog_base::Position;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{BankId, Caller, StaleCursor};
 use mendlog_replica::{Call, Overload, Rejection, Reply};
 use mendlog_state::feed::{Cursor, Page};
@@ -19,7 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::dispatch::Dispatcher;
 use super::subscribers::{Subscribers, Subscription};
-use super::{CallerContext, encode};
+use super::{CallerContext, decode, encode};
 use crate::config::{FEED_OVERLOAD_PAUSE, FEED_OVERLOAD_TIMEOUT, MAX_BANK_SUBSCRIPTIONS};
 use crate::metrics::PageSource;
 use crate::quota::Reservation;
@@ -30,6 +31,8 @@ pub struct Feed {
     subscribers: Arc<Subscribers>,
     caller_context: CallerContext,
     cursor: Cursor,
+    /// The range of time that was asked for, until it has been given to the cursor.
+    times: Option<RangeInclusive<Timestamp>>,
     /// The incarnation of the log that the consumer has read up to the cursor.
     incarnation: u64,
     /// The feed's subscription to new entries. `None` unless the call set `follow`.
@@ -56,6 +59,12 @@ impl Feed {
                 "only the operator may read another bank's feed",
             ));
         }
+        let times = decode::times(request.since, request.until)?;
+        if request.follow && (request.until.is_some() || request.last_position != 0) {
+            return Err(ConnectError::invalid_argument(
+                "follow must not be set with until or last_position",
+            ));
+        }
         let too_many = || {
             caller_context.quota.metrics().refused("open_feeds");
             ConnectError::resource_exhausted(format!(
@@ -73,18 +82,22 @@ impl Feed {
         let limit = usize::try_from(request.limit)
             .ok()
             .filter(|&limit| limit > 0);
-        let cursor = Cursor::new(
+        let mut cursor = Cursor::new(
             feed,
             Position(request.after_position),
             limit,
             request.follow,
         );
+        if request.last_position != 0 {
+            cursor.stop_at(Position(request.last_position));
+        }
         let last_source = PageSource::History;
         Ok(Self {
             dispatcher,
             subscribers: subscribers.clone(),
             caller_context,
             cursor,
+            times,
             incarnation: request.incarnation,
             subscription,
             last_source,
@@ -96,6 +109,7 @@ impl Feed {
     pub fn into_stream(self) -> impl Stream<Item = Result<api::ReadLogResponse, ConnectError>> {
         stream::try_unfold(self, |mut feed| async {
             feed.check_cursor().await?;
+            feed.resolve_times().await?;
             while !feed.cursor.is_finished() {
                 let page = feed.next_page().await.map_err(|refusal| {
                     feed.subscribers
@@ -160,6 +174,34 @@ impl Feed {
         }
         self.incarnation = restores.incarnation();
         Ok(())
+    }
+
+    /// Turns the range of time into bounds on the cursor. It does nothing after the first page.
+    async fn resolve_times(&mut self) -> Result<(), ConnectError> {
+        let Some((since, until)) = self.times.take().map(RangeInclusive::into_inner) else {
+            return Ok(());
+        };
+        if let Some(earlier) = since.0.checked_sub(1) {
+            let earlier = self.position_at(Timestamp(earlier)).await?;
+            self.cursor.start_at_time(since, earlier);
+        }
+        if until < Timestamp(u64::MAX) {
+            let last = self.position_at(until).await?;
+            self.cursor.stop_at(last);
+        }
+        Ok(())
+    }
+
+    async fn position_at(&self, time: Timestamp) -> Result<Position, ConnectError> {
+        let call = Call::Read(self.caller_context.caller, Query::PositionAt(time));
+        let reply = self.dispatcher.call(&self.caller_context, call).await;
+        match reply.map_err(encode::refusal)? {
+            Reply::Read(Answer {
+                found: Found::Position(position),
+                ..
+            }) => Ok(position),
+            _ => Err(encode::mismatch()),
+        }
     }
 
     async fn next_page(&mut self) -> Result<Page, Rejection> {

@@ -14,6 +14,7 @@ use connectrpc::{
 };
 use futures::StreamExt;
 use mendlog_api as api;
+use mendlog_base::Timestamp;
 use mendlog_ledger::Request;
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query};
@@ -23,7 +24,7 @@ use super::feed::Feed;
 use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
-use super::{CallerContext, controls, decode, encode};
+use super::{CallerContext, controls, decode, encode, enquiries};
 use crate::config::OFFLOAD_ITEMS;
 
 /// One client thread's instance of `LedgerService`.
@@ -223,6 +224,80 @@ impl api::LedgerService for Ledger {
         ))
     }
 
+    async fn get_holds(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetHoldsRequest>,
+    ) -> ServiceResult<api::GetHoldsResponse> {
+        let query = enquiries::decode_holds(request.view())?;
+        let answer = self.read(&context, query).await?;
+        let Found::Holds(holds) = answer.found else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::GetHoldsResponse {
+            position: answer.position.0,
+            holds: holds.into_iter().map(enquiries::encode_hold).collect(),
+            ..Default::default()
+        })
+    }
+
+    async fn list_open_holds(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::ListOpenHoldsRequest>,
+    ) -> ServiceResult<api::ListOpenHoldsResponse> {
+        let query =
+            enquiries::decode_open_holds(CallerContext::of(&context)?.caller, request.view())?;
+        let answer = self.read(&context, query).await?;
+        let Found::OpenHolds(holds) = answer.found else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::ListOpenHoldsResponse {
+            position: answer.position.0,
+            holds: holds.into_iter().map(enquiries::encode_open_hold).collect(),
+            ..Default::default()
+        })
+    }
+
+    async fn list_accounts(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::ListAccountsRequest>,
+    ) -> ServiceResult<api::ListAccountsResponse> {
+        let query =
+            enquiries::decode_account_list(CallerContext::of(&context)?.caller, request.view())?;
+        let answer = self.read(&context, query).await?;
+        match answer.found {
+            Found::Accounts(states) => Response::ok(api::ListAccountsResponse {
+                position: answer.position.0,
+                accounts: states.into_iter().map(encode::account_state).collect(),
+                ..Default::default()
+            }),
+            Found::NoAccount => Err(ConnectError::not_found(format!(
+                "there is no account {} in this list",
+                request.view().after_account
+            ))),
+            _ => Err(encode::mismatch()),
+        }
+    }
+
+    async fn get_log_position(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetLogPositionRequest>,
+    ) -> ServiceResult<api::GetLogPositionResponse> {
+        let query = Query::PositionAt(Timestamp(request.view().time));
+        let answer = self.read(&context, query).await?;
+        let Found::Position(at_time) = answer.found else {
+            return Err(encode::mismatch());
+        };
+        Response::ok(api::GetLogPositionResponse {
+            position: answer.position.0,
+            position_at_time: at_time.0,
+            ..Default::default()
+        })
+    }
+
     async fn get_statement(
         &self,
         context: RequestContext,
@@ -232,10 +307,11 @@ impl api::LedgerService for Ledger {
             .read(&context, decode::statement(request.view())?)
             .await?;
         match answer.found {
-            Found::Statement(state, entries) => Response::ok(api::GetStatementResponse {
+            Found::Statement(state, entries, balances) => Response::ok(api::GetStatementResponse {
                 position: answer.position.0,
                 account: encode::account_state(state).into(),
                 entries: encode::entries(entries),
+                balances,
                 ..Default::default()
             }),
             Found::NoAccount => Err(ConnectError::not_found(format!(

@@ -14,6 +14,7 @@ mod controls;
 mod decode;
 mod dispatch;
 mod encode;
+mod enquiries;
 mod feed;
 mod frames;
 mod grpc_stream;

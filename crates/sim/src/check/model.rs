@@ -408,7 +408,7 @@ impl Money {
     }
 }
 
-fn moves_money(transfer: Transfer) -> bool {
+pub(crate) fn moves_money(transfer: Transfer) -> bool {
     matches!(
         transfer.kind,
         TransferKind::Immediate | TransferKind::Post { .. }

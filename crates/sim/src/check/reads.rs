@@ -4,10 +4,14 @@
 use std::ops::RangeInclusive;
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{AccountId, Caller, ClientId, Operation, Outcome, RequestId, TransferId};
-use mendlog_state::{Entry, Found, Query};
+use mendlog_ledger::{
+    AccountId, BankId, Caller, ClientId, Operation, Outcome, PlacedHold, RequestId, Transfer,
+    TransferId, TransferKind,
+};
+use mendlog_state::{Entry, Found, HoldStatus, Query};
 
-use super::model::Model;
+use super::model::{Model, moves_money};
+use crate::seconds;
 
 /// Whether `found` is a correct answer to `query`. `log` must end at the answer's position.
 pub(crate) fn is_right(
@@ -34,27 +38,56 @@ pub(crate) fn is_right(
         (Query::TransfersDuring { sender, ids, times }, Found::Transfers(entries, _)) => {
             look_up(model, log, caller, (*sender, Some(times)), ids) == *entries
         }
-        (&Query::Statement { account, .. }, Found::NoAccount) => !model.may_see(caller, account),
         (
             &Query::Statement {
                 account,
                 before,
                 limit,
             },
-            Found::Statement(state, entries),
+            _,
         ) => {
-            let earlier = log
+            let times = Timestamp(0)..=Timestamp(u64::MAX);
+            statement(model, log, caller, account, (before, &times), limit) == *found
+        }
+        (
+            &Query::StatementDuring {
+                account,
+                before,
+                limit,
+                ref times,
+            },
+            _,
+        ) => statement(model, log, caller, account, (before, times), limit) == *found,
+        (Query::Holds(positions), Found::Holds(found)) => {
+            let asked = positions
                 .iter()
-                .rev()
-                .filter(|entry| before.is_none_or(|before| entry.position < before));
-            let lines = earlier
-                .filter(|entry| is_accepted_transfer(entry) && names(entry, |id| id == account));
-            model.may_see(caller, account)
-                && model.account(account) == Some(*state)
-                && lines
-                    .take(limit)
-                    .map(|entry| shown_to(caller, entry))
-                    .eq(entries.iter().cloned())
+                .filter_map(|it| log.get((it.0 as usize).checked_sub(1)?));
+            let visible = asked.filter(|entry| names(entry, |id| model.may_see(caller, id)));
+            let status = |hold| HoldStatus {
+                hold,
+                closed_by: closed_by(log, hold).map(|entry| shown_to(caller, entry)),
+            };
+            visible
+                .filter_map(placed_hold)
+                .map(status)
+                .eq(found.iter().cloned())
+        }
+        (&Query::OpenHolds { bank, after, limit }, Found::OpenHolds(found)) => {
+            let mut open: Vec<PlacedHold> = log.iter().filter_map(placed_hold).collect();
+            open.retain(|hold| {
+                model.may_see(Caller::Bank(bank), hold.debit)
+                    && model.may_see(caller, hold.debit)
+                    && (hold.deadline, hold.position) > after
+                    && model.open_hold(hold.sender, hold.id) == Some(hold.position)
+            });
+            open.sort_by_key(|hold| (hold.deadline, hold.position));
+            open.iter().take(limit).eq(found)
+        }
+        (&Query::AccountList { bank, after, limit }, _) => {
+            account_list(model, log, caller, bank, after, limit) == *found
+        }
+        (&Query::PositionAt(time), Found::Position(found)) => {
+            log.iter().filter(|entry| entry.time <= time).count() as u64 == found.0
         }
         (&Query::Log { after, limit }, Found::Log { entries, through }) => {
             let end = Position(log.len() as u64);
@@ -67,6 +100,98 @@ pub(crate) fn is_right(
         (&Query::Limits(bank), Found::Limits(found)) => model.limits(caller, bank) == *found,
         (Query::Restores, Found::Restores(restores)) => restores.is_closed() == model.is_closed(),
         _ => false,
+    }
+}
+
+/// The expected answer to `GetStatement`. Balances are summed from the account's opening.
+fn statement(
+    model: &Model,
+    log: &[Entry],
+    caller: Caller,
+    account: AccountId,
+    (before, times): (Option<Position>, &RangeInclusive<Timestamp>),
+    limit: usize,
+) -> Found {
+    let Some(state) = model
+        .account(account)
+        .filter(|_| model.may_see(caller, account))
+    else {
+        return Found::NoAccount;
+    };
+    let mut balance = 0;
+    let mut lines = Vec::new();
+    for entry in log.iter().filter(|entry| names(entry, |id| id == account)) {
+        let Some(transfer) = accepted_transfer(entry) else {
+            continue;
+        };
+        if moves_money(transfer) {
+            let sign = if transfer.debit == account { -1 } else { 1 };
+            balance += sign * transfer.amount as i64;
+        }
+        if times.contains(&entry.time) && before.is_none_or(|before| entry.position < before) {
+            lines.push((shown_to(caller, entry), balance));
+        }
+    }
+    let (entries, balances) = lines.into_iter().rev().take(limit).unzip();
+    Found::Statement(state, entries, balances)
+}
+
+/// The expected answer to `ListAccounts`.
+fn account_list(
+    model: &Model,
+    log: &[Entry],
+    caller: Caller,
+    bank: Option<BankId>,
+    after: Option<AccountId>,
+    limit: usize,
+) -> Found {
+    if caller != Caller::Operator && bank.is_some_and(|bank| Caller::Bank(bank) != caller) {
+        return Found::Accounts(Vec::new());
+    }
+    let owner = bank.map_or(caller, Caller::Bank);
+    let opened = log.iter().filter_map(|entry| match entry.result {
+        Some((Operation::Account(account), Outcome::Accepted)) => Some(account.id),
+        _ => None,
+    });
+    let mut list = opened.filter(|&id| model.may_see(owner, id));
+    if after.is_some_and(|after| !list.any(|id| id == after)) {
+        return Found::NoAccount;
+    }
+    Found::Accounts(
+        list.take(limit)
+            .filter_map(|id| model.account(id))
+            .collect(),
+    )
+}
+
+fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
+    let transfer = accepted_transfer(entry)?;
+    let TransferKind::Hold { timeout_seconds } = transfer.kind else {
+        return None;
+    };
+    Some(PlacedHold {
+        position: entry.position,
+        sender: entry.sender()?,
+        id: transfer.id,
+        debit: transfer.debit,
+        credit: transfer.credit,
+        amount: transfer.amount,
+        deadline: entry.time + seconds(timeout_seconds.into()),
+    })
+}
+
+/// The first accepted entry after a hold that names it.
+fn closed_by(log: &[Entry], hold: PlacedHold) -> Option<&Entry> {
+    let name = (Some(hold.id), hold.debit, hold.credit);
+    log[hold.position.0 as usize..].iter().find(|entry| {
+        accepted_transfer(entry).is_some_and(|it| (it.kind.closes(), it.debit, it.credit) == name)
+    })
+}
+
+fn accepted_transfer(entry: &Entry) -> Option<Transfer> {
+    match entry.result {
+        Some((Operation::Transfer(transfer), Outcome::Accepted)) => Some(transfer),
+        _ => None,
     }
 }
 
@@ -148,10 +273,7 @@ pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entr
 }
 
 fn is_accepted_transfer(entry: &Entry) -> bool {
-    matches!(
-        entry.result,
-        Some((Operation::Transfer(_), Outcome::Accepted))
-    )
+    accepted_transfer(entry).is_some()
 }
 
 fn names(entry: &Entry, wanted: impl Fn(AccountId) -> bool) -> bool {

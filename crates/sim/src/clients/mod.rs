@@ -1,6 +1,7 @@
 //! The background clients of a random run. They call any replica, miss replies, send duplicates,
 //! and retry long after they were answered. [`Workload`] supplies the contents of their calls.
 
+mod enquiries;
 mod late_traffic;
 mod limits;
 mod workload;
@@ -243,6 +244,13 @@ impl Clients {
     fn on_response(&mut self, world: &mut World, task: ClientTask, response: Response) {
         let now = world.now();
         let later = world.now() + self.rng.span(millis(20), seconds(1));
+        match (&task, &response) {
+            (ClientTask::Write(request), Ok(Reply::Written(receipt))) => {
+                self.workload.enquiries.note_write(request, receipt)
+            }
+            (_, Ok(reply)) => self.workload.enquiries.note_reply(reply),
+            (_, Err(_)) => {}
+        }
         match (task, response) {
             (ClientTask::Write(_), Err(Rejection::NumberUsed)) | (ClientTask::Once(_), _) => {}
             (task @ ClientTask::Write(_), Ok(_)) if self.rng.one_in(20) => {

@@ -8,6 +8,7 @@ use mendlog_ledger::{
 };
 use mendlog_state::Query;
 
+use super::enquiries::Enquiries;
 use super::late_traffic::LateTraffic;
 use crate::Rng;
 
@@ -24,6 +25,7 @@ pub(super) struct Workload {
     largest: u64,
     transfers: Vec<TransferId>,
     holds: Vec<Transfer>,
+    pub(super) enquiries: Enquiries,
     /// Only in runs that have a small ID window.
     pub(super) late_traffic: Option<LateTraffic>,
 }
@@ -52,6 +54,7 @@ impl Workload {
         });
         let largest = rng.of(&[1, 4, 4, 20, 120]);
         Self {
+            enquiries: Enquiries::new(Rng::new(clients[0].client.0 as u64)),
             rng,
             clients,
             accounts: 0,
@@ -122,7 +125,14 @@ impl Workload {
                 limit: self.rng.scale(1..=100) as usize,
             },
         };
-        (caller, query)
+        let account = match query {
+            Query::Statement { account, .. } => account,
+            _ => AccountId(count),
+        };
+        (
+            caller,
+            self.enquiries.read(account, somewhere).unwrap_or(query),
+        )
     }
 
     fn payments(&mut self, count: usize) -> Request {

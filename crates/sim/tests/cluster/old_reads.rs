@@ -44,7 +44,7 @@ fn statement(
         before,
         limit,
     };
-    let Found::Statement(_, lines) = cluster.read(query) else {
+    let Found::Statement(_, lines, _) = cluster.read(query) else {
         unreachable!()
     };
     lines.iter().map(|line| line.position).collect()

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use mendlog_base::Position;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::Caller;
 
 use super::{Page, Tail};
@@ -38,6 +38,10 @@ pub struct Cursor {
     /// How many more entries the consumer wants.
     remaining: usize,
     follow: bool,
+    /// Entries that were logged before this are left out.
+    since: Timestamp,
+    /// The last position that the consumer wants.
+    last: Position,
     /// Where the log ended when the first page was read.
     opened_at: Option<Position>,
     /// How many positions the log had beyond the last page. `None` before the first page.
@@ -62,11 +66,25 @@ impl Cursor {
             after,
             remaining,
             follow,
+            since: Timestamp(0),
+            last: Position(u64::MAX),
             opened_at: None,
             behind: None,
             page_size,
             last_page_size: page_size,
         }
+    }
+
+    /// Leaves out the entries that were logged before `since`. All those up to `earlier` are known
+    /// to be, and are not read. If `since` is in the future, there will be more.
+    pub fn start_at_time(&mut self, since: Timestamp, earlier: Position) {
+        self.since = since;
+        self.after = self.after.max(earlier);
+    }
+
+    /// Makes the cursor finish at this position, if not before.
+    pub fn stop_at(&mut self, last: Position) {
+        self.last = self.last.min(last);
     }
 
     /// Whose feed it reads. Queries must be made as this caller.
@@ -76,7 +94,9 @@ impl Cursor {
 
     /// Returns whether the cursor has returned every entry that was requested.
     pub fn is_finished(&self) -> bool {
-        self.remaining == 0 || (!self.follow && self.opened_at.is_some_and(|end| self.after >= end))
+        self.remaining == 0
+            || self.after >= self.last
+            || (!self.follow && self.opened_at.is_some_and(|end| self.after >= end))
     }
 
     /// Whether the last page reached the end of the log, so that the next should wait for new
@@ -139,10 +159,11 @@ impl Cursor {
     }
 
     fn advance(&mut self, mut page: Page, log_end: Position) -> Page {
-        if let Some(end) = self.opened_at.filter(|_| !self.follow) {
-            page.entries.retain(|entry| entry.position <= end);
-            page.through = page.through.min(end).max(self.after);
-        }
+        let opened_at = self.opened_at.filter(|_| !self.follow);
+        let end = opened_at.map_or(self.last, |it| it.min(self.last));
+        page.entries
+            .retain(|entry| entry.position <= end && entry.time >= self.since);
+        page.through = page.through.min(end).max(self.after);
         self.last_page_size = self.page_size;
         self.page_size = (page.entries.len() * 4).clamp(MIN_PAGE, MAX_PAGE);
         self.remaining -= page.entries.len();

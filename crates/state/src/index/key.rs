@@ -18,7 +18,7 @@ const BANK_TRANSFER: u8 = 3;
 /// The bits of a bank transfer key's `low` word that depend on the bank.
 const BANK_BITS: u64 = u32::MAX as u64;
 
-/// A key of the ID index: a transfer ID, a request ID or a statement's skip key.
+/// A key of the ID index: a transfer ID, a request ID, a statement's skip key or a hold's closing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     pub(super) high: u64,
@@ -59,6 +59,12 @@ impl Key {
     /// statement can start there.
     pub fn skip_key(account: AccountId, ordinal: u64) -> Self {
         Self::scrambled(2, account.0, ordinal)
+    }
+
+    /// Returns the key of the entry that closed the hold at a position, if that entry is in a later
+    /// segment. It cannot collide with a skip key, because no account has the number 0.
+    pub fn closing(hold: Position) -> Self {
+        Self::scrambled(2, 0, hold.0)
     }
 
     /// Scrambles the bits with three Feistel rounds, which are invertible whatever the round

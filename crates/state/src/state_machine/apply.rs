@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Head, Position};
-use mendlog_ledger::{Caller, Clients, Control, Operation, Outcome, Posting, TrackedBy};
+use mendlog_ledger::{
+    Caller, Clients, Control, Link, Operation, Outcome, Posting, Side, TrackedBy,
+};
 use mendlog_store::Damage;
 use parking_lot::RwLockWriteGuard;
 
@@ -16,6 +18,7 @@ use super::resolve::{Decoded, Findings, Group};
 use super::snapshot::{CheckpointMark, Scan};
 use super::{State, Stats};
 use super::{account_table, id_window};
+use crate::annotations::{AnnotationKey, Annotations, Closing};
 use crate::bank_index::Recipients;
 use crate::catalog::Catalog;
 use crate::client_table::Flush;
@@ -31,7 +34,7 @@ const FIRST_SEGMENT_BLOCKS: u64 = 64;
 /// The bytes of memory, for each account, that cache the newest index runs. Retries, duplicates and
 /// look-ups are usually of recent IDs, and a duplicate that misses the cache costs a read on every
 /// replica. This comes out of the budget of 128 bytes for an account, of which the account itself
-/// uses 83.
+/// uses 87.
 const FRESH_RUN_BYTES: usize = 16;
 /// Requests with fewer operations than this are prefetched together. The ledger prefetches within
 /// larger ones.
@@ -61,9 +64,12 @@ struct Results {
     request_results: Vec<RequestResult>,
     records: Vec<OutcomeRecord>,
     recipients: Vec<Recipients>,
-    /// Index keys other than transfer IDs: statements' skip keys, and the IDs of requests that
-    /// cannot be found by their first transfer.
+    /// Index keys other than transfer IDs: statements' skip keys, the closings of earlier segments'
+    /// holds, and the IDs of requests that cannot be found by their first transfer.
     keys: Vec<(Key, Position)>,
+    annotations: Annotations,
+    /// The last position before the open segment.
+    segment_start: Position,
 }
 
 impl StateMachine {
@@ -141,6 +147,7 @@ impl StateMachine {
         let clients = clients.unwrap_or_else(|| self.0.clients.write());
         Self::note_requests(clients, decoded, &findings, &mut results.keys);
         open.claim(&results.keys, |_| {});
+        open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
         self.0.change_trackers.note_changes(&decoded.operations);
         state.position = head.position;
@@ -251,6 +258,8 @@ impl StateMachine {
             records: vec![OutcomeRecord::PLACEHOLDER; decoded.entries()],
             recipients: vec![Recipients::NONE; decoded.entries()],
             keys: Vec::new(),
+            annotations: Annotations::default(),
+            segment_start: catalog.open().start.position,
         };
         let time = decoded.batch.stamp().time;
         let mut postings = Vec::new();
@@ -379,16 +388,27 @@ impl Results {
             let Operation::Transfer(transfer) = operation else {
                 continue;
             };
-            for (account, link) in [
-                (transfer.debit, posting.debit),
-                (transfer.credit, posting.credit),
+            let position = group.first + nth as u64;
+            for (account, side, link) in [
+                (transfer.debit, Side::Debit, posting.debit),
+                (transfer.credit, Side::Credit, posting.credit),
             ] {
                 if let Some(link) = link.filter(|link| link.ordinal.is_multiple_of(skip_key_gap)) {
-                    self.keys.push((
-                        Key::skip_key(account, link.ordinal),
-                        group.first + nth as u64,
-                    ));
+                    self.keys
+                        .push((Key::skip_key(account, link.ordinal), position));
+                    let key = AnnotationKey::balance(Link { position, side });
+                    self.annotations.balances.push((key, link.balance));
                 }
+            }
+            match posting.closed_hold {
+                Some(hold) if hold > self.segment_start => {
+                    self.annotations.closings.push(Closing {
+                        hold,
+                        closed_by: position,
+                    })
+                }
+                Some(hold) => self.keys.push((Key::closing(hold), position)),
+                None => {}
             }
         }
         if group.request.is_some() {

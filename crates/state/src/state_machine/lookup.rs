@@ -164,7 +164,8 @@ fn all_owners(
     Ok(positions)
 }
 
-fn entries_at(reader: &LogReader, positions: &[Position]) -> Result<Vec<Entry>, Damage> {
+/// Reads the entries at some ascending positions, with their outcomes.
+pub(super) fn entries_at(reader: &LogReader, positions: &[Position]) -> Result<Vec<Entry>, Damage> {
     let outcomes = reader
         .scattered_records(positions)?
         .into_iter()

@@ -13,6 +13,7 @@
 mod account_table;
 mod apply;
 mod balances;
+mod holds;
 mod id_window;
 mod limits;
 mod lookup;

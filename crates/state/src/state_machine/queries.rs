@@ -7,9 +7,11 @@
 use super::balances::ITEMS_PER_TURN;
 use super::limits;
 use crate::feed_pages::{self, Page};
+use crate::statement::Bounds;
 use crate::{Answer, Found, Query};
 use crate::{Entry, StateMachine, statement};
-use mendlog_ledger::{AccountState, Caller, Operation};
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation};
 use mendlog_store::Damage;
 
 /// The most entries in a page of the log.
@@ -36,20 +38,54 @@ impl StateMachine {
                 before,
                 limit,
             } => {
-                match self.with_ledger(|ledger| {
-                    ledger
-                        .account(account)
-                        .filter(|it| may_see(caller, &it.state))
-                }) {
-                    (position, None) => (position, Found::NoAccount),
-                    (position, Some(account_head)) => {
-                        let mut page = self.read(position, |reader| {
-                            statement::page(reader, account_head, before, limit)
-                        })?;
-                        page.iter_mut().for_each(|entry| entry.redact_for(caller));
-                        (position, Found::Statement(account_head.state, page))
-                    }
+                let times = Timestamp(0)..=Timestamp(u64::MAX);
+                self.statement(
+                    caller,
+                    account,
+                    &Bounds {
+                        before,
+                        times,
+                        limit,
+                    },
+                )?
+            }
+            Query::StatementDuring {
+                account,
+                before,
+                limit,
+                ref times,
+            } => {
+                let times = times.clone();
+                self.statement(
+                    caller,
+                    account,
+                    &Bounds {
+                        before,
+                        times,
+                        limit,
+                    },
+                )?
+            }
+            Query::Holds(ref positions) => self.holds(caller, positions)?,
+            Query::OpenHolds { bank, after, limit } => self.with_ledger(|ledger| {
+                let limit = if may_list(caller, bank) { limit } else { 0 };
+                Found::OpenHolds(ledger.list_open_holds(bank, after, limit))
+            }),
+            Query::AccountList { bank, after, limit } => self.with_ledger(|ledger| {
+                let bank = match caller {
+                    Caller::Operator => bank,
+                    Caller::Bank(own) => bank.or(Some(own)),
+                };
+                if bank.is_some_and(|bank| !may_list(caller, bank)) {
+                    return Found::Accounts(Vec::new());
                 }
+                let page = ledger.list_accounts(bank, after, limit);
+                page.map_or(Found::NoAccount, Found::Accounts)
+            }),
+            Query::PositionAt(time) => {
+                let position = self.position();
+                let found = self.read(position, |reader| reader.position_at(time))?;
+                (position, Found::Position(found))
             }
             Query::Log { after, limit } => {
                 let position = self.position();
@@ -68,6 +104,32 @@ impl StateMachine {
             }
         };
         Ok(Answer { position, found })
+    }
+
+    fn statement(
+        &self,
+        caller: Caller,
+        account: AccountId,
+        bounds: &Bounds,
+    ) -> Result<(Position, Found), Damage> {
+        let (position, account_head) = self.with_ledger(|ledger| {
+            ledger
+                .account(account)
+                .filter(|it| may_see(caller, &it.state))
+        });
+        let Some(account_head) = account_head else {
+            return Ok((position, Found::NoAccount));
+        };
+        let mut page = self.read(position, |reader| {
+            statement::page(reader, account_head, bounds)
+        })?;
+        page.entries
+            .iter_mut()
+            .for_each(|entry| entry.redact_for(caller));
+        Ok((
+            position,
+            Found::Statement(account_head.state, page.entries, page.balances),
+        ))
     }
 
     /// Keeps the entries that name one of the caller's accounts, redacted for the caller.
@@ -99,4 +161,9 @@ impl StateMachine {
 
 fn may_see(caller: Caller, state: &AccountState) -> bool {
     caller == Caller::Operator || caller == Caller::Bank(state.account.bank)
+}
+
+/// Whether the caller may list a bank's accounts and holds.
+fn may_list(caller: Caller, bank: BankId) -> bool {
+    caller == Caller::Operator || caller == Caller::Bank(bank)
 }

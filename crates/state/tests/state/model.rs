@@ -2,13 +2,14 @@
 //! real ledger for the business rules.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    AccountId, Caller, ClientId, Control, Horizon, Ledger, Operation, Outcome, Request, RequestId,
-    Transfer, TransferId,
+    AccountId, Caller, ClientId, Control, Horizon, Ledger, Operation, Outcome, PlacedHold, Request,
+    RequestId, Transfer, TransferId, TransferKind,
 };
-use mendlog_state::{Entry, Found, Query, Receipt, RequestResult, RetryLookup};
+use mendlog_state::{Entry, Found, HoldStatus, Query, Receipt, RequestResult, RetryLookup};
 
 pub struct Model {
     ledger: Ledger,
@@ -242,15 +243,74 @@ impl Model {
                 before,
                 limit,
             } => {
-                let lines = self.log.iter().rev().filter(|entry| {
+                let times = Timestamp(0)..=Timestamp(u64::MAX);
+                self.query(
+                    caller,
+                    &Query::StatementDuring {
+                        account: id,
+                        before,
+                        limit,
+                        times,
+                    },
+                )
+            }
+            Query::StatementDuring {
+                account: id,
+                before,
+                limit,
+                ref times,
+            } => {
+                let lines = self.log.iter().filter(|entry| {
                     matches!(
                         entry.result,
                         Some((Operation::Transfer(_), Outcome::Accepted))
                     ) && accounts_of(entry).contains(&id)
+                });
+                let mut balance = 0;
+                let mut lines: Vec<_> = lines
+                    .map(|entry| {
+                        balance += change_in_balance(entry, id);
+                        (entry, balance)
+                    })
+                    .collect();
+                lines.retain(|(entry, _)| {
+                    times.contains(&entry.time)
                         && before.is_none_or(|before| entry.position < before)
                 });
-                let lines = lines.take(limit).map(redacted).collect();
-                account(id).map_or(Found::NoAccount, |state| Found::Statement(state, lines))
+                let page = lines.into_iter().rev().take(limit);
+                let (lines, balances) = page
+                    .map(|(entry, balance)| (redacted(entry), balance))
+                    .unzip();
+                account(id).map_or(Found::NoAccount, |state| {
+                    Found::Statement(state, lines, balances)
+                })
+            }
+            Query::Holds(ref positions) => {
+                let status = |position: &Position| {
+                    let entry = self
+                        .log
+                        .get((position.0 as usize).checked_sub(1)?)
+                        .filter(visible)?;
+                    let hold = placed_hold(entry)?;
+                    let closed_by = self.log[position.0 as usize..].iter().find(|later| {
+                        has_outcome(later, Outcome::Accepted)
+                            && accounts_of(later) == accounts_of(entry)
+                            && transfer_of(later)
+                                .is_some_and(|it| it.kind.closes() == Some(hold.id))
+                    });
+                    Some(HoldStatus {
+                        hold,
+                        closed_by: closed_by.map(redacted),
+                    })
+                };
+                Found::Holds(positions.iter().filter_map(status).collect())
+            }
+            Query::PositionAt(time) => {
+                let earlier = self.log.iter().filter(|entry| entry.time <= time);
+                Found::Position(Position(earlier.count() as u64))
+            }
+            Query::OpenHolds { .. } | Query::AccountList { .. } => {
+                unreachable!("the simulator has the model of lists")
             }
             Query::Limits(_) => unreachable!("the simulator has the model of limits"),
             Query::Log { after, limit } => {
@@ -273,6 +333,31 @@ pub fn transfer_of(entry: &Entry) -> Option<Transfer> {
         (Operation::Transfer(transfer), _) => Some(transfer),
         (Operation::Account(_) | Operation::Control(_), _) => None,
     }
+}
+
+fn change_in_balance(entry: &Entry, account: AccountId) -> i64 {
+    let transfer = transfer_of(entry).unwrap();
+    match transfer.kind {
+        TransferKind::Hold { .. } | TransferKind::Void { .. } | TransferKind::Expire { .. } => 0,
+        _ if transfer.debit == account => -transfer.amount.cast_signed(),
+        _ => transfer.amount.cast_signed(),
+    }
+}
+
+pub fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
+    let transfer = transfer_of(entry).filter(|_| has_outcome(entry, Outcome::Accepted))?;
+    let TransferKind::Hold { timeout_seconds } = transfer.kind else {
+        return None;
+    };
+    Some(PlacedHold {
+        position: entry.position,
+        sender: entry.sender()?,
+        id: transfer.id,
+        debit: transfer.debit,
+        credit: transfer.credit,
+        amount: transfer.amount,
+        deadline: entry.time + Duration::from_secs(timeout_seconds.into()),
+    })
 }
 
 fn has_outcome(entry: &Entry, wanted: Outcome) -> bool {

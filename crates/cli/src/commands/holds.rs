@@ -1,0 +1,67 @@
+//! `mendlog holds`: lists a bank's open holds.
+
+use mendlog_client::{Hold, MAX_LIST_ITEMS};
+
+use super::account::parse_bank;
+use crate::connect::Cluster;
+use crate::error::Result;
+use crate::output::{self, Format};
+
+/// List the open holds on a bank's accounts, soonest deadline first
+#[derive(clap::Args)]
+#[command(after_help = "\
+These are the holds that debit the bank. To see what became of any one hold, use `mendlog lookup`.
+
+Examples:
+  mendlog holds --bank 7
+  mendlog holds --limit 10 --json")]
+pub struct Args {
+    /// The bank. The operator must give it, and a bank gets its own anyway
+    #[arg(long, value_parser = parse_bank)]
+    bank: Option<u32>,
+    /// Stop after this many holds
+    #[arg(long)]
+    limit: Option<u32>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog holds`.
+pub async fn run(args: Args) -> Result {
+    let client = args.cluster.client()?;
+    let mut remaining = args.limit.unwrap_or(u32::MAX);
+    let mut after = None;
+    while remaining > 0 {
+        let limit = remaining.min(MAX_LIST_ITEMS);
+        let mut page = client.open_holds(args.bank, after.as_ref(), limit).await?;
+        args.format.print(&page, table)?;
+        if page.is_empty() && after.is_none() && !args.format.json {
+            eprintln!("no open holds");
+        }
+        if page.len() < limit as usize {
+            break;
+        }
+        remaining -= limit;
+        after = page.pop();
+    }
+    Ok(())
+}
+
+fn table(holds: &[Hold]) -> String {
+    let rows = holds.iter().map(|hold| {
+        [
+            hold.position.to_string(),
+            output::time(hold.deadline),
+            hold.debit.to_string(),
+            hold.credit.to_string(),
+            hold.amount.to_string(),
+            hold.id.to_string(),
+        ]
+    });
+    output::table(
+        [">POSITION", "DEADLINE", ">FROM", ">TO", ">AMOUNT", "ID"],
+        rows,
+    )
+}

@@ -1,0 +1,171 @@
+//! The [`Client`]'s reads of holds, of a bank's accounts, and of the log's position at a time.
+
+use std::time::SystemTime;
+
+use mendlog_api as api;
+use serde::Serialize;
+use uuid::Uuid;
+
+use crate::link::Failure;
+use crate::transfer::{id_from_wire, nanos_since_1970};
+use crate::{AccountId, AccountState, Client, Entry, Result};
+
+/// The most items in a page of accounts or open holds, and the most holds in one look-up.
+pub const MAX_LIST_ITEMS: u32 = 1000;
+
+/// What has become of a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HoldState {
+    /// Its amount is still reserved. That can be so for a few seconds after its deadline.
+    Open,
+    /// A post has moved some or all of its amount, and released the rest.
+    Posted,
+    /// A void has released it.
+    Voided,
+    /// The cluster has released it.
+    Expired,
+}
+
+/// An accepted hold, and its state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Hold {
+    /// The position of the entry that placed it.
+    pub position: u64,
+    /// Its ID, in its sender's namespace.
+    pub id: Uuid,
+    /// The bank that placed it. `None` for the operator.
+    pub sender_bank: Option<u32>,
+    /// The account on which the amount is reserved.
+    pub debit: AccountId,
+    /// The account that a post pays.
+    pub credit: AccountId,
+    /// In the currency's minor units.
+    pub amount: u64,
+    /// When it times out, in nanoseconds since 1970.
+    pub deadline: u64,
+    /// Whether it is open, and if not, how it was closed.
+    pub state: HoldState,
+    /// The post, void or expiry that closed it.
+    pub closed_by: Option<Entry>,
+}
+
+impl Hold {
+    fn from_wire(wire: &api::HoldView) -> Option<Self> {
+        let state = match wire.state.as_known()? {
+            api::HoldState::Unspecified => return None,
+            api::HoldState::Open => HoldState::Open,
+            api::HoldState::Posted => HoldState::Posted,
+            api::HoldState::Voided => HoldState::Voided,
+            api::HoldState::Expired => HoldState::Expired,
+        };
+        let closed_by = match state {
+            HoldState::Open => None,
+            _ => Some(Entry::from_wire(&wire.closed_by)?),
+        };
+        Some(Self {
+            position: wire.position,
+            id: id_from_wire(wire.id)?,
+            sender_bank: Some(wire.sender_bank).filter(|&bank| bank != 0),
+            debit: AccountId(wire.debit_account),
+            credit: AccountId(wire.credit_account),
+            amount: wire.amount,
+            deadline: wire.deadline,
+            state,
+            closed_by,
+        })
+    }
+
+    fn all_from_wire(wire: &[api::HoldView]) -> Result<Vec<Self>, Failure> {
+        let holds: Option<_> = wire.iter().map(Self::from_wire).collect();
+        holds.ok_or_else(Failure::bad_answer)
+    }
+}
+
+impl Client {
+    /// Finds out what has become of the hold at a position, which [`pay`](Self::pay), a feed and
+    /// [`transfer`](Self::transfer) all give. `None` unless the entry there is an accepted hold that
+    /// names an account of the caller's.
+    pub async fn hold(&self, position: u64) -> Result<Option<Hold>> {
+        Ok(self.holds(&[position]).await?.pop())
+    }
+
+    /// Like [`hold`](Self::hold), for from 1 to 1,000 positions. Returns the holds that it finds, in
+    /// the order requested.
+    pub async fn holds(&self, positions: &[u64]) -> Result<Vec<Hold>> {
+        self.read(positions.len(), |services| async move {
+            let request = api::GetHoldsRequest {
+                positions: positions.to_vec(),
+                ..Default::default()
+            };
+            let answer = services.ledger.get_holds(request).await?;
+            Hold::all_from_wire(&answer.view().holds)
+        })
+        .await
+    }
+
+    /// Reads up to `limit` (at most 1,000) of the open holds that debit a bank's accounts, soonest
+    /// deadline first. For the next page, pass this page's last hold as `after`. A page with fewer
+    /// than `limit` is the last.
+    ///
+    /// A bank may ask only about itself, which is what `None` means. The operator must name a bank.
+    pub async fn open_holds(
+        &self,
+        bank: Option<u32>,
+        after: Option<&Hold>,
+        limit: u32,
+    ) -> Result<Vec<Hold>> {
+        self.read(limit as usize, |services| async move {
+            let request = api::ListOpenHoldsRequest {
+                bank,
+                after_deadline: after.map_or(0, |hold| hold.deadline),
+                after_position: after.map_or(0, |hold| hold.position),
+                limit,
+                ..Default::default()
+            };
+            let answer = services.ledger.list_open_holds(request).await?;
+            Hold::all_from_wire(&answer.view().holds)
+        })
+        .await
+    }
+
+    /// Reads up to `limit` (at most 1,000) of a bank's accounts, in the order of opening. For the
+    /// next page, pass this page's last account as `after`. A page with fewer than `limit` is the
+    /// last.
+    ///
+    /// A bank may ask only about itself, which is what `None` means. For the operator, `None` lists
+    /// every account.
+    pub async fn list_accounts(
+        &self,
+        bank: Option<u32>,
+        after: Option<AccountId>,
+        limit: u32,
+    ) -> Result<Vec<AccountState>> {
+        self.read(limit as usize, |services| async move {
+            let request = api::ListAccountsRequest {
+                bank,
+                after_account: after.map_or(0, |id| id.0),
+                limit,
+                ..Default::default()
+            };
+            let answer = services.ledger.list_accounts(request).await?;
+            let accounts = answer.view().accounts.iter();
+            Ok(accounts.map(AccountState::from_wire).collect())
+        })
+        .await
+    }
+
+    /// Returns the position of the last entry that was logged at or before `time`, or 0 if none
+    /// was. The answer can grow until an entry with a later time has been logged.
+    pub async fn position_at(&self, time: SystemTime) -> Result<u64> {
+        self.read(1, |services| async move {
+            let request = api::GetLogPositionRequest {
+                time: nanos_since_1970(time),
+                ..Default::default()
+            };
+            let answer = services.ledger.get_log_position(request).await?;
+            Ok(answer.view().position_at_time)
+        })
+        .await
+    }
+}

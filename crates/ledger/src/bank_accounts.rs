@@ -1,0 +1,83 @@
+//! Each bank's accounts, as a linked list in the order of opening. It lets a bank list its accounts
+//! without a scan of everyone else's.
+//!
+//! The lists take four bytes an account. They are not in snapshots, because loading the accounts in
+//! order builds them again.
+
+use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot};
+
+use crate::BankId;
+
+/// The link after a bank's last account. Slot 0 is the oldest account, so it follows no other.
+const END: Slot = 0;
+
+struct List {
+    bank: BankId,
+    first: Slot,
+    last: Slot,
+}
+
+/// The lists of all banks.
+pub(crate) struct BankAccounts {
+    /// For each account's slot, the slot of the same bank's next account.
+    links: Slab<Slot>,
+    lists: Vec<List>,
+    /// Finds a bank in `lists`.
+    index: Index,
+    hasher: Hasher<1>,
+}
+
+impl BankAccounts {
+    /// Creates empty lists. `seed` keys the hash index.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            links: Slab::new(Pages::Small),
+            lists: Vec::new(),
+            index: Index::new(Pages::Small),
+            hasher: Hasher::new(seed),
+        }
+    }
+
+    /// Returns the bytes of memory used by the links.
+    pub fn bytes(&self) -> usize {
+        self.links.bytes()
+    }
+
+    /// Records that the account in the next slot belongs to `bank`.
+    #[inline]
+    pub fn push(&mut self, bank: BankId) {
+        let slot = self.links.push(END);
+        match self.find(bank) {
+            Some(number) => {
+                let previous = std::mem::replace(&mut self.lists[number].last, slot);
+                self.links[previous] = slot;
+            }
+            None => {
+                let tag = self.hasher.tag([bank.0.into()]);
+                self.index.insert(tag, self.lists.len() as Slot);
+                self.lists.push(List {
+                    bank,
+                    first: slot,
+                    last: slot,
+                });
+            }
+        }
+    }
+
+    /// Returns the slot of a bank's oldest account.
+    pub fn first(&self, bank: BankId) -> Option<Slot> {
+        self.find(bank).map(|number| self.lists[number].first)
+    }
+
+    /// Returns the slot of the account that the same bank opened after the one in `slot`.
+    pub fn next(&self, slot: Slot) -> Option<Slot> {
+        Some(self.links[slot]).filter(|&next| next != END)
+    }
+
+    #[inline]
+    fn find(&self, bank: BankId) -> Option<usize> {
+        let is_wanted = |number: Slot| self.lists[number as usize].bank == bank;
+        let number = self.index.find(self.hasher.tag([bank.0.into()]), is_wanted);
+        number.map(|number| number as usize)
+    }
+}

@@ -1,0 +1,104 @@
+//! Generates the reads that name something which only an earlier answer can tell: the position of a
+//! hold, the time of an entry, or the end of a page.
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{AccountId, BankId, Request, TransferKind};
+use mendlog_replica::Reply;
+use mendlog_state::{Found, Query, Receipt};
+
+use super::workload::BANKS;
+use crate::Rng;
+
+/// The generator, with what it has learned from answers so far.
+pub(super) struct Enquiries {
+    rng: Rng,
+    /// Where holds were logged, whether or not they were accepted.
+    holds: Vec<Position>,
+    /// The times of some entries.
+    times: Vec<Timestamp>,
+    /// The deadlines and positions of holds that have been listed.
+    listed: Vec<(Timestamp, Position)>,
+}
+
+impl Enquiries {
+    pub(super) fn new(rng: Rng) -> Self {
+        Self {
+            rng,
+            holds: Vec::new(),
+            times: Vec::new(),
+            listed: Vec::new(),
+        }
+    }
+
+    /// Remembers where a request's holds were logged.
+    pub(super) fn note_write(&mut self, request: &Request, receipt: &Receipt) {
+        for (operation, nth) in request.operations().zip(0..) {
+            let kind = operation.as_transfer().map(|transfer| transfer.kind);
+            if matches!(kind, Some(TransferKind::Hold { .. })) {
+                self.holds.push(receipt.first + nth);
+            }
+        }
+    }
+
+    /// Remembers the times and the page bounds in a reply.
+    pub(super) fn note_reply(&mut self, reply: &Reply) {
+        let Reply::Read(answer) = reply else {
+            return;
+        };
+        match &answer.found {
+            Found::Log { entries, .. }
+            | Found::Statement(_, entries, _)
+            | Found::Transfers(entries, _) => {
+                self.times
+                    .extend(self.rng.pick(entries.iter()).map(|entry| entry.time));
+            }
+            Found::OpenHolds(holds) => {
+                let hold = self.rng.pick(holds.iter());
+                self.listed
+                    .extend(hold.map(|it| (it.deadline, it.position)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Sometimes draws a query. `account` and `somewhere` are a random account and position.
+    pub(super) fn read(&mut self, account: AccountId, somewhere: Position) -> Option<Query> {
+        let limit = self.rng.scale(1..=20) as usize;
+        let bank = BankId(self.rng.within(1..=BANKS) as u32);
+        Some(match self.rng.below(18) {
+            0 | 1 => {
+                let holds = (0..limit).filter_map(|_| self.rng.pick(self.holds.iter().copied()));
+                Query::Holds(holds.chain([somewhere]).collect())
+            }
+            2 => {
+                let after = self.rng.pick(self.listed.iter().copied());
+                let after = after.filter(|_| self.rng.one_in(2)).unwrap_or_default();
+                Query::OpenHolds { bank, after, limit }
+            }
+            3 => Query::AccountList {
+                bank: self.rng.one_in(2).then_some(bank),
+                after: self.rng.one_in(2).then_some(account),
+                limit,
+            },
+            4 => Query::PositionAt(self.time()),
+            5 => {
+                let bounds = [self.time(), self.time()];
+                Query::StatementDuring {
+                    account,
+                    before: self.rng.one_in(3).then_some(somewhere + 1),
+                    limit,
+                    times: bounds[0].min(bounds[1])..=bounds[0].max(bounds[1]),
+                }
+            }
+            _ => return None,
+        })
+    }
+
+    /// The time of some entry, a nanosecond either side of it, or an extreme.
+    fn time(&mut self) -> Timestamp {
+        match self.rng.pick(self.times.iter().copied()) {
+            Some(time) if !self.rng.one_in(8) => Timestamp(time.0 + self.rng.within(0..=2) - 1),
+            _ => Timestamp(self.rng.of(&[0, 1, u64::MAX - 1, u64::MAX])),
+        }
+    }
+}

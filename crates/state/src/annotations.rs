@@ -1,0 +1,215 @@
+//! Annotations: facts about a few of a segment's entries, which the fixed-size outcome records have
+//! no room for.
+//!
+//! There are two kinds. A transfer that has a skip key is annotated with that account's balance,
+//! from which a statement computes its running balance. A hold that closes within its own segment,
+//! as most do, is annotated with the position of the entry that closed it. That takes about four
+//! bytes, where a key in the index takes twenty and is rewritten by every compaction.
+//!
+//! They are stored in the segment's table, sorted by key and delta-encoded.
+
+use std::ops::Range;
+
+use mendlog_base::{Position, varint};
+use mendlog_ledger::{Link, Side};
+use mendlog_store::{BODY_SIZE, Damage, Store, Table};
+
+use crate::work::malformed;
+
+/// After this many guesses at a key's leaf, the keys are not spread evenly and halving is safer.
+const GUESSES: usize = 3;
+
+/// What an annotation is about: an entry's position, and in the two low bits the kind of fact.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct AnnotationKey(u64);
+
+impl AnnotationKey {
+    /// The key of an account's balance after one of its transfers.
+    pub fn balance(link: Link) -> Self {
+        Self(link.position.0 << 2 | u64::from(link.side == Side::Credit))
+    }
+
+    /// The key of the number of positions from a hold to the entry that closed it.
+    fn closing(hold: Position) -> Self {
+        Self(hold.0 << 2 | 2)
+    }
+}
+
+/// An accepted post, void or expiry, and the hold that it closed.
+#[derive(Clone, Copy)]
+pub(crate) struct Closing {
+    pub hold: Position,
+    pub closed_by: Position,
+}
+
+/// The annotations of a batch, or of a segment that is in memory. Both lists are in the order in
+/// which they were applied.
+#[derive(Default)]
+pub(crate) struct Annotations {
+    pub balances: Vec<(AnnotationKey, i64)>,
+    pub closings: Vec<Closing>,
+}
+
+impl Annotations {
+    /// Appends the annotations of the next batch.
+    pub fn extend(&mut self, later: &Self) {
+        self.balances.extend_from_slice(&later.balances);
+        self.closings.extend_from_slice(&later.closings);
+    }
+
+    /// Returns the balance after a transfer, if it is annotated.
+    pub fn balance(&self, link: Link) -> Option<i64> {
+        let wanted = AnnotationKey::balance(link);
+        let found = self.balances.binary_search_by_key(&wanted, |&(key, _)| key);
+        found.ok().map(|nth| self.balances[nth].1)
+    }
+
+    /// Encodes the annotations as leaf bodies. The result is empty if there are none.
+    pub fn encode(&self) -> Vec<Vec<u8>> {
+        let closings = self.closings.iter().map(|closing| {
+            let distance = closing.closed_by - closing.hold;
+            (AnnotationKey::closing(closing.hold), distance.cast_signed())
+        });
+        let mut rows: Vec<_> = closings.chain(self.balances.iter().copied()).collect();
+        rows.sort_unstable_by_key(|&(key, _)| key);
+
+        let mut leaves: Vec<Vec<u8>> = Vec::new();
+        let mut previous = 0;
+        for (AnnotationKey(key), value) in rows {
+            let is_full = |leaf: &Vec<u8>| leaf.len() + 2 * varint::MAX_SIZE > BODY_SIZE;
+            if leaves.last().is_none_or(is_full) {
+                leaves.push(Vec::with_capacity(BODY_SIZE));
+                previous = 0;
+            }
+            let leaf = leaves.last_mut().expect("there is a leaf with room");
+            varint::put(leaf, key - previous);
+            varint::put_signed(leaf, value);
+            previous = key;
+        }
+        leaves
+    }
+}
+
+/// The annotations of a segment that has been written.
+pub(crate) struct StoredAnnotations {
+    pub table: Table,
+    /// The leaves of the table that hold them.
+    pub leaves: Range<u64>,
+    /// The positions of the segment's entries.
+    pub positions: Range<Position>,
+}
+
+impl StoredAnnotations {
+    /// Returns the balance after a transfer, if it is annotated.
+    pub fn balance(&self, store: &Store, link: Link) -> Result<Option<i64>, Damage> {
+        self.find(store, AnnotationKey::balance(link))
+    }
+
+    /// Returns the position of the entry that closed a hold, if that is in the same segment.
+    pub fn closed_by(&self, store: &Store, hold: Position) -> Result<Option<Position>, Damage> {
+        let Some(distance) = self.find(store, AnnotationKey::closing(hold))? else {
+            return Ok(None);
+        };
+        let closed_by = hold.0.checked_add_signed(distance).map(Position);
+        let closed_by = closed_by.filter(|position| self.positions.contains(position));
+        closed_by.map(Some).ok_or_else(|| malformed(self.table))
+    }
+
+    /// Interpolation search, which reads one or two leaves if the traffic was steady.
+    fn find(
+        &self,
+        store: &Store,
+        AnnotationKey(wanted): AnnotationKey,
+    ) -> Result<Option<i64>, Damage> {
+        let mut leaves = self.leaves.clone();
+        let mut keys = self.positions.start.0 << 2..self.positions.end.0 << 2;
+        let mut guesses = 0;
+        while !leaves.is_empty() && keys.contains(&wanted) {
+            let count = leaves.end - leaves.start;
+            let offset = if guesses < GUESSES {
+                (wanted - keys.start).saturating_mul(count) / (keys.end - keys.start)
+            } else {
+                count / 2
+            };
+            guesses += 1;
+            let leaf = leaves.start + offset;
+            let block = self.table.block(store, leaf)?;
+            let rows = decode(block.body()).ok_or_else(|| malformed(self.table))?;
+            match rows.binary_search_by_key(&wanted, |&(key, _)| key) {
+                Ok(nth) => return Ok(Some(rows[nth].1)),
+                Err(0) => {
+                    leaves.end = leaf;
+                    keys.end = rows[0].0;
+                }
+                Err(nth) if nth == rows.len() => {
+                    leaves.start = leaf + 1;
+                    keys.start = rows[nth - 1].0;
+                }
+                Err(_) => break,
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Decodes a leaf, which must have at least one row.
+fn decode(mut bytes: &[u8]) -> Option<Vec<(u64, i64)>> {
+    let mut rows = Vec::new();
+    let mut key = 0u64;
+    while rows.is_empty() || !bytes.is_empty() {
+        key = key.checked_add(varint::take(&mut bytes)?)?;
+        rows.push((key, varint::take_signed(&mut bytes)?));
+    }
+    Some(rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use mendlog_store::{Geometry, LedgerId, MemoryDisk, TableWriter};
+
+    use super::*;
+    use crate::SegmentIndex;
+
+    #[test]
+    fn every_annotation_is_found_and_no_other_however_unevenly_they_are_spread() {
+        let rng = &mut fastrand::Rng::with_seed(1);
+        let annotated = (1001..6000).chain((6000..900_000).step_by(9973));
+        let link = |position, side| Link { position, side };
+        let mut annotations = Annotations::default();
+        for position in annotated.map(Position) {
+            let key = AnnotationKey::balance(link(position, Side::Credit));
+            annotations.balances.push((key, rng.i64(..)));
+            annotations.closings.push(Closing {
+                hold: position,
+                closed_by: position + rng.u64(1..100_000),
+            });
+        }
+        let leaves = annotations.encode();
+        assert!(leaves.len() > 15);
+
+        let disk = Arc::new(MemoryDisk::default());
+        let store = Store::new(disk, LedgerId(1), Geometry::default(), 2048);
+        let mut writer = TableWriter::new(&store, SegmentIndex::table_name(0));
+        writer.push(b"another part of the table");
+        leaves.iter().for_each(|leaf| writer.push(leaf));
+        let stored = StoredAnnotations {
+            table: writer.finish().unwrap(),
+            leaves: 1..1 + leaves.len() as u64,
+            positions: Position(1001)..Position(1_000_000),
+        };
+
+        for &Closing { hold, closed_by } in &annotations.closings {
+            assert_eq!(stored.closed_by(&store, hold), Ok(Some(closed_by)));
+            assert_eq!(stored.balance(&store, link(hold, Side::Debit)), Ok(None));
+            let credit = link(hold, Side::Credit);
+            assert!(annotations.balance(credit).is_some());
+            assert_eq!(
+                stored.balance(&store, credit),
+                Ok(annotations.balance(credit))
+            );
+        }
+        assert_eq!(stored.closed_by(&store, Position(999_999)), Ok(None));
+    }
+}

@@ -1,0 +1,125 @@
+//! Finds out what has become of holds, for [`Query::Holds`](crate::Query).
+//!
+//! The ledger knows which holds are open. For any other, the entry that closed it is recorded in
+//! one of two places: in an [annotation](crate::annotations) if it is in the hold's own segment, and
+//! otherwise under a [key](Key::closing) in the index. Both are archived with the log, so a hold of
+//! any age can be asked about.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mendlog_base::Position;
+use mendlog_ledger::{Caller, Operation, Outcome, PlacedHold, TransferKind};
+use mendlog_store::Damage;
+
+use super::balances::ITEMS_PER_TURN;
+use super::lookup::entries_at;
+use crate::index::Key;
+use crate::reader::LogReader;
+use crate::{Entry, Found, HoldStatus, StateMachine};
+
+impl StateMachine {
+    /// Answers `caller`'s query about the holds at some positions.
+    pub(crate) fn holds(
+        &self,
+        caller: Caller,
+        asked: &[Position],
+    ) -> Result<(Position, Found), Damage> {
+        let position = self.position();
+        let mut positions = asked.to_vec();
+        positions.retain(|it| (Position(1)..=position).contains(it));
+        positions.sort_unstable();
+        positions.dedup();
+        let entries = self.read(position, |reader| entries_at(reader, &positions))?;
+        let entries = self.visible_entries(caller, entries);
+        let holds: Vec<PlacedHold> = entries.iter().filter_map(placed_hold).collect();
+
+        // Batches may have been applied since `position`. A hold that is open now was open then,
+        // and so was one whose closing entry turns out to be later.
+        let mut closed = Vec::new();
+        for holds in holds.chunks(ITEMS_PER_TURN) {
+            self.with_ledger(|ledger| {
+                let is_closed =
+                    |it: &&PlacedHold| ledger.open_hold(it.sender, it.id) != Some(it.position);
+                closed.extend(holds.iter().filter(is_closed));
+            });
+        }
+        let closings = self.read(position, |reader| closing_entries(reader, &closed))?;
+
+        let status_at = |position: &Position| {
+            let nth = holds
+                .binary_search_by_key(position, |it| it.position)
+                .ok()?;
+            let mut closed_by = closings.get(position).cloned();
+            closed_by.iter_mut().for_each(|it| it.redact_for(caller));
+            Some(HoldStatus {
+                hold: holds[nth],
+                closed_by,
+            })
+        };
+        let statuses = asked.iter().filter_map(status_at).collect();
+        Ok((position, Found::Holds(statuses)))
+    }
+}
+
+/// The hold that an entry placed, if it is an accepted hold.
+fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
+    let Some((Operation::Transfer(transfer), Outcome::Accepted)) = &entry.result else {
+        return None;
+    };
+    let TransferKind::Hold { timeout_seconds } = transfer.kind else {
+        return None;
+    };
+    Some(PlacedHold {
+        position: entry.position,
+        sender: entry.sender()?,
+        id: transfer.id,
+        debit: transfer.debit,
+        credit: transfer.credit,
+        amount: transfer.amount,
+        deadline: entry.time + Duration::from_secs(timeout_seconds.into()),
+    })
+}
+
+/// The entries that had closed these holds by the reader's position, by the position of the hold.
+fn closing_entries(
+    reader: &LogReader,
+    holds: &[PlacedHold],
+) -> Result<BTreeMap<Position, Entry>, Damage> {
+    let keys: Vec<Key> = holds.iter().map(|it| Key::closing(it.position)).collect();
+    let mut hold_closed_at = BTreeMap::new();
+    for (hold, in_window) in holds.iter().zip(reader.look_up(&keys)?) {
+        let mut found = in_window;
+        if found.is_none() {
+            found = reader.closed_in_segment(hold.position)?;
+        }
+        if found.is_none() {
+            found = look_up_forgotten(reader, hold)?;
+        }
+        let found = found.filter(|&position| position <= reader.position);
+        hold_closed_at.extend(found.map(|position| (position, hold.position)));
+    }
+    let positions = hold_closed_at.keys();
+    let wanted: Vec<_> = positions.map(|&it| (it, Some(Outcome::Accepted))).collect();
+    let entries = reader.entries(&wanted)?;
+    Ok(hold_closed_at.into_values().zip(entries).collect())
+}
+
+/// Searches the archived index for a hold's closing, an epoch at a time. Most holds close either
+/// soon or at their deadline, so those two epochs are searched first.
+fn look_up_forgotten(reader: &LogReader, hold: &PlacedHold) -> Result<Option<Position>, Damage> {
+    let epochs = &reader.catalog.epochs;
+    let placed = epochs.partition_point(|epoch| epoch.end.position < hold.position) as u32;
+    let due = epochs.partition_point(|epoch| epoch.end.time < hold.deadline) as u32;
+    let forgotten = placed..reader.catalog.horizon;
+    let likely = [placed, due];
+    let others = forgotten.clone().filter(|epoch| !likely.contains(epoch));
+    let likely = likely.into_iter().filter(|epoch| forgotten.contains(epoch));
+    for epoch in likely.chain(others) {
+        let found = reader.look_up_in(epoch..epoch + 1, &[Key::closing(hold.position)])?[0];
+        if found.is_some() {
+            return Ok(found);
+        }
+    }
+    Ok(None)
+}
