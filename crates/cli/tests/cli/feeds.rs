@@ -40,7 +40,7 @@ fn metric(cluster: &Cluster, name: &str, label: &str) -> f64 {
 }
 
 /// Runs a command line with a holder's certificate, and returns each line of its JSON output.
-fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Vec<Value> {
+pub fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Vec<Value> {
     let tls =
         format!("--tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key");
     let output = cluster.run(&format!("{line} --json {tls}")).assert_ok();

@@ -8,6 +8,7 @@ mod certificates;
 mod cluster;
 mod curl;
 mod directories;
+mod enquiries;
 mod faults;
 mod feeds;
 mod foundings;

@@ -62,7 +62,7 @@ fn request(call: &str) -> Value {
 #[tokio::test]
 async fn each_identity_may_make_its_own_calls_and_no_others() {
     let cluster = Cluster::secure(1).await;
-    assert_eq!(every_call().len(), 16);
+    assert_eq!(every_call().len(), 19);
     for call in every_call() {
         let [operator, owner, other] = ["operator", "bank-1", "bank-3"]
             .map(|who| cluster.curl(&format!("certs/{who}"), &call, &request(&call)));

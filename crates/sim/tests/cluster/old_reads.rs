@@ -6,7 +6,7 @@ use mendlog_archive::OutageCause;
 use mendlog_base::Position;
 use mendlog_ledger::{AccountId, BankId, Caller, Operation, Outcome, Request};
 use mendlog_replica::{Call, Rejection, Reply, Unavailability};
-use mendlog_sim::{Cluster, FollowerSpec, Setup, millis, replicas, seconds, transfer};
+use mendlog_sim::{Cluster, FollowerSpec, Setup, hold, millis, replicas, seconds, transfer};
 use mendlog_state::{Found, Query, Receipt};
 
 use crate::fixtures::*;
@@ -182,4 +182,34 @@ fn a_long_statement_is_fetched_in_parallel() {
     let round_trips = (cluster.world.now() - began).div_duration_f64(round_trip);
     assert!(round_trips < 100.0, "{round_trips}");
     cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_pruned_hold_still_has_its_state_and_a_pruned_entry_its_time() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    let open = cluster.commit(hold(1, 2, 5, 86_400)).position;
+    let expired = cluster.commit(hold(1, 2, 7, 1)).position;
+    cluster.run_for(seconds(3));
+    prune(&mut cluster, [A, B, C], expired + 40);
+
+    let Found::Holds(holds) = cluster.read(Query::Holds(vec![open, expired])) else {
+        unreachable!()
+    };
+    assert_eq!(holds[0].closed_by, None);
+    let expiry = holds[1].closed_by.as_ref().unwrap();
+    assert!(expiry.time >= holds[1].hold.deadline);
+    assert_eq!(
+        cluster.read(Query::PositionAt(expiry.time)),
+        Found::Position(expiry.position)
+    );
+
+    // The list of open holds needs no history.
+    cut_off_from_archive(&mut cluster, [A, B, C]).run_for(seconds(15));
+    let list = Query::OpenHolds {
+        bank: mendlog_sim::account(1).bank,
+        after: Default::default(),
+        limit: 10,
+    };
+    assert_eq!(cluster.read(list), Found::OpenHolds(vec![holds[0].hold]));
+    cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
 }

@@ -573,3 +573,28 @@ fn a_statement_from_before_the_window_starts_near_its_page_and_not_at_the_window
         }
     });
 }
+
+#[test]
+fn holds_and_running_balances_are_still_known_after_they_have_left_the_window() {
+    let mut archived = Archived::new(GEOMETRY);
+    let traffic = &mut Traffic::new(3);
+    for _ in 0..120 {
+        archived.rig.commit(&traffic.requests());
+        archived.rig.finish_maintenance();
+    }
+    archived.forget();
+
+    let everything = Query::Holds((1..=archived.rig.head().position.0).map(Position).collect());
+    let without_archive = archived
+        .rig
+        .state_machine
+        .query(Caller::Operator, &everything);
+    assert!(
+        without_archive.is_err(),
+        "some closings are only in the archive"
+    );
+    archived.with_archive(|rig| {
+        rig.check_query(Caller::Operator, &everything).unwrap();
+        crate::enquiries::check_enquiries(rig, traffic);
+    });
+}

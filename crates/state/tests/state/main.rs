@@ -4,6 +4,7 @@
 mod account_tables;
 mod answers;
 mod checkpoints;
+mod enquiries;
 mod epochs;
 mod faults;
 mod feeds;
