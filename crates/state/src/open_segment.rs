@@ -5,7 +5,7 @@
 //! same answer at any time, so it needs the locks only briefly.
 
 use std::ops::{ControlFlow, Range};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use mendlog_base::{Head, Position};
 use mendlog_ledger::{BankId, Link, Outcome};
@@ -216,28 +216,29 @@ impl OpenSegment {
         let end = self.end();
         let name = SegmentIndex::table_name(self.number);
         // Encoding takes milliseconds, so it is left to the first step, which runs in a job.
-        let segment = self.clone();
-        let encoding = work::steps(move || {
-            let annotations = segment.contents.read().annotations.encode();
-            let positions = start.position + 1..end.position + 1;
-            let bank_index = bank_index::encode(segment.bank_keys(positions));
-            Ok(Some((annotations, bank_index)))
+        let encoded = Arc::new(OnceLock::new());
+        let table = work::write_table(store, name, {
+            let encoded = encoded.clone();
+            move |writer| {
+                let (last_leaves, _) = encoded.get_or_init(|| self.encode_last_leaves());
+                self.contents.read().fill(writer, last_leaves)
+            }
         });
-        let store = store.clone();
-        work::then(encoding, move |(annotations, bank_index)| {
-            let annotation_leaves = annotations.len() as u32;
-            let mut last_leaves = annotations;
-            last_leaves.extend(bank_index);
-            let table = work::write_table(&store, name, move |writer| {
-                self.contents.read().fill(writer, &last_leaves)
-            });
-            work::map(table, move |table| SegmentIndex {
-                start,
-                end,
-                table,
-                annotation_leaves,
-            })
+        work::map(table, move |table| SegmentIndex {
+            start,
+            end,
+            table,
+            annotation_leaves: encoded.get().expect("the table has been filled").1,
         })
+    }
+
+    /// Returns the table's leaves that follow the outcomes, and how many of them hold annotations.
+    fn encode_last_leaves(&self) -> (Vec<Vec<u8>>, u32) {
+        let mut leaves = self.contents.read().annotations.encode();
+        let annotation_leaves = leaves.len() as u32;
+        let positions = self.start.position + 1..self.end().position + 1;
+        leaves.extend(bank_index::encode(self.bank_keys(positions)));
+        (leaves, annotation_leaves)
     }
 
     /// Writes the segment's index run. The segment must be finished.

@@ -1,0 +1,52 @@
+# Enquiries: holds, running balances and lists
+
+## The problem
+
+A hold's entry says `ACCEPTED` for ever, and nothing led from it to the entry that closed it. A statement had no balances, and a bank
+could not list its accounts. There was little room to add any of this: a single transfer took about 140 of its 150 bytes of disk, and
+three in ten of the peak's payments are holds. The sizes in the options below are calculated, not measured.
+
+## From a hold to its closing
+
+| Option | Disk for each closed hold | Read |
+|---|--:|---|
+| Walk the debit account's statement forward from the hold | 0 | Unbounded on a busy account |
+| A key in the index for every closing | 20 bytes, rewritten by each compaction, and 2 of memory | One leaf |
+| No key if the closing is the account's next transfer | 0 or 20 | A search of skip keys and up to 64 links, on both accounts |
+| A row in the closing's segment | About 5 | Every segment up to the deadline |
+| **A row if both are in one segment, and otherwise a key** | About 4, or 20 | One or two leaves |
+
+The first plan was a key for every closing. At the peak's mix that is about a quarter more keys, and half the spare disk. A segment
+lasts several seconds even at the peak, so most holds of instant payments close within their own. Long holds pay for a key.
+
+Once its epoch has left the ID window, a key is only in the archive, in the run of the *closing's* epoch, which is not known. The hold's own
+epoch and its deadline's are tried first, and then the others in turn. That is the one enquiry whose cost is not bounded by its answer.
+
+A hold is named by its position. An ID can have several senders, and outside the window several owners in turn.
+
+## Running balances
+
+A page token that carries the balance would serve a client that starts from the newest page, but not one that starts at a time. A
+balance in every outcome record would take 16 bytes a transfer. Skip keys already let a page start within 64 transfers of anywhere, so
+those transfers now also record the balance, in the same rows as the closings: about 6 bytes for one transfer in 32.
+
+When a short page has no skip key on it, the balance comes from the newer one, where the walk began. Going to the older one would cost the
+same, but could make a page of recent history wait for the archive.
+
+## Lists
+
+Open holds were already queued by bank and deadline for expiry, so that is the order of the list. Listing the holds in a payee's favor
+would need a second queue for every hold, and was left out: the payee has its feed.
+
+Accounts have a linked list for each bank, at 4 bytes each, which loading rebuilds. Sorting by account number would need a tree,
+at several times the memory and a slower start.
+
+## What was left out
+
+A bank's settlement position at an arbitrary time. It would need either each bank's totals stored with every segment, or a scan of the bank's feed
+from the start of the cycle. Closed cycles have their totals, and the feed between two times gives the rest.
+
+## What went wrong
+
+The annotations were first encoded in a step of their own, before the table was written. That added a job to every segment, and three
+scripted simulator tests failed. They are now encoded in the table's first step, with the bank index.
