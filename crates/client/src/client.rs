@@ -23,7 +23,7 @@ use crate::transfer::{date_now, id_from_wire, id_to_wire, nanos_since_1970};
 use crate::validation::{check_all, check_count, check_transfers};
 use crate::{
     Account, AccountId, AccountState, BankLimits, Control, Entry, Error, Feed, Options, Outcome,
-    Receipt, Receipts, Result, Stats, Transfer, Unresolved,
+    Period, Receipt, Receipts, Result, Stats, Transfer, Unresolved,
 };
 
 /// The longest deadline. Longer ones, such as `Duration::MAX`, are clamped so that adding times
@@ -93,15 +93,6 @@ pub struct Statement {
     pub entries: Vec<Entry>,
     /// For each of `entries`, the account's balance just after it.
     pub balances: Vec<i64>,
-}
-
-/// A range of time by the cluster's clock, with both ends included. The default is all time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Period {
-    /// Its start.
-    pub since: Option<SystemTime>,
-    /// Its end.
-    pub until: Option<SystemTime>,
 }
 
 impl Client {

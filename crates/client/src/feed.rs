@@ -6,7 +6,7 @@
 //! bank's feed is rarely silent, because a healthy replica keeps reporting its position.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use connectrpc::client::ServerStream;
 use hyper::body::Incoming;
@@ -16,12 +16,21 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::link::{Failure, Link};
 use crate::route::{AnswerLatency, Retries, Route};
 use crate::transfer::nanos_since_1970;
-use crate::{Entry, Error, Period, Result};
+use crate::{Entry, Error, Result};
 
 /// How long a feed may be silent before its replica is probed with a read.
 const QUIET: Duration = Duration::from_millis(500);
 
 type Stream = ServerStream<Incoming, api::ReadLogResponseView<'static>>;
+
+/// A range of time by the cluster's clock, with both ends included. The default is all time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Period {
+    /// Its start.
+    pub since: Option<SystemTime>,
+    /// Its end.
+    pub until: Option<SystemTime>,
+}
 
 /// A stream of committed entries, in order and without repeats.
 /// [`Client::read_log`](crate::Client::read_log) creates one.

@@ -58,12 +58,12 @@ mod transfer;
 mod validation;
 
 pub use account::{Account, AccountId, AccountState};
-pub use client::{Client, Found, Period, Search, Sender, Statement};
+pub use client::{Client, Found, Search, Sender, Statement};
 pub use control::{BankLimits, Control, Limit, LimitValue};
 pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
-pub use feed::Feed;
+pub use feed::{Feed, Period};
 /// The generated messages, of which [`Replica`] returns a few.
 pub use mendlog_api as api;
 pub use mendlog_api::MAX_ITEMS;

@@ -6,12 +6,13 @@ use mendlog_ledger::{AccountId, BankId, Request, TransferKind};
 use mendlog_replica::Reply;
 use mendlog_state::{Found, Query, Receipt};
 
-use super::workload::BANKS;
 use crate::Rng;
 
 /// The generator, with what it has learned from answers so far.
 pub(super) struct Enquiries {
     rng: Rng,
+    /// How many banks there are.
+    banks: u64,
     /// Where holds were logged, whether or not they were accepted.
     holds: Vec<Position>,
     /// The times of some entries.
@@ -21,9 +22,10 @@ pub(super) struct Enquiries {
 }
 
 impl Enquiries {
-    pub(super) fn new(rng: Rng) -> Self {
+    pub(super) fn new(rng: Rng, banks: u64) -> Self {
         Self {
             rng,
+            banks,
             holds: Vec::new(),
             times: Vec::new(),
             listed: Vec::new(),
@@ -64,7 +66,7 @@ impl Enquiries {
     /// Sometimes draws a query. `account` and `somewhere` are a random account and position.
     pub(super) fn read(&mut self, account: AccountId, somewhere: Position) -> Option<Query> {
         let limit = self.rng.scale(1..=20) as usize;
-        let bank = BankId(self.rng.within(1..=BANKS) as u32);
+        let bank = BankId(self.rng.within(1..=self.banks) as u32);
         Some(match self.rng.below(18) {
             0 | 1 => {
                 let holds = (0..limit).filter_map(|_| self.rng.pick(self.holds.iter().copied()));

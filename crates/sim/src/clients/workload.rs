@@ -54,7 +54,7 @@ impl Workload {
         });
         let largest = rng.of(&[1, 4, 4, 20, 120]);
         Self {
-            enquiries: Enquiries::new(Rng::new(clients[0].client.0 as u64)),
+            enquiries: Enquiries::new(Rng::new(clients[0].client.0 as u64), BANKS),
             rng,
             clients,
             accounts: 0,
