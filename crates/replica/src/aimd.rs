@@ -4,9 +4,9 @@
 //! The primary reports its slowest commit ten times a second. Single reports are noisy, so the
 //! controller uses the median of the last few.
 //!
-//! The baseline rises only while the background work cannot be the cause, because there is little
-//! of it or it is held at the floor. Otherwise the baseline would creep up to whatever latency the
-//! work causes.
+//! The baseline rises only while the background work cannot be the cause, because little of it is
+//! running or the limit is at its minimum. Otherwise the baseline would creep up to whatever
+//! latency the work causes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -25,7 +25,7 @@ pub(crate) struct AimdConfig {
     pub ceiling: f64,
     /// What is added to the limit after each report of normal latency.
     pub step: f64,
-    /// Latency counts as high if it exceeds the baseline by half, and by at least this much.
+    /// Latency counts as high if it exceeds the baseline by both 50% and this duration.
     pub headroom: Duration,
 }
 
@@ -39,7 +39,7 @@ pub(crate) struct Aimd {
 }
 
 impl Aimd {
-    /// A controller whose limit starts at the floor.
+    /// Creates a controller whose limit starts at its minimum, `config.floor`.
     pub fn new(config: AimdConfig) -> Self {
         Self {
             config,
@@ -120,7 +120,7 @@ mod tests {
 
     #[test]
     fn latency_caused_by_the_work_never_enters_the_baseline() {
-        // The work adds 2 ms, which is the headroom, at a limit of 50.
+        // In this model, a limit of 50 adds 2 ms of latency, which is exactly the headroom.
         let limit = settles_at(|_, limit| 4.0 + (limit - 30.0).max(0.0) / 10.0);
         assert!((30.0..=50.0).contains(&limit), "{limit}");
     }

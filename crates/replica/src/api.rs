@@ -27,16 +27,17 @@ pub struct Now {
 )]
 pub struct CallToken(pub u64);
 
-/// A request from a client. Each gets exactly one reply. That comes within
-/// [`Tuning::call_timeout`](crate::Tuning::call_timeout), except for `StateHash` and `Scrub`.
+/// A request from a client. Each gets exactly one reply, which comes within
+/// [`Tuning::call_timeout`](crate::Tuning::call_timeout) except for `StateHash` and `Scrub`.
 #[derive(Clone, Debug)]
 pub enum Call {
     /// Logs and applies a request, at most once however often it is sent.
     Write(Request),
     /// Runs a linearizable query.
     Read(Caller, Query),
-    /// Waits for applied entries after a position, for feeds. They are committed, but may not be
-    /// the newest. See [`StateMachine::read_tail`](mendlog_state::StateMachine::read_tail).
+    /// Waits for applied entries after a position, to serve a feed. The entries returned are
+    /// committed, but this replica may be behind the primary. See
+    /// [`StateMachine::read_tail`](mendlog_state::StateMachine::read_tail).
     Tail(Option<Position>),
     /// Hashes this replica's state, so that it can be compared with another's.
     StateHash,
@@ -62,11 +63,11 @@ pub enum Reply {
 /// The counts of blocks in a scrub.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubReport {
-    /// How many were read and verified.
+    /// How many blocks were read and checked against their hashes.
     pub checked: u64,
-    /// How many of those were damaged.
+    /// How many blocks were found to be damaged.
     pub damaged: u64,
-    /// How many of the damaged ones were repaired.
+    /// How many damaged blocks were repaired.
     pub repaired: u64,
 }
 
@@ -124,7 +125,7 @@ pub enum Rejection {
         "the bank is over its limit of new client IDs an hour; send the same request again later, and reuse client IDs"
     )]
     NewClientLimit,
-    /// RESOURCE_EXHAUSTED.
+    /// The log has used up all its entry positions. Clients get `RESOURCE_EXHAUSTED`.
     #[error("the log has used all its positions, and takes no more entries")]
     LogFull,
 }
@@ -144,8 +145,8 @@ pub enum Overload {
     /// The queue of statements and large reads.
     #[error("the statement or large read waited too long for its turn")]
     Scans,
-    /// The caller's memory quota. The server gives this rejection, since only it knows what a
-    /// connection holds.
+    /// The caller's memory quota. The server gives this rejection, and not the replica, since only
+    /// the server knows how much memory a connection holds.
     #[error("the caller's open calls hold all the memory that it may use at this replica")]
     Memory,
 }
@@ -162,16 +163,18 @@ pub enum Unavailability {
     /// This replica cannot hear the majority, which may be serving without it.
     #[error("this replica is cut off from the others")]
     CutOff,
-    /// This replica has yet to join its cluster, or has stopped.
+    /// This replica has not joined its cluster yet, or has stopped.
     #[error("this replica is not taking part in the cluster, and its status says why")]
     Standby,
     /// This replica is loading or rebuilding its state machine.
     #[error("this replica is reloading its state")]
     Reloading,
-    /// The request has a hold, and the replicas' clocks disagree too much to time it.
+    /// The request places a hold, and the replicas' clocks disagree too much to compute when it
+    /// expires.
     #[error("the replicas' clocks disagree, so holds cannot be timed")]
     ClockInDoubt,
-    /// The ledger has been restored, and the operator has yet to open it.
+    /// The ledger has been restored from the archive, and the operator has not yet opened it for
+    /// writes.
     #[error("the ledger has been restored, and is closed to writes until the operator opens it")]
     Closed,
     /// The call needs pruned history, and the archive cannot supply it at present.
@@ -245,7 +248,8 @@ pub enum Event {
         view: View,
         /// The log that the view starts from.
         start: Head,
-        /// Whether the view change relied on restarted replicas, as it does after a power cut.
+        /// Whether the view change had to count restarted replicas that were still suspect, as
+        /// happens after a power cut to the whole cluster.
         cold_start: bool,
     },
     /// This replica has become a backup.
@@ -259,9 +263,9 @@ pub enum Event {
     /// This replica has stopped being the primary.
     #[error("no longer the primary of view {view}: {reason}")]
     Resigned {
-        /// The view that it led.
+        /// The view in which this replica was the primary.
         view: View,
-        /// Why it stopped.
+        /// Why it resigned.
         reason: Reason,
     },
     /// This replica has abandoned a view change in which it was the candidate.
@@ -272,7 +276,8 @@ pub enum Event {
         /// Why it gave up.
         reason: Reason,
     },
-    /// This replica has caught up after its start, so its acks now count.
+    /// This replica has caught up in this view after a restart. It is no longer suspect, so it
+    /// counts in quorums again.
     #[error("confirmed in view {0}: this replica now counts in quorums")]
     Confirmed(View),
     /// A view change is ignoring a replica's log, because no intact copy of it could be fetched.
@@ -298,13 +303,15 @@ pub enum Event {
     /// A copy of the superblock, in this file and block, is damaged.
     #[error("block {1} of {0} is damaged, and is being rewritten")]
     SuperblockDamaged(FileName, u64),
-    /// The newest superblock was missing at a start, so the head was taken from the log.
+    /// The newest superblock was missing at startup, so the log's head was recovered by scanning
+    /// the log.
     #[error("the newest superblock was lost, and has been rebuilt from the log")]
     SuperblockRebuilt,
-    /// A start cannot read the disk, for this reason, and will keep trying.
+    /// The disk cannot be read at startup, because of this error. The replica keeps retrying.
     #[error("waiting to read this replica's disk, and changing nothing: {0}")]
     Unreadable(String),
-    /// The disk is blank or has lost its superblock, so the replica must rebuild before it counts.
+    /// The disk is blank or has lost its superblock, so the replica must rebuild from its peers
+    /// before it counts in quorums.
     #[error(
         "this disk is empty or has lost its superblock, and will not count in quorums until it has caught up"
     )]
@@ -312,27 +319,28 @@ pub enum Event {
     /// A checkpoint was completed at this position.
     #[error("made a checkpoint at position {0}")]
     Checkpointed(Position),
-    /// The entries through this position no longer own their transfer IDs.
+    /// The entries through this position have left the ID window, so their transfer IDs are no
+    /// longer checked for duplicates.
     #[error("the entries through position {0} have left the ID window")]
     HorizonMoved(Position),
-    /// The log has set another ID window than the one that `format` was given.
+    /// The ID window that the log records differs from the one that this disk was formatted with.
     #[error(
         "this disk was formatted with an ID window of {formatted}, but the ledger's is {logged}, and that applies"
     )]
     IdWindowDiffers {
-        /// What `format` was given.
+        /// The window that was given to `mendlog format`.
         formatted: IdWindow,
-        /// What applies.
+        /// The window that the log records, which is the one in force.
         logged: IdWindow,
     },
-    /// This replica has given up its local copy of archived history.
+    /// This replica has pruned history that is in the archive, and will delete its local copy.
     #[error("history through position {through} is now only in the archive, as {reason}")]
     Pruned {
         /// The last position that is pruned.
         through: Position,
         /// How many epochs are pruned in all.
         epochs: u32,
-        /// Why it pruned them now.
+        /// Why the epochs were pruned.
         reason: crate::PruneReason,
     },
     /// A state transfer has begun, to the peers' checkpoint at this position.
@@ -347,7 +355,7 @@ pub enum Event {
     /// This replica's checkpoint at this position differs from a majority's, and is being replaced.
     #[error("the checkpoint at position {0} differs from the other replicas'; rebuilding")]
     Diverged(Position),
-    /// A state transfer has finished, after this long.
+    /// A state transfer has finished. The value is how long it took.
     #[error("all history has been fetched, after {0:.1?}")]
     CaughtUp(Duration),
     /// A write to the disk failed with this error, and will be retried.
@@ -358,16 +366,16 @@ pub enum Event {
         "holds are refused, as the clocks in reach disagree about the time; set them right, or bring back another replica"
     )]
     TimeInDoubt,
-    /// The timeout has been extended, because many replicas keep stalling.
+    /// The timeout for a silent primary has been raised, because many replicas keep stalling.
     #[error("machines or links keep stalling, so the timeout for a silent primary has been raised")]
     Unsteady,
-    /// The timeout is back to its configured value.
+    /// The timeout for a silent primary is back to its configured value.
     #[error("the stalls have stopped, and the timeout is back to normal")]
     Steady,
-    /// Free space has fallen below the reserve.
+    /// Free disk space has fallen below [`Tuning::reserve_bytes`](crate::Tuning::reserve_bytes).
     #[error("the disk is nearly full")]
     DiskFull,
-    /// Free space is above the reserve again.
+    /// Free disk space is above [`Tuning::reserve_bytes`](crate::Tuning::reserve_bytes) again.
     #[error("the disk has room again")]
     DiskHasRoom,
     /// This replica took part in founding a new cluster.
@@ -410,7 +418,7 @@ pub enum Event {
     BucketFailing {
         /// The bucket's name.
         bucket: String,
-        /// How they fail.
+        /// The error that the calls fail with.
         outage: Outage,
     },
     /// The bucket with this name is answering again.
@@ -426,9 +434,9 @@ pub enum Event {
     BucketRepaired {
         /// The bucket's name.
         bucket: String,
-        /// The first of the blocks.
+        /// The address of the first block that was uploaded again.
         first: Address,
-        /// How many there were.
+        /// How many blocks were uploaded again.
         blocks: u64,
     },
     /// A bucket now holds a base checkpoint and all history before it.
@@ -436,7 +444,7 @@ pub enum Event {
     EpochSealed {
         /// The bucket's name.
         bucket: String,
-        /// How many epochs that covers.
+        /// How many epochs the seal covers, counted from the start of the log.
         epochs: u32,
     },
     /// This replica has read sealed history back from a bucket, and verified it.
@@ -444,7 +452,7 @@ pub enum Event {
     EpochReadBack {
         /// The bucket's name.
         bucket: String,
-        /// How many epochs that covers.
+        /// How many epochs were verified, counted from the start of the log.
         epochs: u32,
     },
     /// No reachable replica has this block, and a bucket that may have it is not answering.
@@ -458,12 +466,13 @@ pub enum Event {
     /// This archived block has no intact copy, and is no longer looked for.
     #[error("no store has an intact copy of {0}, and the archive goes on without it")]
     ArchivedBlockGivenUp(Address),
-    /// This replica has stopped for good.
+    /// This replica has stopped permanently.
     #[error("stopped: {0}")]
     Stopped(StopReason),
 }
 
-/// Why a replica has stopped for good. It then acknowledges, answers and writes nothing.
+/// Why a replica has stopped permanently. A stopped replica sends no acks, answers no calls and
+/// writes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StopReason {
     /// A majority of the replicas hold another ledger than this disk does.
@@ -482,13 +491,14 @@ pub enum StopReason {
     /// A committed entry is of a kind that only a newer version can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
-    /// The disk was unreadable at first, and then turned out to be another replica's or of another
-    /// format version.
+    /// The disk was unreadable at startup. Once readable, it turned out to belong to another
+    /// replica or to have another format version.
     #[error(
         "it is another replica's or another cluster's directory, or has another format version"
     )]
     WrongDirectory,
-    /// The archive says that the ledger has been restored as the incarnation of this number.
+    /// The archive says that the ledger has been restored elsewhere. The value is the new
+    /// incarnation's number.
     #[error("the archive says that this ledger has been restored elsewhere, as incarnation {0}")]
     Superseded(u64),
     /// So many peers have committed a different log that this replica could never be in a majority.
@@ -499,7 +509,7 @@ pub enum StopReason {
     Diverged {
         /// The peers whose logs differ.
         peers: ReplicaSet,
-        /// The index of a block at which they differ.
+        /// The index of a log block at which their logs differ from this replica's.
         block: u64,
     },
 }
@@ -536,7 +546,7 @@ impl Event {
         }
     }
 
-    /// Whether it reports a problem, rather than normal operation.
+    /// Whether this event reports a problem, rather than normal operation.
     pub fn is_warning(&self) -> bool {
         use Event::*;
         !matches!(
@@ -567,9 +577,9 @@ impl Event {
 pub struct ArchiveLoss {
     /// The epoch's number, from 0.
     pub epoch: u32,
-    /// Its first position.
+    /// The position of the epoch's first entry.
     pub first: Position,
-    /// Its last position.
+    /// The position of the epoch's last entry.
     pub last: Position,
     /// The first block that was found to be missing.
     pub block: Address,
@@ -584,7 +594,7 @@ pub enum PruneReason {
     /// The disk is short of room.
     #[error("the disk is short of room")]
     Room,
-    /// The replica had yet to fetch the epochs, and no peer has them any more.
+    /// The replica had not fetched the epochs yet, and every peer has already pruned them.
     #[error("the peers have pruned it too")]
     Peers,
 }

@@ -20,8 +20,8 @@ use crate::config::{
 };
 use crate::context::Context;
 
-/// The controller's settings. Commits may become a few milliseconds slower, since a replica that is
-/// slow to catch up is a risk too.
+/// The AIMD controller's settings. They let background work slow commits by a few milliseconds,
+/// since a replica that is slow to catch up is a risk too.
 const SHARE: AimdConfig = AimdConfig {
     floor: 0.05,
     ceiling: 1.0,
@@ -48,13 +48,13 @@ impl RateLimit {
         }
     }
 
-    /// Whether it has a limit at all.
+    /// Whether a rate is set. If not, every step may start at once.
     pub fn is_limited(&self) -> bool {
         self.bytes_per_second.is_some()
     }
 
-    /// Returns whether a step of this size may start now, and if so charges it. Otherwise it asks
-    /// for a poll when one may.
+    /// Returns whether a step of `bytes` may start now, and if so charges it to the limit.
+    /// Otherwise it schedules a poll for the time when the step may start.
     pub fn spend(&mut self, cx: &mut Context, bytes: u64) -> bool {
         let Some(rate) = self.bytes_per_second else {
             return true;
@@ -81,10 +81,11 @@ pub(crate) struct Budget {
     pub merges: RateLimit,
     /// For writing checkpoints.
     pub snapshots: RateLimit,
-    /// Bytes a second for each of the archive's buckets. `None` for no limit.
+    /// The upload rate for each of the archive's buckets, in bytes a second. `None` for no limit.
     pub archive_rate: Option<f64>,
     aimd: Aimd,
-    /// The controller's output, or `None` while there is no client traffic to protect.
+    /// The share of full speed (0 to 1) that the AIMD controller allows, or `None` while there is
+    /// no client traffic to protect.
     share: Option<f64>,
     /// The most scan jobs that have run at once in the current gossip period.
     scans_used: usize,
@@ -150,7 +151,7 @@ impl Budget {
     }
 
     /// Sets the rates for the next gossip period. `latency` is that of the slowest commit in the
-    /// last one, or zero if there was none.
+    /// period just ended, or zero if nothing was committed.
     pub fn observe(
         &mut self,
         cx: &Context,
@@ -162,8 +163,9 @@ impl Budget {
         let maintenance = |bytes: f64| {
             MIN_MAINTENANCE_RATE.max(bytes * entries * (1.0 + entries / HEAVY_LOAD_RATE))
         };
-        // Snapshots are paced by commits and not by what is applied. A snapshot takes turns with
-        // applying, so it would otherwise slow a replay down.
+        // Pace snapshots by the commit rate, and not by the apply rate. Writing a snapshot holds up
+        // applying, so during a replay, when the apply rate is high, a faster snapshot would slow
+        // the replay down.
         let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES_PER_ENTRY;
         let used = self.take_used_share(cx);
         let limited = cx.tuning.budget && !latency.is_zero();
@@ -178,8 +180,8 @@ impl Budget {
             limited.then_some(MIN_ARCHIVE_RATE.max(ARCHIVE_BYTES_PER_ENTRY * entries));
     }
 
-    /// The share that the background work of the last gossip period actually needed, or zero if the
-    /// lowest would have done.
+    /// The share of full speed that background work actually used in the last gossip period, or
+    /// zero if it stayed within the minimum rates.
     fn take_used_share(&mut self, cx: &Context) -> f64 {
         let swept =
             std::mem::take(&mut self.sweeps.spent) as f64 / cx.tuning.gossip_period().as_secs_f64();

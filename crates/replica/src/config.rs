@@ -22,11 +22,11 @@ use mendlog_vsr::Timing;
 /// The settings that all replicas of a cluster must share. They are fixed when it is formatted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cluster {
-    /// The name that the operator gave it.
+    /// The name that the operator gave the cluster.
     pub name: String,
-    /// How many replicas it has.
+    /// How many replicas the cluster has.
     pub replicas: u8,
-    /// The sizes of its files and tables.
+    /// The sizes of the cluster's log files, segments and tables.
     pub geometry: Geometry,
 }
 
@@ -43,28 +43,30 @@ impl Cluster {
 /// Everything that a replica is started with, apart from its disk.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The cluster that it belongs to.
+    /// The cluster that the replica belongs to.
     pub cluster: Cluster,
-    /// Its number in that cluster.
+    /// This replica's number in the cluster.
     pub me: ReplicaId,
-    /// Its timeouts and limits.
+    /// The replica's timeouts and limits.
     pub tuning: Tuning,
-    /// Where it archives the ledger.
+    /// Where the replica archives the ledger.
     pub archive: ArchiveConfig,
 }
 
-/// Where the ledger is archived. By default it is not, and no history is ever deleted.
+/// Where the ledger is archived. By default there is no archive, and no history is ever deleted.
 #[derive(Clone, Debug)]
 pub struct ArchiveConfig {
-    /// At most [`MAX_BUCKETS`](Self::MAX_BUCKETS). All replicas should be given the same ones, in
-    /// any order.
+    /// The object storage buckets, at most [`MAX_BUCKETS`](Self::MAX_BUCKETS). All replicas should
+    /// be given the same ones, in any order.
     pub buckets: Vec<Arc<dyn Bucket>>,
-    /// How long archived history also stays on this replica's disk, unless room is short.
+    /// How long archived history also stays on this replica's disk, unless the disk is short of
+    /// space.
     pub keep: Duration,
 }
 
 impl ArchiveConfig {
-    /// Two independent buckets let each be repaired from the other.
+    /// The most buckets in an archive. With two independent ones, each can be repaired from the
+    /// other.
     pub const MAX_BUCKETS: usize = 2;
 }
 
@@ -77,26 +79,27 @@ impl Default for ArchiveConfig {
     }
 }
 
-/// The adjustable timeouts and limits. Replicas need not agree on them, and no guarantee depends on
-/// them, except that `clock_accuracy` must be true.
+/// The adjustable timeouts and limits. Replicas need not agree on them. No guarantee depends on
+/// them, except that the machine's clock must really be as accurate as `clock_accuracy` says.
 #[derive(Clone, Debug)]
 pub struct Tuning {
     /// How often an idle primary sends a heartbeat.
     pub heartbeat: Duration,
-    /// How long a primary may be silent before it is replaced, unless the failure detector adjusts
-    /// that. Most other timeouts are multiples of it.
+    /// How long a primary may be silent before it is replaced. The failure detector may shorten or
+    /// lengthen the actual wait. Most other timeouts are multiples of this one.
     pub timeout: Duration,
     /// How long a view change after a cold start waits for more replicas to report (rule 3).
     pub grace: Duration,
-    /// For how many timeouts a majority must answer heartbeats slowly before backups count acks
-    /// themselves. That takes five times as many messages, so a brief slowdown should not trigger
-    /// it.
+    /// Normally only the primary counts acks. If its round trip to a majority stays long for this
+    /// many `timeout`s, as it does across sites, backups send acks to each other and count them
+    /// too, to learn of commits sooner. That takes five times as many messages, so a brief slowdown
+    /// should not trigger it.
     pub far_after_timeouts: u32,
     /// How long a call may wait before it is rejected.
     pub call_timeout: Duration,
-    /// A batch is sealed as soon as the disk is free, but batches are spaced so that at most one
-    /// block is wasted on padding in this time. At 60,000 transfers a second, the default wastes 46
-    /// bytes for each.
+    /// Limits the padding in the log. Each batch is padded to a whole block, so batches are spaced
+    /// to waste at most one block on padding in this time. At 60,000 transfers a second, the
+    /// default wastes 46 bytes per transfer.
     pub linger: Duration,
     /// A batch of at least this many blocks is sent to one backup, which passes it on to the
     /// others.
@@ -112,19 +115,19 @@ pub struct Tuning {
     pub max_queue_delay: Duration,
     /// The most blocks in one step of a scrub or a state transfer.
     pub stride_blocks: u64,
-    /// The size of the block cache. Two thirds are for the log, and the rest for tables.
+    /// The size of the block cache, in blocks. Two thirds are for the log, and the rest for tables.
     pub cache_blocks: usize,
-    /// How often the background scrubber reads back everything.
+    /// How often the background scrubber rereads and verifies every stored block.
     pub scrub_period: Duration,
     /// Whether state transfer, scrubbing and maintenance slow down in favour of client traffic.
     pub budget: bool,
-    /// With less free space than this, a replica reports its disk as full. With less than half, it
-    /// stops writing.
+    /// With fewer free bytes than this, a replica reports its disk as full. With fewer than half as
+    /// many, it stops growing its log and tables.
     pub reserve_bytes: u64,
-    /// The monotonic clock gains or loses at most one part in this many.
+    /// The bound on the monotonic clock's drift: it gains or loses at most one part in this many.
     pub clock_accuracy: u64,
-    /// Writes are refused once the log has reached this position. The format ends at 2^45, and the
-    /// difference is far more than can be in flight.
+    /// Writes are refused once the log has reached this position. The format allows positions up to
+    /// 2^45, and the default leaves a margin far larger than the entries that can be in flight.
     pub last_position: Position,
 }
 
@@ -158,13 +161,13 @@ impl Default for Tuning {
 pub struct InvalidTuning {
     /// The name of the field of [`Tuning`].
     pub setting: &'static str,
-    /// What its value must be.
+    /// What the setting's value must be, as a phrase for the error message.
     pub requirement: &'static str,
 }
 
 impl Tuning {
-    /// Sets the timeout, and shortens the heartbeat if necessary so that the timeout spans at least
-    /// four.
+    /// Sets the timeout, and shortens the heartbeat period if necessary so that at least four
+    /// heartbeats fit in one timeout.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self {
             timeout,
@@ -229,10 +232,10 @@ impl Tuning {
             heartbeat: self.heartbeat,
             timeout: self.timeout,
             grace: self.grace,
-            // Reads are batched about as much as writes are.
+            // Space read index requests by about as much as write batches are spaced.
             read_gap: self.linger * 2,
-            // 3 ms by default, which is more than a round trip within a site and less than one
-            // between sites.
+            // The round trip above which a majority counts as distant. The default is 3 ms, which
+            // is more than a round trip within a site and less than one between sites.
             far: self.heartbeat / 8,
             far_after_timeouts: self.far_after_timeouts,
             max_lag_blocks: self.window_blocks,
@@ -275,40 +278,45 @@ impl Tuning {
         self.heartbeat + self.tolerated_lateness()
     }
 
-    /// A silence this long counts as a stall, even from a peer that sends only gossip.
+    /// A gap this long between a peer's messages counts as a stall. It is long enough to apply even
+    /// to a peer that sends only gossip.
     pub(crate) fn stall_threshold(&self) -> Duration {
         self.gossip_period() + self.timeout / 2
     }
 
-    /// A silence this long was an outage rather than a stall, so it is not used to adapt the
-    /// timeout. It also limits the age of what a peer has said about timeouts and clocks.
+    /// A gap this long between a peer's messages is an outage rather than a stall, so it is not
+    /// used to adapt the timeout. It is also the age at which a peer's requested timeouts and clock
+    /// readings are discarded.
     pub(crate) fn outage_threshold(&self) -> Duration {
         self.timeout * 16
     }
 
-    /// How long the failure detector remembers a silence. It is about half a minute by default.
+    /// How long the failure detector remembers a stall or a false alarm. It is about half a minute
+    /// by default.
     pub(crate) fn silence_memory(&self) -> Duration {
         self.timeout * 256
     }
 
-    /// The most that recurring stalls add to the timeout, which makes it eight times as long.
+    /// The most that recurring stalls may add to the timeout. The total is then eight times the
+    /// configured value.
     pub(crate) fn max_extra_timeout(&self) -> Duration {
         self.timeout * 7
     }
 
-    /// The lower bound of the suspicion timeout. It lets a heartbeat be a whole period late, and
-    /// rises if an operator raises the timeout.
+    /// The shortest silence after which a primary may be suspected early. It lets a heartbeat be a
+    /// whole period late, and rises if an operator raises the timeout.
     pub(crate) fn min_suspicion_timeout(&self) -> Duration {
         (self.heartbeat * 2).max(self.timeout / 3)
     }
 
-    /// For this long after a view starts, its primary gets the full timeout. It is busy with the
-    /// view change's backlog, and replacing it for that would cause another backlog.
+    /// For this long after a view starts, its primary is never suspected before the full timeout. A
+    /// new primary is busy with the backlog from the view change, and replacing it would cause
+    /// another backlog.
     pub(crate) fn new_view_period(&self) -> Duration {
         self.timeout * 8
     }
 
-    /// How long a peer is tried last for blocks after it has let a request time out.
+    /// After a peer lets a request for blocks time out, it is asked last for this long.
     pub(crate) fn slow_peer_memory(&self) -> Duration {
         self.timeout * 32
     }
@@ -319,9 +327,9 @@ impl Tuning {
         self.grace + self.timeout * 2
     }
 
-    /// How long a replica that hears from no founding at all stays on standby. Its peers are
-    /// probably down, so waiting costs little, and this is long enough for them to connect if they
-    /// are up.
+    /// How long a starting replica stays on standby if it hears from no member of any founding. Its
+    /// peers are probably down, so waiting costs little, and this is long enough for them to
+    /// connect if they are up.
     pub(crate) fn standby_timeout(&self) -> Duration {
         self.grace * 4
     }
@@ -347,8 +355,8 @@ impl Tuning {
         self.timeout * 8
     }
 
-    /// How long a primary that is only slow keeps its view before it resigns. Under overload every
-    /// replica is slow in turn, and frequent view changes would add to the load.
+    /// How long a primary that works, but slowly, keeps its view before it resigns. Under overload
+    /// every replica is slow in turn, and frequent view changes would add to the load.
     pub(crate) fn slow_primary_tenure(&self) -> Duration {
         self.timeout * 16
     }
@@ -365,13 +373,15 @@ impl Tuning {
         self.call_timeout / 3
     }
 
-    /// The most that one slow batch adds to a primary's score. The primary is unfit once its score
-    /// exceeds a call's deadline, so that takes three batches.
+    /// The most that one slow batch adds to a primary's slow-batch score (see
+    /// `cluster/fitness.rs`). The primary is unfit once that score exceeds `call_timeout`, so it
+    /// takes at least three slow batches.
     pub(crate) fn max_slow_batch_penalty(&self) -> Duration {
         self.call_timeout / 2
     }
 
-    /// The cap on that score, so that it falls again soon after the slowness ends.
+    /// The cap on a primary's slow-batch score, so that the score falls again soon after the
+    /// slowness ends.
     pub(crate) fn max_slow_batch_score(&self) -> Duration {
         self.call_timeout * 2
     }
@@ -381,7 +391,8 @@ impl Tuning {
         self.gossip_period() * 2
     }
 
-    /// How long after files are deleted a measurement of free space is sure to show it.
+    /// How long it takes, after files are deleted, until a measurement of free space is sure to
+    /// include their space.
     pub(crate) fn free_space_settle(&self) -> Duration {
         self.free_space_probe_period() + self.gossip_period()
     }
@@ -401,13 +412,15 @@ impl Tuning {
 
 /// The archive. See `docs/design/archive.md`.
 impl Tuning {
-    /// How long each replica in rank waits for the one before to start sealing or reading back an
-    /// epoch. That one must first hear of the need, list the bucket and say that it has begun.
+    /// How long a replica waits for each replica ahead of it in the turn to start sealing or
+    /// reading back an epoch. That replica needs time to hear of the work, list the bucket and
+    /// announce that it has begun.
     pub(crate) fn pass_takeover(&self) -> Duration {
         self.gossip_period() * 8
     }
 
-    /// The least time between two checks for a block that a read or a peer could not find.
+    /// The shortest time between two checks of the archive for a block that a read or a peer could
+    /// not find there.
     pub(crate) fn archive_inspection_period(&self) -> Duration {
         self.gossip_period() * 4
     }
@@ -417,13 +430,14 @@ impl Tuning {
         self.timeout * 4
     }
 
-    /// Likewise for a table's block. It is shorter, since a table can be recomputed.
+    /// How long the repair of a table's block waits for the buckets. It is shorter than for a log
+    /// block, since a table can be recomputed.
     pub(crate) fn archive_wait_for_table(&self) -> Duration {
         self.timeout
     }
 
-    /// How long a replica rests after scrubbing this share of the archive. Between them, the
-    /// replicas then cover a small archive once in a scrub period.
+    /// How long a replica pauses after scrubbing `share` (0 to 1) of the archive. Together, the
+    /// replicas then cover a small archive once in each scrub period.
     pub(crate) fn archive_scrub_rest(&self, share: f64, replicas: usize) -> Duration {
         self.scrub_period.mul_f64(share * replicas as f64)
     }
@@ -431,9 +445,9 @@ impl Tuning {
 
 /// Requests. See `docs/design/flow-control.md`.
 impl Tuning {
-    /// A replica may have in flight to the primary as many transfers as were answered in this time.
-    /// It must be longer than a commit takes in any cluster that can keep a view, or it would limit
-    /// the rate.
+    /// The period that sizes the admission limit: a replica may have as many transfers in flight to
+    /// the primary as were answered in this time. It must be longer than a commit takes in any
+    /// working cluster, or it would limit throughput.
     pub(crate) fn admission_horizon(&self) -> Duration {
         self.timeout * 2
     }
@@ -453,26 +467,27 @@ impl Tuning {
     }
 
     /// A forwarded write is sent again after this long without an answer. By then the primary's
-    /// queue has served or shed it. The cap leaves time for two more tries before the call's
-    /// deadline, however long the timeout is.
+    /// queue has served or rejected it. It is capped at a third of the call's deadline, which
+    /// leaves time for two more tries.
     pub(crate) fn resend_after(&self) -> Duration {
         (self.max_queue_delay + self.timeout).min(self.call_timeout / 3)
     }
 
-    /// The replication window holds at most this much time's worth of transfers. Heartbeats queue
-    /// behind batches on the same links, and must arrive within the timeout.
+    /// The replication window holds at most as many transfers as can be committed in this time.
+    /// Heartbeats queue behind batches on the same links, and must arrive within the timeout.
     pub(crate) fn max_window_span(&self) -> Duration {
         self.timeout * 3 / 4
     }
 
-    /// How long the time may be in doubt before holds are refused. Until then a clock may simply
-    /// not have been heard yet. The doubt is forgotten after as long without it.
+    /// How long the replicas' clocks may fail to bound the time before holds are refused. Until
+    /// then, a peer's clock may simply not have been heard yet. The accumulated doubt is forgotten
+    /// once the time has been certain for this long.
     pub(crate) fn clock_doubt_timeout(&self) -> Duration {
         self.timeout * 8
     }
 
-    /// How long a [`Call::Tail`](crate::Call::Tail) waits for new entries. It must end some time,
-    /// since its caller may have gone.
+    /// How long a [`Call::Tail`](crate::Call::Tail) waits for new entries. The wait must be
+    /// bounded, since the caller may have disconnected.
     pub(crate) fn tail_wait(&self) -> Duration {
         self.call_timeout.min(Duration::from_secs(1))
     }
@@ -492,7 +507,8 @@ impl Tuning {
         self.window_blocks / 4
     }
 
-    /// How long to wait for the response to a pull, after so many `failures` in a row.
+    /// How long to wait for the response to a pull. The wait grows with `failures`, the number of
+    /// pulls in a row that have failed.
     pub(crate) fn pull_timeout(&self, is_long: bool, failures: u32) -> Duration {
         let base = if is_long {
             self.timeout
@@ -507,8 +523,8 @@ impl Tuning {
         self.heartbeat / 4 * failures.min(16)
     }
 
-    /// How long to wait for a relayed batch before pulling it, given how long relays have lately
-    /// taken.
+    /// How long to wait for a relayed batch before pulling it. `usual` is how long recent relayed
+    /// batches took to arrive.
     pub(crate) fn relay_timeout(&self, usual: Duration) -> Duration {
         (usual * 2).max(self.heartbeat * 2).min(self.timeout * 2)
     }
@@ -533,7 +549,7 @@ impl Tuning {
         self.timeout * (timeouts << rounds.min(3)).min(8)
     }
 
-    /// The pause after a round in which no peer had the block.
+    /// The pause before a repair tries again, after `rounds` rounds in which no peer had the block.
     pub(crate) fn repair_backoff(&self, rounds: u32) -> Duration {
         self.gossip_period() * rounds.clamp(1, 4)
     }
@@ -544,7 +560,8 @@ impl Tuning {
         self.timeout * 28
     }
 
-    /// The same for a block of a table. It is shorter because a lost table is only recomputed.
+    /// A reachable peer that does not answer for this long is assumed to lack a block of a table.
+    /// It is shorter than for a log block, because a lost table only has to be recomputed.
     pub(crate) fn table_loss_timeout(&self) -> Duration {
         self.timeout * 8
     }
@@ -555,7 +572,7 @@ impl Tuning {
         self.timeout * 8
     }
 
-    /// For this long after a start, a repair waits for more peers to connect instead of splicing
+    /// For this long after startup, a repair waits for more peers to connect instead of splicing
     /// damaged copies.
     pub(crate) fn startup_splice_delay(&self) -> Duration {
         self.gossip_period() * 2
@@ -573,14 +590,15 @@ impl Tuning {
         self.timeout * 4
     }
 
-    /// How long a replica waits before it recomputes a lost table, if `turn` others come before it.
-    /// The gaps let gossip announce that one has begun, so that only one does.
+    /// How long a replica waits before it recomputes a lost table, if `turn` other replicas come
+    /// before it. The waits are far enough apart for gossip to announce that one replica has begun,
+    /// so that only one does the work.
     pub(crate) fn recompute_delay(&self, turn: u32) -> Duration {
         self.gossip_period() * (6 + 3 * turn)
     }
 
-    /// The delay between a start and the first background scrub, which keeps the scrub out of the
-    /// way of loading.
+    /// The delay between startup and the first background scrub, so that the scrub does not slow
+    /// the loading of the state machine.
     pub(crate) fn first_scrub_delay(&self) -> Duration {
         self.min_scrub_interval().min(Duration::from_secs(60))
     }
@@ -591,8 +609,8 @@ impl Tuning {
         self.scrub_period / 16
     }
 
-    /// The time in which a background scrub aims to finish. The rest of the period is for data that
-    /// is written meanwhile.
+    /// The seconds in which a background scrub aims to finish. The rest of the scrub period is for
+    /// data that is written meanwhile.
     pub(crate) fn scrub_target_seconds(&self) -> f64 {
         self.scrub_period.as_secs_f64() * 0.8
     }
@@ -612,29 +630,31 @@ pub(crate) enum RequestSize {
 // Failure detection and fitness to lead.
 
 /// How many times a peer must stall before the timeout is extended. If each replica fails once in
-/// turn, every link falls silent twice, and that must not be enough.
+/// turn, every link goes silent twice, and that must not extend the timeout.
 pub(crate) const STALLS_FOR_EXTRA_TIMEOUT: usize = 4;
-/// How many false alarms lengthen the suspicion timeout. A single one does not predict another.
+/// How many false alarms (a primary that was briefly silent, but alive) it takes to lengthen the
+/// suspicion timeout. A single one does not predict another.
 pub(crate) const FALSE_ALARMS_TO_BACK_OFF: usize = 2;
 /// The round trips in a view change: the pre-vote, two rounds, and installing the view.
 pub(crate) const VIEW_CHANGE_ROUND_TRIPS: u32 = 4;
-/// How many view change steps a candidate's own disk or links may hold up its fetch before it gives
-/// up.
+/// A candidate gives up if its own disk or links stall its fetch of the log for this many view
+/// change step timeouts.
 pub(crate) const FETCH_STALL_STEPS: u32 = 2;
 /// A flush is late if it ends this long after its batch was committed by other replicas.
 pub(crate) const SLOW_DISK_LATENESS: Duration = Duration::from_millis(10);
 /// A disk is slow if every flush has been late for this long.
 pub(crate) const SLOW_DISK_PERIOD: Duration = Duration::from_secs(1);
-/// A primary's links count as lossy once this many more gossip periods have had lost batches than
-/// have not.
+/// A primary's links count as lossy once the gossip periods with lost batches outnumber those
+/// without by this many.
 pub(crate) const LOSSY_LINK_PERIODS: u32 = 16;
 /// After this many gossip periods in a row without lost batches, earlier losses are forgotten.
 pub(crate) const LOSSY_LINK_MEMORY_PERIODS: u32 = 1024;
 
 // Clocks. See `docs/design/time.md`.
 
-/// If the cluster's bounds on the time are further apart than this, the time is in doubt. The log's
-/// time is never further ahead of a correct clock.
+/// If the cluster's upper and lower bounds on the time are further apart than this, the time is in
+/// doubt and holds wait. It is also the most that a timestamp in the log can be ahead of a correct
+/// clock.
 pub(crate) const MAX_CLOCK_UNCERTAINTY: Duration = Duration::from_secs(2);
 /// Correct clocks are assumed to differ by less than this.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
@@ -644,29 +664,30 @@ pub(crate) const CLOCK_JUMP_THRESHOLD: Duration = Duration::from_millis(50);
 
 // Starting, the log and the superblock.
 
-/// How many times a start tries a flush that keeps failing.
+/// How many times a failing flush is tried during startup.
 pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
-/// The pause between two attempts to read an unreadable disk at a start.
+/// The pause between two attempts to read an unreadable disk at startup.
 pub(crate) const UNREADABLE_RETRY_PERIOD: Duration = Duration::from_millis(100);
-/// How long sectors must stay unreadable at a start before they are treated as permanently bad.
+/// How long sectors must stay unreadable at startup before they are treated as permanently bad.
 pub(crate) const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most that one attempt counts toward [`UNREADABLE_TIMEOUT`], so that a paused process does
 /// not give up after two attempts.
 pub(crate) const UNREADABLE_MAX_ATTEMPT: Duration = Duration::from_secs(1);
-/// A start verifies at least this many blocks at the end of the log, even if a checkpoint covers
-/// them.
+/// After a restart, at least this many blocks at the end of the log are verified, even if a
+/// checkpoint covers them.
 pub(crate) const MIN_STARTUP_CHECK_BLOCKS: u64 = 256;
-/// During the replay after a start, checkpoints are skipped until at most this many entries are
-/// left. So few are replayed quickly even while a snapshot is being written.
+/// During the replay after a restart, no checkpoints are written until at most this many entries
+/// are left. That many replay quickly even while a snapshot is being written.
 pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
-/// How many parts of a checkpoint are loaded at once. The filters of a full ID window then take no
-/// longer than the accounts do, and some background threads are left for repairs.
+/// How many parts of a checkpoint are loaded at once. With this many, the ID index's filters load
+/// as quickly as the accounts do, and some background threads are left for repairs.
 pub(crate) const MAX_LOADING_JOBS: usize = 8;
 /// The most blocks in one write to the log, unless a single batch has more.
 pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
-/// A batch of this many blocks does not join a smaller write, so that single payments do not wait
-/// for a bulk request that was sealed after them. It is more than a full batch of smaller requests
-/// takes, since under overload nearly every batch is full, and extra writes would cost throughput.
+/// A batch of at least this many blocks is not added to a smaller log write, so that single
+/// payments do not wait for a bulk request that was sealed after them. The value exceeds the size
+/// of a full batch of small requests. Under overload nearly every batch is full, and writing those
+/// separately would cost throughput.
 pub(crate) const LARGE_BATCH_BLOCKS: usize = 80;
 /// How often the superblock is read back. No peer can repair it, so damaged copies must be
 /// rewritten before more go bad.
@@ -677,100 +698,108 @@ pub(crate) const SUPERBLOCK_CHECK_PERIOD: Duration = Duration::from_secs(5);
 /// A message that forwards writes to the primary is closed once it holds about this many bytes.
 pub(crate) const MAX_FORWARD_BYTES: usize = 1 << 20;
 /// How many retries of one large request may wait for its answer at the primary. Beyond that the
-/// oldest is dropped: its caller has probably gone, and otherwise its frontend sends it again.
+/// oldest retry is dropped. Its caller has probably gone, and if not, its frontend will send it
+/// again.
 pub(crate) const MAX_INFLIGHT_DUPLICATES: usize = 8;
-/// For how many batches a frontend remembers where its writes are. If its state machine is further
-/// behind, the primary answers sooner anyway.
+/// A frontend remembers the places of its writes in at most this many unapplied batches. If its
+/// state machine is further behind than that, the primary's answer arrives first anyway.
 pub(crate) const MAX_TRACKED_BATCHES: usize = 256;
 
 // The archive. See `docs/design/archive.md`.
 
-/// How often the archive's work is reconsidered when no job has finished. It is short beside the
-/// upload period, and keeps this module off the path of each commit.
+/// How often the archiver looks for new work when none of its jobs has finished. It is much shorter
+/// than the upload period, but long enough that the archiver does not run for every commit.
 pub(crate) const ARCHIVE_REVIEW_PERIOD: Duration = Duration::from_millis(40);
 
-/// The cache of the store that reads through to the buckets: 32 MiB. It mostly serves old reads.
+/// The size, in blocks, of the cache for reads from the buckets (32 MiB). It mostly serves reads of
+/// pruned history.
 pub(crate) const ARCHIVE_CACHE_BLOCKS: usize = 8192;
 
-/// The most samples that are kept. Beyond this, neighbors are merged, which can only overstate a
-/// wait.
+/// The most samples of the commit point that are kept to measure the upload lag. Beyond this,
+/// adjacent samples are merged, which can only overstate the lag.
 pub(crate) const MAX_BACKLOG_SAMPLES: usize = 256;
 
-/// How long a committed block waits for others to share its object. With three replicas failing in
-/// a row, the fourth still starts within 1.3 s, which leaves time to keep the archive within 2 s of
-/// the log.
+/// How long a committed block waits for upload, so that later blocks can go in the same object. If
+/// three replicas in a row fail to upload it, the fourth still starts within 1.3 s, which leaves
+/// time to keep the archive within 2 s of the log.
 pub(crate) const UPLOAD_PERIOD: Duration = Duration::from_millis(400);
 
-/// The least that each rank waits for the one before, on top of the time that gossip takes.
+/// The shortest time that a replica waits for the one ahead of it in the turn to upload the log, in
+/// addition to one gossip period.
 pub(crate) const MIN_UPLOAD_TAKEOVER: Duration = Duration::from_millis(200);
 
-/// How long one replica's turn lasts, by the log's time. A handover may duplicate an object, so it
-/// should be rare.
+/// How long each replica's turn to upload the log lasts, measured by the log's timestamps. A
+/// handover may duplicate an object, so handovers should be rare.
 pub(crate) const UPLOAD_TURN: Duration = Duration::from_secs(15);
 
-/// Objects in flight to one bucket. At 100 ms each, this moves 120 MB a second, four times the
-/// log's highest rate.
+/// The most log uploads in flight to one bucket. At 100 ms each, this moves 120 MB a second, four
+/// times the log's highest rate.
 pub(crate) const MAX_LOG_UPLOADS: usize = 3;
 
-/// How many replicas must read an epoch back, if the cluster has so many.
+/// How many replicas must read an epoch back before it counts as verified. A cluster of one needs
+/// only one.
 pub(crate) const EPOCH_READERS: usize = 2;
 
-/// The wait after a failed step grows by this much each time, up to [`MAX_PASS_RETRY_WAIT`].
+/// The wait after a failed step of an archive pass grows by this much with each failure, up to
+/// [`MAX_PASS_RETRY_WAIT`].
 pub(crate) const PASS_RETRY_STEP: Duration = Duration::from_millis(250);
 
-/// The longest wait between two tries.
+/// The longest wait before a failed step of an archive pass is retried.
 pub(crate) const MAX_PASS_RETRY_WAIT: Duration = Duration::from_secs(2);
 
-/// How many times in a row every bucket must say that it lacks a block before it is believed. One
-/// listing may be stale. The tries take about four seconds, in which a peer that still has the
-/// block can put it back.
+/// How many times in a row every bucket must report a block missing before it counts as lost, since
+/// a single listing may be stale. The tries take about four seconds, in which a peer that still has
+/// the block can upload it again.
 pub(crate) const CONCLUSIVE_TRIES: u32 = 6;
 
-/// A pass that has not completed a step for this long lets other replicas take over.
+/// If an archive pass completes no step for this long, other replicas may take over its work.
 pub(crate) const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Steps in flight for sealing, and as many for reading back. The scrub has one.
+/// The most steps in flight for a sealing pass, and separately for a read-back pass. A scrub pass
+/// runs one at a time.
 pub(crate) const MAX_PASS_STEPS: usize = 3;
 
-/// A bucket that is more than this many epochs behind does not get every base checkpoint, so that
-/// it can catch up.
+/// If a bucket's seals are more than this many epochs behind, some base checkpoints are skipped, so
+/// that the bucket can catch up.
 pub(crate) const SEAL_ALL_WITHIN: u32 = 4;
 
 /// What the whole cluster may read from each bucket to scrub it, in bytes a second. That is 2 TB a
 /// day.
 pub(crate) const ARCHIVE_SCRUB_RATE: f64 = 24e6;
 
-/// How often a bucket is probed. This bounds how long a superseded cluster runs on. Each probe is
-/// three requests.
+/// How often a bucket is probed. This bounds how long a cluster keeps running after a restore has
+/// replaced it. Each probe makes three requests.
 pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 
-/// How often a probe also lists the log since the last seal, to notice objects that have gone. The
-/// replicas' timers differ, so the cluster does it several times as often.
+/// How often a probe also lists the log since the last seal, to notice objects that have been
+/// deleted. Each replica does this on its own timer, so the cluster as a whole does it several
+/// times as often.
 pub(crate) const LOG_RELIST_PERIOD: Duration = Duration::from_secs(60);
 
 /// A probe that takes longer than this shows that the bucket is hanging, long before the call
 /// itself gives up.
 pub(crate) const BUCKET_HANG_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The wait after a failure grows by this much each time, up to [`MAX_BUCKET_RETRY_WAIT`].
+/// The wait after a failed call to a bucket grows by this much with each failure, up to
+/// [`MAX_BUCKET_RETRY_WAIT`].
 pub(crate) const BUCKET_RETRY_STEP: Duration = Duration::from_millis(100);
 
-/// The longest wait between two tries.
+/// The longest wait before a failed call to a bucket is retried.
 pub(crate) const MAX_BUCKET_RETRY_WAIT: Duration = Duration::from_secs(1);
 
-/// After so many failures in a row, a bucket is reported as failing. Single errors are normal for
+/// A bucket is reported as failing after this many failures in a row. Single errors are normal for
 /// an object store.
 pub(crate) const BUCKET_FAILURES_TO_REPORT: u32 = 2;
 
-/// If so many listings in a row lack a seal that was there, it is gone, and the listings are not
-/// merely stale.
+/// A known seal is considered deleted once this many listings in a row have left it out. Fewer
+/// could just be stale listings.
 pub(crate) const SEAL_OMISSIONS_TO_RESET: u32 = 4;
 
-/// The most blocks in one job.
+/// The most blocks that one repair job fetches from a bucket.
 pub(crate) const MAX_ARCHIVE_FETCH_BLOCKS: usize = 256;
 
-/// A block that stays wanted is asked for no more often than this, since each search is several
-/// requests.
+/// The shortest time between two searches of the archive for the same block, since each search
+/// makes several requests.
 pub(crate) const ARCHIVE_FETCH_PERIOD: Duration = Duration::from_secs(1);
 
 // Repair, state transfer and scrubbing.
@@ -780,24 +809,26 @@ pub(crate) const ARCHIVE_FETCH_PERIOD: Duration = Duration::from_secs(1);
 pub(crate) const MAX_BLOCK_INDEX: u64 = 1 << 40;
 /// How many peers' requests for blocks are read from the disk at once.
 pub(crate) const MAX_SERVE_JOBS: usize = 6;
-/// How many more may wait. Further requests are dropped, and their senders try another peer.
+/// How many peers' requests for blocks may wait for a job. Further requests are dropped, and their
+/// senders try another peer.
 pub(crate) const MAX_QUEUED_BLOCK_REQUESTS: usize = 64;
 /// The most blocks in one response, which is 2 MiB.
 pub(crate) const MAX_RESPONSE_BLOCKS: usize = 512;
 /// The most damaged copies of log blocks in one response, or from one read of the local disk.
 pub(crate) const MAX_DAMAGED_COPIES_PER_RESPONSE: u64 = 512;
-/// The most blocks in a request that a client may be waiting for. A peer serves requests of up to
-/// this size first.
+/// The most blocks in an urgent request, which is one that a client may be waiting for. A peer
+/// serves requests of up to this size first.
 pub(crate) const URGENT_REQUEST_BLOCKS: usize = 16;
 /// The most blocks in a request for state transfer.
 pub(crate) const BULK_REQUEST_BLOCKS: usize = 256;
-/// A request for more than this many ancestors of a log block has a large response.
+/// A request for a log block and more than this many of the blocks before it counts as large, and
+/// gets a longer timeout.
 pub(crate) const SMALL_RESPONSE_ANCESTORS: u16 = 24;
 /// How many urgent requests, and how many others, may be outstanding to one peer. It is small so
 /// that a slow peer holds up few blocks.
 pub(crate) const MAX_BLOCK_REQUESTS_PER_PEER: usize = 2;
-/// How many earlier log blocks each successive attempt at splicing looks at. No step adds more than
-/// one response can carry.
+/// How many earlier log blocks each successive attempt at splicing looks at. Each value exceeds the
+/// last by no more than one response can carry.
 pub(crate) const SPLICE_DEPTHS: [u16; 11] =
     [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
 /// How many wanted blocks are reread from the local disk at once.
@@ -805,10 +836,10 @@ pub(crate) const MAX_LOCAL_REREAD_JOBS: usize = 4;
 /// How many finished repairs are remembered, so that a job which read the block before its repair
 /// does not report it again.
 pub(crate) const RECENT_REPAIRS: usize = 256;
-/// How many blocks are searched for at once on behalf of peers. They ask for the rest again in
-/// their next round.
+/// How many blocks a replica searches for at once on behalf of peers that have lost them. The peers
+/// ask for any others again in their next round.
 pub(crate) const MAX_SEARCHES_FOR_PEERS: usize = 16;
-/// How many steps of a state transfer run at once, which is enough to keep every peer busy.
+/// How many steps of a state transfer run at once. It is enough to keep every peer busy.
 pub(crate) const MAX_STATE_SYNC_JOBS: usize = 6;
 /// How many steps of a requested scrub run at once.
 pub(crate) const MAX_SCRUB_JOBS: usize = 4;
@@ -823,31 +854,34 @@ pub(crate) const THROTTLED_STRIDE_BLOCKS: u64 = 63;
 
 /// A batch of this many transfers wastes little on padding, so it does not wait to grow.
 pub(crate) const FULL_BATCH_TRANSFERS: usize = 2_000;
-/// A batch takes up to this many transfers, unless its first request has more. The stages of a
-/// commit work on whole batches, so larger ones would overlap less.
+/// The most transfers in a batch, unless its first request alone has more. The stages of a commit
+/// work on whole batches, so larger batches would pipeline less well.
 pub(crate) const MAX_BATCH_TRANSFERS: usize = 4_000;
-/// The shortest time between two batches of expiries, so that holds that expire close together
-/// share one.
+/// The shortest time between two batches that expire holds, so that holds which expire close
+/// together share a batch.
 pub(crate) const EXPIRY_BATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// The most items in a point read. A job takes reads from its queue until it has this many.
+/// The most items (IDs or statement lines) in a read that counts as a point read. It is also how
+/// many items one job takes from the queue of point reads.
 pub(crate) const MAX_POINT_READ_ITEMS: usize = 64;
 /// A scan job takes scans from its queue until it has this many items. With one statement in each
 /// job, a backlog would be served no faster than the replica can start jobs.
 pub(crate) const SCAN_JOB_ITEMS: usize = 512;
 /// How many jobs of point reads may run at once.
 pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
-/// How many old reads may run at once. Each has a job to itself, and mostly waits for the network.
+/// How many reads of pruned history may run at once. Each has a job to itself, and mostly waits for
+/// the archive.
 pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
 
 // Applying the log.
 
-/// How many resolve jobs run at once.
+/// How many jobs may resolve batches at once, which means looking up their IDs before they are
+/// applied.
 pub(crate) const MAX_RESOLVE_JOBS: usize = 8;
-/// A resolve job takes batches up to this many blocks, unless its first has more. A job's results
-/// arrive together, so a single payment should not share one with a later bulk request.
+/// The most blocks in one resolve job, unless its first batch alone has more. A job's results
+/// arrive together, so a single payment should not share a job with a later bulk request.
 pub(crate) const RESOLVE_JOB_BLOCKS: usize = 32;
-/// An apply job takes batches up to this many blocks. Applying pauses between jobs, so a backlog is
-/// cleared faster in large ones.
+/// The most blocks in one apply job. Applying pauses between jobs, so large jobs clear a backlog
+/// faster.
 pub(crate) const APPLY_JOB_BLOCKS: usize = 384;
 /// A batch of more blocks than this, such as a full request, starts a new apply job, so that it
 /// does not delay the answers to earlier batches.
@@ -860,33 +894,36 @@ pub(crate) const MAX_INLINE_JOB_BLOCKS: usize = 8;
 pub(crate) const MAX_RESOLVE_AHEAD_BLOCKS: u64 = 1024;
 /// Applying waits while this many finished segments have yet to be flushed.
 pub(crate) const MAX_UNFLUSHED_SEGMENTS: usize = 2;
-/// About how many blocks one step reads or writes, unless a whole segment is smaller.
+/// About how many blocks one step of a flush, compaction or checkpoint reads or writes, unless a
+/// whole segment is smaller.
 pub(crate) const MAINTENANCE_STEP_BLOCKS: u64 = 256;
 
 // The budget for background I/O, which `budget.rs` explains.
 
 const MB: f64 = 1e6;
-/// The speeds of state transfer and scrubbing at the lowest and highest share, in bytes a second.
-/// The lowest still outruns the log at usual loads, and the highest rebuilds 2 TB in under two
-/// hours.
+/// The lowest rate of state transfer and scrubbing under client load, in bytes a second. It is
+/// still faster than the log grows at usual loads.
 pub(crate) const MIN_SWEEP_RATE: f64 = 64.0 * MB;
+/// The highest rate of state transfer and scrubbing under client load, in bytes a second. It
+/// rebuilds 2 TB in under two hours.
 pub(crate) const MAX_SWEEP_RATE: f64 = 320.0 * MB;
-/// How many scan jobs may run at once at the highest share.
+/// How many scan jobs may run at once when background work is not being throttled.
 pub(crate) const MAX_SCAN_JOBS: usize = 8;
-/// The bytes of I/O allowed for segment indexes, for each entry applied. It is one and a half times
-/// what they need.
+/// The I/O allowance for writing segment indexes and account tables, in bytes per entry applied. It
+/// is 1.5 times what they need.
 pub(crate) const SEGMENT_BYTES_PER_ENTRY: f64 = 90.0;
-/// The lowest rate for those and for compactions, in bytes a second.
+/// The lowest rate for writing segment indexes and for compactions, in bytes a second.
 pub(crate) const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
-/// The bytes allowed for each compaction, for each entry applied. A compaction then ends after two
-/// thirds of the time available.
+/// The I/O allowance for each running compaction, in bytes per entry applied. At this rate a
+/// compaction finishes in two thirds of the time available.
 pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
-/// At this many entries a second, those two allowances are doubled. Latency matters less under such
-/// a load, and a backlog would use scarce memory.
+/// The load, in entries a second, at which [`SEGMENT_BYTES_PER_ENTRY`] and
+/// [`COMPACTION_BYTES_PER_ENTRY`] are doubled. Latency matters less under such a load, and a
+/// backlog would use scarce memory.
 pub(crate) const HEAVY_LOAD_RATE: f64 = 1e6;
-/// The bytes allowed for a snapshot, for each entry committed. A step is charged 26 bytes for each
-/// account that it visits. At this pace, 6 million entries arrive during a snapshot of 40 million
-/// accounts, and must be replayed after a crash.
+/// The I/O allowance for writing a snapshot, in bytes per entry committed. A step is charged 26
+/// bytes for each account that it visits. At this pace, 6 million entries arrive during a snapshot
+/// of 40 million accounts, and must be replayed after a crash.
 pub(crate) const SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
 /// The lowest rate for a snapshot, in bytes a second.
 pub(crate) const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;

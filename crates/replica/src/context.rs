@@ -27,7 +27,8 @@ pub(crate) struct Context {
     /// The earliest time at which any module has asked to be polled again.
     pub wake: Instant,
     pub counters: Counters,
-    /// The last [`StepId`](crate::repair::StepId) that was given out.
+    /// The counter from which each [`StepId`](crate::repair::StepId) is taken. It holds the last
+    /// one given out.
     pub steps: u64,
     pub effects: Vec<Effect>,
     /// Messages that this replica has sent to itself, as the primary's frontend does to its
@@ -41,7 +42,7 @@ impl Context {
         self.quorums.everyone().without(self.me)
     }
 
-    /// Whether a time has come. If it has not, this also asks for a poll at that time.
+    /// Whether the time `at` has come. If it has not, this also schedules a poll for that time.
     pub fn due(&mut self, at: Instant) -> bool {
         if self.now < at {
             self.wake = self.wake.min(at);

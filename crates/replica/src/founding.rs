@@ -12,16 +12,16 @@ use mendlog_base::{Hash, View};
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
-/// The low bits of an incarnation identify the recovery plan that created it. The high bits count
-/// recoveries.
+/// How many low bits of an incarnation number identify the recovery plan that created it. The
+/// remaining high bits count recoveries.
 const PLAN_BITS: u32 = 48;
 
-/// The highest of the plan's bits is set for a rehearsal of a restore, and for every later
-/// incarnation of that copy.
+/// The bit of an incarnation number that marks a rehearsal of a restore. It stays set in every
+/// later incarnation of that copy.
 const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
 
-/// Each recovery moves the view to the next multiple of this, so a block's view shows whether it
-/// was ordered before or after. At ten view changes a second, this many would last three years.
+/// Each recovery moves the view to the next multiple of this, so a block's view shows how many
+/// recoveries came before it. At ten view changes a second, this many views would last three years.
 const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
 
 /// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
@@ -29,8 +29,9 @@ const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
 pub struct Founding {
     /// The ID in every block of the ledger. It never changes.
     pub ledger: LedgerId,
-    /// It is 0 when the cluster is first founded. A recovered or restored cluster keeps the ledger
-    /// ID, so that its blocks stay valid, and takes a new incarnation.
+    /// Distinguishes recovered and restored copies of one ledger. It is 0 when the cluster is first
+    /// founded. A recovered or restored cluster keeps the ledger ID, so that its blocks stay valid,
+    /// and takes a new incarnation.
     pub incarnation: u64,
 }
 
@@ -105,7 +106,7 @@ pub(crate) enum Membership {
 }
 
 impl Membership {
-    /// The founding that it is a member of.
+    /// The founding that the replica is a full member of, if any.
     pub fn founding(self) -> Option<Founding> {
         if let Self::Member(founding) = self {
             Some(founding)

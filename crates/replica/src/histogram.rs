@@ -25,7 +25,8 @@ impl DurationHistogram {
         self.sum += duration;
     }
 
-    /// Each bucket's inclusive upper bound, which is `None` for the last, and its own count.
+    /// Each bucket's inclusive upper bound, which is `None` for the last, and its count. The counts
+    /// are not cumulative.
     pub fn buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
         let bounds = BOUNDS
             .into_iter()
@@ -33,12 +34,12 @@ impl DurationHistogram {
         bounds.chain([None]).zip(self.counts)
     }
 
-    /// How many durations it has counted.
+    /// How many durations have been recorded.
     pub fn count(&self) -> u64 {
         self.counts.iter().sum()
     }
 
-    /// The total of those durations.
+    /// The sum of all recorded durations.
     pub fn sum(&self) -> Duration {
         self.sum
     }

@@ -32,11 +32,11 @@ pub enum Lane {
     Read,
     /// Maintenance, scrubbing and state transfer, up to about 12 at a time.
     Background,
-    /// Calls to the archive's buckets. Up to 24 at a time. They may hang for as long as a bucket's
-    /// timeout.
+    /// Calls to the archive's buckets, up to 24 at a time. Each may block until the bucket's
+    /// request timeout.
     Archive,
-    /// Clients' reads of pruned history. Up to 24 at a time. They too may wait for a bucket's
-    /// timeout.
+    /// Clients' reads of pruned history, up to 24 at a time. Each may block until a bucket's
+    /// request timeout.
     OldRead,
 }
 
@@ -63,7 +63,8 @@ impl Job {
         }
     }
 
-    /// Adds a quick way to do the same work, which returns `None` instead of blocking.
+    /// Adds a non-blocking way to do the same work. `attempt` returns `None` if it would have to
+    /// block.
     pub(crate) fn with_inline(
         self,
         attempt: impl FnOnce() -> Option<Finished> + Send + 'static,
@@ -90,12 +91,12 @@ impl Job {
             .ok_or(self)
     }
 
-    /// The lane to run it in.
+    /// The lane that the job must run in.
     pub fn lane(&self) -> Lane {
         self.lane
     }
 
-    /// What it does, for traces.
+    /// The job's name, for traces.
     pub fn name(&self) -> &'static str {
         self.name
     }
@@ -207,9 +208,9 @@ pub(crate) enum Finished {
 
 /// A job's result whose type belongs to the module that started the job.
 ///
-/// Every module uses this one to start jobs, so this one cannot import their types without an
-/// import cycle. Each variant of [`Finished`] is always built from the same type, and
-/// `Replica::finish` unpacks it as that type.
+/// Every module imports `job` to start jobs, so `job` cannot import their types without an import
+/// cycle. Each variant of [`Finished`] is always built from the same type, and `Replica::finish`
+/// unpacks it as that type.
 pub(crate) struct Payload(Box<dyn Any + Send>);
 
 impl Payload {

@@ -51,7 +51,7 @@ pub fn format(
     Ok(superblock.write(disk, &mut writer, Change::AppendOnly)?)
 }
 
-/// Reads the state that a start would find, without writing.
+/// Reads the state that a starting replica would find, without writing.
 fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
     let reading = read_own_superblock(&*disk, None)?;
     if let (None, Some(cause)) = (&reading.newest, first_error(&reading)) {
@@ -59,8 +59,8 @@ fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
     }
     let (Superblock { cluster, state, .. }, _) = Superblock::decode(&reading)?;
     let ledger = state.critical.membership.ledger();
-    // The head is the one that a start would find, but a block whose repair was interrupted is
-    // still reported as damaged.
+    // Compute the head as a starting replica would, with interrupted repairs applied. The store
+    // that is returned omits those repairs, so that their blocks are still reported as damaged.
     let repaired = RepairOverlay::over(disk.clone(), ledger, cluster.geometry)?;
     let found = resolve(
         state,
@@ -88,7 +88,7 @@ pub struct Verification {
     pub damage: Vec<Finding>,
 }
 
-/// One damaged block.
+/// The file that contains the block.
 #[derive(Clone, Debug)]
 pub struct Finding {
     /// The file that it is in.
@@ -239,7 +239,7 @@ impl Verification {
 /// Where an entry's bytes are on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Place {
-    /// The file that it is in.
+    /// The file that contains the entry.
     pub file: FileName,
     /// Where it starts in that file, in bytes.
     pub offset: u64,
@@ -277,8 +277,9 @@ pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>,
     }))
 }
 
-/// A binary search for the block with an entry. It steps over damaged blocks, and looks inside them
-/// only as a last resort. It fails if the entry could be in an unreadable block.
+/// A binary search for the log block that contains the entry at `position`. It steps over damaged
+/// blocks, and looks inside them only as a last resort. It fails if the entry could be in an
+/// unreadable block.
 fn search(
     store: &Store,
     mut blocks: Range<u64>,

@@ -22,18 +22,18 @@ pub(crate) struct Scrubber {
     pub reached: u32,
     pace: RateLimit,
     nearby: Sweep,
-    /// Calls that wait for the next requested pass. Each must be answered by a pass that began
-    /// after it.
+    /// The calls that are waiting for the next requested scrub. Each must be answered by a scrub
+    /// that began after the call. `None` is a request that needs no reply.
     waiting: Vec<Option<CallToken>>,
     pass: Option<ScrubPass>,
 }
 
-/// The stage of the background pass, with the time at which it starts or started.
+/// The stage of the background scrub, with the time at which the scrub starts or started.
 enum Round {
     NotBefore(Instant),
     Segments(Sweep, Instant),
-    /// The other tables and the log's tail. They change often, so they are listed only when the
-    /// segments are done.
+    /// Scrubbing the tables outside the segments, and the log's tail. They change often, so they
+    /// are listed only when the segments are done.
     Rest(Sweep, Instant),
 }
 
@@ -61,7 +61,7 @@ impl Scrubber {
         }
     }
 
-    /// Asks for a full scrub, and for a reply to this call if one is given.
+    /// Requests a full scrub. If `token` is given, that call is answered when the scrub ends.
     pub fn request(&mut self, token: Option<CallToken>) {
         self.waiting.push(token);
     }
@@ -88,7 +88,7 @@ impl Scrubber {
 
     /// How far the background pass has got, from 0 to 1.
     pub fn progress(&self, checkpoints: &CheckpointSet) -> f64 {
-        // Everything outside the segments counts as one more segment.
+        // For the progress figure, count everything outside the segments as one more segment.
         let rest = match &self.round {
             Round::Rest(sweep, _) => {
                 sweep.blocks_passed() as f64
@@ -102,7 +102,7 @@ impl Scrubber {
             / (above_floor(checkpoints.segments().max(self.reached)) + 1.0)
     }
 
-    /// Whether no requested scrub has listed its blocks yet.
+    /// Returns true unless a requested scrub has already listed its blocks and begun reading them.
     pub fn is_beginning(&self) -> bool {
         self.pass.as_ref().is_none_or(|pass| pass.sweep.is_none())
     }

@@ -6,16 +6,17 @@ use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
 
 use crate::config::FLUSH_ATTEMPTS;
 
-/// The most blocks in one read. Reads start smaller, in case there is more damage nearby.
+/// The most blocks in one read of a backward walk. Reads start smaller and grow, in case there is
+/// more damage nearby.
 const STRIDE: u64 = 256;
 
 /// The result of a backward walk.
 pub(crate) struct Walked<T> {
-    /// The index of the block at which it started.
+    /// The index of the block at which the walk started.
     pub from: u64,
-    /// What was kept of each intact block, newest first.
+    /// The value that the walk's `keep` function returned for each intact block, newest first.
     pub found: Vec<T>,
-    /// The block before the last intact one.
+    /// The next block that the walk would have read: the parent of the oldest intact one.
     pub next: BlockRef,
     /// What is wrong with `next`, if that is why the walk stopped.
     pub flaw: Option<Flaw>,
@@ -31,8 +32,8 @@ impl<T> Walked<T> {
     }
 }
 
-/// The name of a log's last block. For the empty log it is a name that no block has, whose hash is
-/// the first block's parent.
+/// The address and hash of a log's last block. For the empty log the address is one that no block
+/// has, and the hash is the one that the first block names as its parent.
 pub(crate) fn last_block(head: Head) -> BlockRef {
     BlockRef {
         address: Address::Log(head.blocks.wrapping_sub(1)),
@@ -100,16 +101,18 @@ pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<
     (0..FLUSH_ATTEMPTS).find_map(attempt).unwrap_or(unknown)
 }
 
-/// Decides how many preceding blocks to request along with a damaged one. It starts at none, so
-/// that one bad block costs one block, and grows each time that the very next block is bad too.
+/// Decides how many preceding blocks to request along with a damaged one. The number starts at
+/// zero, so that one bad block costs one block, and grows each time that the block just before the
+/// last request is bad too.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadAhead {
-    /// The oldest block in the last request, and how many ancestors that request had.
+    /// The index of the oldest block in the last request, and how many ancestors that request had.
     last: Option<(u64, u16)>,
 }
 
 impl ReadAhead {
-    /// How many ancestors to request with block `damaged`, going no lower than `floor`.
+    /// How many ancestors to request along with block `damaged`, going no lower than block index
+    /// `floor`.
     pub fn ancestors(&mut self, damaged: u64, floor: u64) -> u16 {
         let adjoining = self.last.filter(|&(oldest, _)| oldest == damaged + 1);
         let wish = adjoining.map_or(0, |(_, ancestors)| u64::from(ancestors) * 4 + 3);

@@ -12,7 +12,8 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use crate::common::Common;
 use crate::{Effect, Message};
 
-/// The highest head that each replica has acked in one view. Only confirmed replicas ack (rule 12).
+/// The highest head that each replica has acked in one view. A replica that is still suspect after
+/// a restart does not ack (rule 12).
 #[derive(Default)]
 pub(crate) struct AckTracker([Option<Head>; ReplicaId::LIMIT as usize]);
 
@@ -47,18 +48,18 @@ impl AckTracker {
 /// backups count acks themselves, which saves them a round trip but takes five times as many
 /// messages.
 pub(crate) struct QuorumRtt {
-    /// The round of heartbeats that is being timed, and when it began.
+    /// The number of the heartbeat round that is being timed, and when it began.
     timing: Option<(u64, Instant)>,
-    /// When a round was last answered within [`Timing::far`](crate::Timing::far).
+    /// When a majority last answered a round within [`Timing::far`](crate::Timing::far).
     near_at: Instant,
-    /// When a round was last answered within a timeout.
+    /// When a majority last answered a round within [`Timing::timeout`](crate::Timing::timeout).
     within_timeout_at: Instant,
     /// How long the last timed round took.
     pub round_trip: Option<Duration>,
 }
 
 impl QuorumRtt {
-    /// Starts by assuming that the majority is near.
+    /// Creates the measurement, assuming at first that a majority answers quickly.
     pub fn new(common: &Common) -> Self {
         Self {
             timing: None,
@@ -87,13 +88,14 @@ impl QuorumRtt {
         }
     }
 
-    /// Whether rounds have been slow for long enough that backups should count acks.
+    /// Whether a majority has answered heartbeats slowly for long enough that backups should count
+    /// acks themselves.
     pub fn is_far(&self, common: &Common) -> bool {
         common.now - self.near_at > common.timing.far_after()
     }
 
-    /// Whether rounds have long taken more than a timeout. No cluster is configured for that, so
-    /// this replica's own links are probably bad.
+    /// Whether a majority has taken more than a timeout to answer every heartbeat, for a long time.
+    /// No cluster is configured for such delays, so this replica's own links are probably bad.
     pub fn is_remote(&self, common: &Common) -> bool {
         common.now - self.within_timeout_at > common.timing.remote_after()
     }
@@ -104,11 +106,12 @@ impl QuorumRtt {
 #[derive(Default)]
 pub(crate) struct BackupCommit {
     ack_tracker: AckTracker,
-    /// Until then this backup broadcasts its acks. Each ack from the primary extends it.
+    /// The time until which this backup broadcasts its acks to the other backups. Each ack from the
+    /// primary extends it.
     shares_until: Instant,
-    /// The last ack that it broadcast.
+    /// The last ack that this backup broadcast.
     shared: Option<Head>,
-    /// The last commit point that it reported.
+    /// The last commit point that this backup found by counting acks.
     commit: Head,
 }
 
@@ -133,8 +136,8 @@ impl BackupCommit {
                 common.broadcast(common.peers().without(primary), Message::Ack { view, head });
             }
         }
-        // Never commit beyond the primary's own ack. The primary relies on that to know how far a
-        // read index must reach.
+        // Never commit beyond the primary's own broadcast ack. The primary relies on that to know
+        // how far a read index must reach.
         let commit = self
             .ack_tracker
             .majority_ack(common)

@@ -13,7 +13,7 @@ pub(crate) struct Backup {
     start: Head,
     /// The end of the primary's log, as last heard.
     pub target: Head,
-    /// The latest round of heartbeats heard.
+    /// The highest heartbeat round number received.
     round: u64,
     path: PathToConfirmation,
     /// What the last `PrepareOk` said, or `None` if a heartbeat has to be answered.
@@ -21,14 +21,14 @@ pub(crate) struct Backup {
     backup_commit: Box<BackupCommit>,
 }
 
-/// How a suspect backup becomes confirmed.
+/// How a backup that is suspect after a restart becomes confirmed, so that its acks count again.
 enum PathToConfirmation {
     /// This process took part in the view change, so the starting log has everything that it may
     /// have forgotten (rule 10).
     Counted,
-    /// It was not, so it sends `Recovery` (rule 11). Enough confirmed peers must say that they know
-    /// no later view, and the primary must say where its log ends. That log has everything that
-    /// this replica may have forgotten.
+    /// This process did not take part in the view change, so it sends `Recovery` (rule 11). Enough
+    /// confirmed peers must say that they know no later view, and the primary must say where its
+    /// log ends. That log has everything that this replica may have forgotten.
     Recovering {
         agreeing: ReplicaSet,
         primary_head: Option<Head>,
@@ -152,8 +152,8 @@ impl Backup {
         }
     }
 
-    /// How much of the view's log this replica must hold to be confirmed. While that is unknown, it
-    /// keeps sending `Recovery`.
+    /// The head of the view's log that this replica must hold to be confirmed after a restart.
+    /// While that is unknown, this returns `None` and keeps sending `Recovery`.
     fn proof(&mut self, common: &mut Common) -> Option<Head> {
         let PathToConfirmation::Recovering {
             agreeing,

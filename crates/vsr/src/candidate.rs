@@ -4,9 +4,14 @@
 //! 1. It collects `DoViewChange` reports from a majority, until they can be trusted (rules 3 and
 //!    6).
 //! 2. It fetches the best log that they report (rule 8).
-//! 3. It asks every voter to confirm that its report still stands (rule 7).
+//! 3. In a second round, `ConfirmViewChange`, it asks every voter whether its report still stands
+//!    (rule 7).
 //!
 //! Nothing on the candidate's disk changes but its own promise, so it can give up at any point.
+//!
+//! "Confirm" has two unrelated meanings here. In `ConfirmViewChange` and `Stage::Confirming` it
+//! names the second round. A *confirmed replica*, as in [`TrustLevel`](crate::TrustLevel), is one
+//! that has caught up since its last restart and is no longer suspect.
 
 use std::collections::BTreeMap;
 
@@ -22,9 +27,10 @@ pub(crate) struct Candidate {
     pub view: View,
     began: Instant,
     reports: BTreeMap<ReplicaId, Report>,
-    /// When the last report arrived. That voter is given as long again to confirm it.
+    /// When the last report arrived. The second round's timeout is extended by the time that this
+    /// slowest voter took to answer the first.
     last_promise_at: Instant,
-    /// The reported logs of which no intact copy could be fetched.
+    /// The heads of the reported logs of which no intact copy could be fetched.
     unobtainable: Vec<Head>,
     stage: Stage,
     /// When the current stage began.
@@ -38,8 +44,8 @@ enum Stage {
     Gathering,
     /// Fetching the log that ends at this head.
     Fetching(Head),
-    /// Waiting for the `pending` voters to confirm their reports. A report that arrives now is
-    /// ignored.
+    /// The second round: waiting for the `pending` voters to answer `ConfirmViewChange`. A first
+    /// report that arrives now is ignored.
     Confirming { start: Head, pending: ReplicaSet },
 }
 
@@ -58,7 +64,8 @@ pub(crate) struct Election {
     pub commit: Head,
     /// The boot IDs of the voters and the candidate.
     pub counted: Vec<BootId>,
-    /// Whether too few of those were confirmed, so that the choice relied on suspect replicas.
+    /// Whether too few of the voters had caught up since their last restart, so that the choice of
+    /// log relied on suspect replicas.
     pub cold_start: bool,
 }
 
@@ -89,8 +96,8 @@ impl Candidate {
         }
     }
 
-    /// Records a voter's confirmation. Returns false if its report has changed, which ends the
-    /// attempt.
+    /// Records a voter's answer in the second round. Returns false if its report has changed since
+    /// the first, which ends the attempt.
     pub fn on_confirm_view_change_ok(&mut self, from: ReplicaId, report: Report) -> bool {
         let Stage::Confirming { pending, .. } = &mut self.stage else {
             return true;
@@ -99,8 +106,8 @@ impl Candidate {
         self.reports.get(&from).is_none_or(|first| *first == report)
     }
 
-    /// Takes the result of a fetch. If the log could not be had, the reports of it are set aside
-    /// and the choice is made again (rule 8).
+    /// Takes the result of a fetch. If no intact copy of the log could be fetched, the reports of
+    /// that log are ignored and another log is chosen (rule 8).
     pub fn on_fetched(&mut self, common: &mut Common, head: Head, intact: bool) {
         if self.stage != Stage::Fetching(head) {
             return;
@@ -161,8 +168,8 @@ impl Candidate {
             });
         }
         if self.retry_timer.fires(common) {
-            // Voters that have answered get `StartViewChange` again too, which restarts their
-            // election timers.
+            // Send `StartViewChange` again even to voters that have answered, since it restarts
+            // their election timers.
             let asker = common.boot;
             let view = self.view;
             let pending = if let Stage::Confirming { pending, .. } = self.stage {
@@ -191,8 +198,8 @@ impl Candidate {
         self.retry_timer.next()
     }
 
-    /// The best log that has not been set aside, provided that the remaining reports can be trusted
-    /// (rules 6 and 8).
+    /// The head of the best log that has not been found unobtainable, provided that the remaining
+    /// reports can be trusted (rules 6 and 8).
     fn choose(&self, common: &Common) -> Option<Head> {
         let remaining = self
             .reports

@@ -1,5 +1,5 @@
-//! The state that all roles share: this replica's identity, its hard state, whether it is
-//! confirmed, and the effects that it has yet to hand over.
+//! The state that all roles share: this replica's identity, its hard state, whether it is still
+//! suspect after a restart, and the effects that the caller has yet to take.
 
 use std::time::Duration;
 
@@ -43,9 +43,9 @@ pub enum Effect {
     },
     /// This replica has stopped being the primary.
     Resigned {
-        /// The view that it led.
+        /// The view in which this replica was the primary.
         view: View,
-        /// Why it stopped.
+        /// Why it resigned.
         reason: Reason,
     },
     /// This replica has abandoned a view change in which it was the candidate.
@@ -55,10 +55,11 @@ pub enum Effect {
         /// Why it gave up.
         reason: Reason,
     },
-    /// This replica has been confirmed in this view, so its acks now count.
+    /// This replica has caught up in this view after a restart. It is no longer suspect, so its
+    /// acks now count.
     Confirmed(View),
-    /// The candidate is ignoring this replica's report, because no intact copy of the log that it
-    /// reported could be fetched (rule 8).
+    /// The candidate is ignoring the given voter's report, because no intact copy of the log that
+    /// it reported could be fetched (rule 8).
     SetAside(ReplicaId),
 }
 
@@ -72,9 +73,10 @@ pub(crate) struct Common {
     /// so that a replica does not time out its peers for its own silence.
     pub now: Instant,
     pub hard_state: HardState,
-    /// Whether this replica is confirmed. It is false after every start (rule 1).
+    /// Whether this replica has caught up since it started, so that it counts in quorums. It is
+    /// false after every restart (rule 1).
     pub confirmed: bool,
-    /// The highest view that any peer has mentioned. A campaign is for a higher one.
+    /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
     /// How many view changes in a row have failed. It lengthens the timeouts.
     pub failed_view_changes: u32,
@@ -122,7 +124,7 @@ impl Common {
         self.seen = self.seen.max(view);
     }
 
-    /// How far this replica's report can be trusted.
+    /// How far this replica's account of its own log can be trusted.
     pub fn trust_level(&self) -> TrustLevel {
         match (self.confirmed, self.hard_state.empty) {
             (true, _) => TrustLevel::Confirmed,
@@ -170,8 +172,8 @@ impl Common {
         }
     }
 
-    /// Confirms this replica once it durably holds the view's log up to `proof` (rules 10 and 11).
-    /// An empty replica must first flush a superblock that no longer says so.
+    /// Ends this replica's suspect state once it durably holds the view's log up to `proof` (rules
+    /// 10 and 11). A replica that is marked empty must first flush a superblock without that mark.
     pub fn confirm(&mut self, view: View, proof: Head, log_state: &LogState) {
         if self.confirmed
             || !log_state.checked
@@ -206,7 +208,7 @@ impl RetryTimer {
         due
     }
 
-    /// When it will next fire.
+    /// When the timer will next fire.
     pub fn next(self) -> Instant {
         self.next
     }

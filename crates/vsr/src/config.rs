@@ -7,13 +7,13 @@ use std::time::Duration;
 /// drops the oldest, whose sender will ask again.
 pub(crate) const MAX_PENDING_READS: usize = 4096;
 
-/// How many view change steps a primary may go without a commit, while it hears its backups, before
-/// it resigns. It is long because slow disks are the likely cause, and a view change would add to
-/// their load.
+/// How long a primary that hears its backups may go without a commit before it resigns, in view
+/// change step timeouts. It is long because slow disks are the likely cause, and a view change
+/// would add to their load.
 pub(crate) const NO_PROGRESS_STEPS: u32 = 6;
 
-/// How many view change steps a candidate allows for fetching the chosen log. A fetch normally ends
-/// by itself, so this only matters if the candidate's own disk hangs.
+/// How long a candidate allows for fetching the chosen log, in view change step timeouts. A fetch
+/// normally ends by itself, so this only matters if the candidate's own disk hangs.
 pub(crate) const FETCH_STEPS: u32 = 16;
 
 /// How many timeouts a replica that is unfit to lead waits before it campaigns, so that a fitter
@@ -35,9 +35,12 @@ pub struct Timing {
     /// The shortest time between two rounds of heartbeats for reads. Reads that arrive within it
     /// share a round.
     pub read_gap: Duration,
-    /// If a majority always takes this long to answer a heartbeat, backups count acks themselves.
+    /// The round trip above which a majority counts as distant. If a majority always takes this
+    /// long to answer a heartbeat, backups send acks to each other and find the commit point
+    /// themselves.
     pub far: Duration,
-    /// How many timeouts must pass without a quicker answer before they start to.
+    /// How many timeouts must pass without a round trip shorter than `far` before backups start to
+    /// count acks.
     pub far_after_timeouts: u32,
     /// A replica whose log is more than this many blocks behind the commit point does not campaign.
     pub max_lag_blocks: u64,
@@ -60,15 +63,15 @@ impl Timing {
         self.timeout * failed_view_changes.min(UNFIT_DELAY_TIMEOUTS)
     }
 
-    /// How long a replica delays its campaign if `turn` others come before it. The stagger usually
-    /// leaves one candidate.
+    /// How long a replica delays its campaign if `turn` other replicas come before it. Staggering
+    /// the campaigns usually leaves only one candidate.
     pub(crate) fn campaign_stagger(&self, turn: u8) -> Duration {
         self.heartbeat * u32::from(turn)
     }
 
     /// How much earlier than its own suspicion timeout a replica grants a pre-vote. A whole
-    /// heartbeat would be too much, since the normal gap between two heartbeats could then look
-    /// like a failure.
+    /// heartbeat period would be too much, since the normal gap between two heartbeats could then
+    /// look like a failure.
     pub(crate) fn early_pre_vote_margin(&self) -> Duration {
         self.heartbeat / 4
     }

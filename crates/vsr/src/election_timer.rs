@@ -20,10 +20,10 @@ pub(crate) struct ElectionTimer {
     primary_heard_at: Option<Instant>,
     /// Since when the primary's heartbeats have said that it cannot hear a majority.
     isolated_since: Option<Instant>,
-    /// When this replica was last seen loading its state machine. Its turn to campaign is counted
-    /// from no earlier.
+    /// When this replica was last seen loading its state machine. The wait for its turn to campaign
+    /// starts no earlier than this.
     loading_at: Instant,
-    /// Until then this replica grants pre-votes, but does not campaign.
+    /// Until this time the replica grants pre-votes, but does not campaign.
     campaign_deferred_until: Instant,
     pre_vote: RetryTimer,
     /// For each peer that has granted a pre-vote: when the request was sent, and the peer's commit
@@ -32,7 +32,7 @@ pub(crate) struct ElectionTimer {
 }
 
 impl ElectionTimer {
-    /// A timer that has already expired, as at a start.
+    /// Creates a timer that has already expired, which is its state at startup.
     pub fn expired(common: &Common) -> Self {
         Self {
             expires_at: common.now,
@@ -56,7 +56,8 @@ impl ElectionTimer {
     /// Restarts the timer after a message from the primary. Unlike a candidate, a primary is also
     /// subject to the shorter suspicion timeout.
     pub fn on_primary_message(&mut self, common: &Common) {
-        // Keep the pre-votes gathered against an isolated primary, even though it is still heard.
+        // Reset the pre-vote state, unless the primary has said that it is isolated from a
+        // majority. Pre-votes against such a primary stay valid even though it is still heard.
         if self.isolated_since.is_none() {
             *self = Self::expired(common);
         }
@@ -76,8 +77,8 @@ impl ElectionTimer {
         self.expires_at = self.expires_at.min(common.now);
     }
 
-    /// Delays the next campaign after a failed one. A candidate that this replica cannot hear may
-    /// succeed, if it is not interrupted.
+    /// Delays the next campaign after a failed one. Another candidate, which this replica cannot
+    /// hear, may then succeed without being interrupted.
     pub fn defer_campaign(&mut self, common: &Common) {
         self.campaign_deferred_until =
             common.now + common.timing.campaign_backoff(common.failed_view_changes);
@@ -106,8 +107,9 @@ impl ElectionTimer {
         commit: Head,
     ) {
         common.seen = common.seen.max(view);
-        // A pre-vote that arrives too late to use counts as a failed view change. Otherwise, on
-        // links this slow, no replica would ever campaign, so the timeout would never grow.
+        // Count a pre-vote that arrives too late to use as a failed view change, which lengthens
+        // the timeouts. Otherwise, on links this slow, no replica would ever campaign, and the
+        // timeouts would never grow.
         if self.has_expired(common) && common.now - sent >= common.step_timeout() {
             common.failed_view_changes = common.failed_view_changes.saturating_add(1);
         }
@@ -115,7 +117,7 @@ impl ElectionTimer {
     }
 
     /// Sends pre-vote requests once it is this replica's turn. Returns true when a majority has
-    /// granted them, and none of those is so far ahead that it should lead instead.
+    /// granted them, unless one of those peers has a log so far ahead that it should lead instead.
     pub fn should_campaign(&mut self, common: &mut Common, log_state: &LogState) -> bool {
         if log_state.loading {
             self.loading_at = common.now;
@@ -154,7 +156,7 @@ impl ElectionTimer {
     }
 
     /// When this replica starts to want another primary: at the timeout, at the suspicion timeout,
-    /// or when the primary says that it is isolated.
+    /// or when the primary says that it cannot hear a majority, whichever is first.
     fn suspects_at(&self, common: &Common) -> Instant {
         let silent_at = self
             .primary_heard_at

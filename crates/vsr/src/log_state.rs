@@ -15,8 +15,8 @@ pub struct HardState {
     /// Whether the disk was blank or had lost its superblock, and the replica has not been
     /// confirmed since (rule 2).
     pub empty: bool,
-    /// Set if `empty` is true only because the head of the log was lost. The log then had at most
-    /// this many blocks (rule 14).
+    /// Set if `empty` is true only because the superblock that recorded the log's head was lost.
+    /// The value is the most blocks that the log can have had (rule 14).
     pub ceiling: Option<u64>,
 }
 
@@ -49,18 +49,18 @@ pub struct LogState {
     pub durable: Durable,
     /// Whether no write is pending that would change `durable.head`.
     pub quiet: bool,
-    /// The most that this replica holds and knows to be committed.
+    /// The end of the longest prefix that this replica holds and knows to be committed.
     pub commit: Head,
     /// How much of the log matches the view of the last
     /// [`Effect::InstallView`](crate::Effect::InstallView).
     pub matched: Option<Matched>,
-    /// Whether the replica has a complete checkpoint, and has verified enough of its log to be
-    /// confirmed.
+    /// Whether the replica has a complete checkpoint, and has verified enough of its log to stop
+    /// being suspect after a restart.
     pub checked: bool,
     /// Whether the replica would make a poor primary at present, so that others should campaign
     /// first.
     pub unfit_to_lead: bool,
-    /// Whether the replica is still loading its state machine after a start. It then votes, but
+    /// Whether the replica is still loading its state machine after a restart. It then votes, but
     /// does not campaign.
     pub loading: bool,
     /// Whether writes are stopped for a reason that a view change would not cure, such as a lost

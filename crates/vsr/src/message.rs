@@ -21,33 +21,35 @@ pub struct BootId(pub u64);
 /// How far a replica's account of its own log can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TrustLevel {
-    /// Its disk was blank. It may have acknowledged anything, and remembers none of it.
+    /// The replica's disk was blank. It may have acknowledged anything, and remembers none of it.
     Empty,
-    /// It has lost its newest superblock, so it may have acknowledged more than its head (rule 14).
+    /// The replica has lost its newest superblock, so it may have acknowledged more than its head
+    /// (rule 14).
     Unsure {
-        /// The most blocks that it can have acknowledged.
+        /// The most blocks that the replica can have acknowledged.
         ceiling: u64,
     },
-    /// It has restarted, and its disk may have been rolled back to an earlier state.
+    /// The replica has restarted, and its disk may have been rolled back to an earlier state.
     Suspect,
-    /// It holds everything that it ever acknowledged, and has forgotten no promise that still
-    /// matters.
+    /// The replica has caught up since it last started. It holds everything that it ever
+    /// acknowledged, and has forgotten no promise that still matters. This is unrelated to the
+    /// `ConfirmViewChange` message.
     Confirmed,
 }
 
 /// What a voter tells a candidate about its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
-    /// The voter's process.
+    /// The voter's boot ID.
     pub boot: BootId,
     /// How far this report can be trusted.
     pub trust_level: TrustLevel,
-    /// The latest view whose starting log it has held.
+    /// The latest view whose starting log the voter has held.
     pub log_view: View,
-    /// The end of its log. It is reported even if some blocks are damaged, since they may have been
-    /// acknowledged.
+    /// The end of the voter's log. It is reported even if some blocks are damaged, since they may
+    /// have been acknowledged.
     pub head: Head,
-    /// Its commit point.
+    /// The voter's commit point.
     pub commit: Head,
 }
 
@@ -57,8 +59,9 @@ impl Report {
         (self.log_view, self.head.blocks)
     }
 
-    /// The trust level, given the `best` report. An unsure replica counts as an ordinary suspect if
-    /// its lost head could not have outranked that one (rule 14).
+    /// This report's trust level, given the `best` report. A replica that is unsure of its head
+    /// counts as an ordinary suspect if even its longest possible log would not outrank `best`
+    /// (rule 14).
     pub(crate) fn trust_level_beside(&self, best: &Self) -> TrustLevel {
         match self.trust_level {
             TrustLevel::Unsure { ceiling } if (self.log_view, ceiling) <= best.rank() => {
@@ -72,18 +75,19 @@ impl Report {
 /// What a backup reports in [`Message::PrepareOk`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Progress {
-    /// The backup is suspect, so it does not ack (rule 1).
+    /// The backup is still suspect after a restart, so it does not ack (rule 1).
     Suspect {
-        /// The backup's process.
+        /// The backup's boot ID.
         boot: BootId,
-        /// The latest heartbeat that it has heard.
+        /// The round number of the latest heartbeat that the backup has received.
         round: u64,
     },
-    /// The backup is confirmed, and was in this view when the heartbeat arrived.
+    /// The backup is no longer suspect, and was in this view when the heartbeat arrived.
     Confirmed {
-        /// The latest heartbeat that it has heard.
+        /// The round number of the latest heartbeat that the backup has received.
         round: u64,
-        /// How much of the view's log it has flushed, once it has installed the view.
+        /// How much of the view's log the backup has flushed. It is `None` until the backup has
+        /// installed the view.
         ack: Option<Head>,
     },
 }
@@ -107,16 +111,17 @@ pub enum Progress {
 pub enum Message {
     /// Asks whether the receiver has lost the primary too. It changes no state.
     PreVote {
-        /// The sender's process.
+        /// The sender's boot ID.
         asker: BootId,
-        /// The sender's clock. The reply echoes it, so that a late one can be ignored.
+        /// The time on the sender's monotonic clock, in nanoseconds. The reply echoes it, so that a
+        /// late reply can be ignored.
         sent: u64,
     },
     /// Grants a pre-vote.
     PreVoteOk {
-        /// The process that asked.
+        /// The boot ID of the process that sent the `PreVote`.
         asker: BootId,
-        /// The `sent` of the request.
+        /// The `sent` field of the `PreVote` that this answers.
         sent: u64,
         /// The sender's view.
         view: View,
@@ -126,31 +131,32 @@ pub enum Message {
 
     /// From a candidate: asks the receiver to promise to follow no lower view (rule 5).
     StartViewChange {
-        /// The candidate's process.
+        /// The candidate's boot ID.
         asker: BootId,
-        /// The view that it campaigns for.
+        /// The view that the candidate campaigns for.
         view: View,
     },
-    /// From a voter, once its promise is flushed.
+    /// From a voter to the candidate: promises the view and reports the voter's log. It is sent
+    /// once the promise is flushed.
     DoViewChange {
-        /// The candidate's process.
+        /// The candidate's boot ID.
         asker: BootId,
         /// The promised view.
         view: View,
         /// The voter's log.
         report: Report,
     },
-    /// From a candidate that has fetched the chosen log: asks whether the promise still stands
-    /// (rule 7).
+    /// The view change's second round. A candidate that has fetched the chosen log asks each voter
+    /// whether its promise still stands (rule 7).
     ConfirmViewChange {
-        /// The candidate's process.
+        /// The candidate's boot ID.
         asker: BootId,
         /// The promised view.
         view: View,
     },
-    /// From a voter whose promise still stands.
+    /// The answer to `ConfirmViewChange`, from a voter whose promise still stands.
     ConfirmViewChangeOk {
-        /// The candidate's process.
+        /// The candidate's boot ID.
         asker: BootId,
         /// The promised view.
         view: View,
@@ -165,13 +171,13 @@ pub enum Message {
         seen: View,
     },
 
-    /// From the primary. Each one has all that is needed to join the view.
+    /// The primary's periodic message. Each one has all that a replica needs to join the view.
     Heartbeat {
         /// The primary's view.
         view: View,
         /// The log that the view started from.
         start: Head,
-        /// The processes that took part in the view change (rule 10).
+        /// The boot IDs of the replicas that took part in the view change (rule 10).
         counted: Vec<BootId>,
         /// The end of the primary's log.
         head: Head,
@@ -187,9 +193,9 @@ pub enum Message {
     PrepareOk {
         /// The view that the backup follows.
         view: View,
-        /// How many blocks of the view's log it has, flushed or not.
+        /// How many blocks of the view's log the backup has, flushed or not.
         received: u64,
-        /// Its ack, if it may give one.
+        /// The backup's ack, or a note that it is still suspect and may not ack.
         progress: Progress,
     },
     /// From a primary or candidate that has given up its view, so that the others need not wait for
@@ -199,14 +205,15 @@ pub enum Message {
         view: View,
     },
 
-    /// From a suspect backup: asks for the receiver's view, in order to become confirmed (rule 11).
+    /// From a backup that is suspect after a restart: asks for the receiver's view, in order to
+    /// become confirmed (rule 11).
     Recovery {
-        /// The sender's process.
+        /// The sender's boot ID.
         asker: BootId,
     },
-    /// From a confirmed replica, in answer to `Recovery`.
+    /// The answer to `Recovery`. Only a replica that is not itself suspect sends it.
     RecoveryResponse {
-        /// The process that asked.
+        /// The boot ID of the process that sent the `Recovery`.
         asker: BootId,
         /// The sender's view.
         view: View,
@@ -217,20 +224,20 @@ pub enum Message {
     /// Asks the primary how much must be applied before the reads that have arrived so far are
     /// answered (rule 12).
     ReadIndex {
-        /// The sender's process.
+        /// The sender's boot ID.
         asker: BootId,
         /// Identifies the request.
         read: ReadId,
     },
     /// The primary's answer to `ReadIndex`.
     ReadIndexOk {
-        /// The process that asked.
+        /// The boot ID of the process that sent the `ReadIndex`.
         asker: BootId,
         /// The request that this answers.
         read: ReadId,
         /// The primary's view.
         view: View,
-        /// The read index.
+        /// The read index: the commit point that must be applied before the reads are answered.
         commit: Head,
     },
 
@@ -239,7 +246,7 @@ pub enum Message {
     Ack {
         /// The sender's view.
         view: View,
-        /// How much of the view's log it has flushed.
+        /// How much of the view's log the sender has flushed.
         head: Head,
     },
 }
@@ -293,7 +300,7 @@ impl Message {
         }
     }
 
-    /// For a reply, the process that it is meant for.
+    /// For a reply, the boot ID of the process that it is meant for.
     pub(crate) fn addressee(&self) -> Option<BootId> {
         match *self {
             Self::PreVoteOk { asker, .. }

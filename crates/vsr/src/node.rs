@@ -34,7 +34,7 @@ pub struct Node {
 }
 
 enum Role {
-    /// It has just started or resigned, and follows no view.
+    /// The replica has just started or resigned, and follows no view.
     Idle,
     Voter(Voter),
     Candidate(Candidate),
@@ -45,11 +45,11 @@ enum Role {
 /// A replica's current role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RoleInfo {
-    /// It follows no view. It may have promised one to a candidate.
+    /// The replica follows no view. It may have promised one to a candidate.
     None,
-    /// It is running a view change.
+    /// The replica is running a view change.
     Candidate,
-    /// It follows a primary.
+    /// The replica follows a primary.
     Backup {
         /// The view that it follows.
         view: View,
@@ -58,14 +58,14 @@ pub enum RoleInfo {
         /// The end of the primary's log, as last heard.
         target: Head,
     },
-    /// It is the primary.
+    /// The replica is the primary.
     Primary {
         /// The view that it leads.
         view: View,
         /// The log that the view started from.
         start: Head,
-        /// Whether it is confirmed and a majority has acked the starting log. Only then may it add
-        /// entries.
+        /// Whether this replica is no longer suspect, and a majority has acked the view's starting
+        /// log. Only then may it add entries.
         established: bool,
     },
 }
@@ -115,8 +115,8 @@ impl Node {
         self.common.hard_state
     }
 
-    /// Call when a replica on a new or blank disk has joined a cluster. It is `empty` unless it
-    /// helped to found the cluster. Turns to campaign are counted from now.
+    /// Call when a replica on a new or blank disk has joined a cluster. Pass `empty` as true unless
+    /// the replica helped to found the cluster. The wait for its turn to campaign starts now.
     pub fn join(&mut self, empty: bool) {
         self.common.hard_state.empty |= empty;
         self.election_timer = ElectionTimer::expired(&self.common);
@@ -127,7 +127,8 @@ impl Node {
         self.common.trust_level()
     }
 
-    /// Whether this replica has been confirmed since it started, so that its acks count.
+    /// Whether this replica has caught up since it started, so that it is no longer suspect and its
+    /// acks count.
     pub fn is_confirmed(&self) -> bool {
         self.common.confirmed
     }
@@ -169,8 +170,8 @@ impl Node {
         }
     }
 
-    /// On a primary, whether the backups are counting acks, and so learn of a commit before it
-    /// could tell them.
+    /// On a primary, whether the backups are far enough away that they count acks themselves. They
+    /// then learn of a commit before the primary could tell them.
     pub fn backups_count(&self) -> bool {
         matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_far(&self.common))
     }
@@ -183,9 +184,9 @@ impl Node {
         primary.quorum_rtt.round_trip
     }
 
-    /// On a primary, whether a majority has long been more than a timeout away. It is false if the
-    /// replica resigned in that state before and was elected again, since no other replica is then
-    /// nearer.
+    /// On a primary, whether the round trip to a majority has long exceeded the timeout. It is
+    /// false if this replica resigned for that reason before and was elected again, since that
+    /// shows that no other replica is better placed.
     pub fn is_remote(&self) -> bool {
         !self.was_remote
             && matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_remote(&self.common))
@@ -197,7 +198,8 @@ impl Node {
         self.reads.begin()
     }
 
-    /// How much of the log must be applied before a read is answered, once the primary has said.
+    /// How much of the log must be applied before `read` is answered, or `None` until the primary
+    /// has granted a read index.
     pub fn read_index(&self, read: ReadId) -> Option<Head> {
         self.reads.granted(read)
     }
@@ -440,19 +442,22 @@ impl Node {
         self.common.step_timeout()
     }
 
-    /// What is currently added to every timeout.
+    /// The extra time that is currently added to every timeout, because the whole cluster keeps
+    /// stalling.
     pub fn extra_timeout(&self) -> Duration {
         self.common.extra_timeout
     }
 
-    /// Sets what is added to every timeout.
+    /// Sets the extra time that is added to every timeout. The caller's failure detector chooses
+    /// it.
     pub fn set_extra_timeout(&mut self, extra_timeout: Duration) {
         self.common.extra_timeout = extra_timeout;
     }
 
     /// Sets the suspicion timeout, which is shorter than the timeout. After that much silence, a
-    /// backup takes part in a pre-vote, and a primary that hears no majority tells its backups to.
-    /// A backup still follows its primary until the timeout, or until it promises a later view.
+    /// backup takes part in a pre-vote, and a primary that hears no majority tells its backups that
+    /// they may replace it. A backup still follows its primary until the full timeout, or until it
+    /// promises a later view.
     pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
         self.common.suspicion_timeout = timeout;
     }
@@ -570,9 +575,10 @@ impl Node {
     fn on_start_view_change(&mut self, view: View, asker: BootId) {
         match &mut self.role {
             Role::Voter(voter) if voter.is_for(view, asker) => voter.asked_again(),
-            // Even a backup of this same view refuses. A working primary ignores that as a late
-            // reply. But an owner whose disk was rolled back, and which is campaigning for the view
-            // a second time, must be stopped by it.
+            // A view that this replica has already reached is refused, even if it is a backup in
+            // that view. A working primary ignores the refusal as a late reply. But the refusal
+            // stops an owner whose disk was rolled back, and which is campaigning for the same view
+            // a second time.
             _ => {
                 let Some(voter) = Voter::promise(&mut self.common, view, asker) else {
                     return self.refuse(view);
@@ -623,8 +629,8 @@ impl Node {
         );
     }
 
-    /// Any refusal ends a campaign (rule 6). It deposes a primary only if the sender has seen a
-    /// later view, since it could then never follow this one.
+    /// Handles a refusal. Any refusal ends a campaign (rule 6). It deposes a primary only if the
+    /// sender has seen a later view, since that sender could then never follow this primary.
     fn on_refuse(&mut self, view: View, seen: View) {
         self.common.seen = self.common.seen.max(seen);
         if view == self.common.hard_state.view

@@ -3,6 +3,12 @@
 //! A primary also checks its own progress (rule 15). If it cannot hear a majority, or nothing
 //! commits, it resigns. So a primary that can send but not receive is replaced as quickly as a dead
 //! one.
+//!
+//! The primary is not always the first to learn of a commit. When the backups are far away, the
+//! primary and the backups broadcast their acks, and each backup commits by counting them (see
+//! `ack_tracker`). A backup can then answer a write that the primary does not yet know to be
+//! committed. A read index must cover such writes too, which is the purpose of `Primary::shared`
+//! and `Primary::backup_may_be_ahead`.
 
 use std::collections::VecDeque;
 
@@ -20,14 +26,14 @@ pub(crate) struct Primary {
     /// The log that the view started from.
     pub start: Head,
     pub commit: Head,
-    /// The processes that took part in the view change. They are confirmed by installing the view
-    /// (rule 10).
+    /// The boot IDs of the replicas that took part in the view change. They stop being suspect as
+    /// soon as they install the view (rule 10).
     counted: Vec<BootId>,
     peers: [Peer; ReplicaId::LIMIT as usize],
     ack_tracker: AckTracker,
     pub quorum_rtt: QuorumRtt,
-    /// The last ack that the primary broadcast. A backup that counts acks may have committed this
-    /// far before the primary knows.
+    /// The last ack that the primary broadcast to distant backups. A backup that counts acks itself
+    /// may have committed this far before the primary knows.
     shared: Head,
     /// The number of the last heartbeat. Backups echo it, which shows when they were last in this
     /// view.
@@ -36,7 +42,8 @@ pub(crate) struct Primary {
     /// What the last heartbeat said about [`is_isolated`](Self::is_isolated).
     isolated: bool,
     reads: VecDeque<WaitingRead>,
-    /// When the view last made progress, or had a good reason not to.
+    /// When the view last committed something, or last had a good reason not to, such as being idle
+    /// or halted.
     progressed_at: Instant,
     /// Whether a majority has acked the starting log in this view.
     pub established: bool,
@@ -46,15 +53,16 @@ pub(crate) struct Primary {
 #[derive(Clone, Copy)]
 struct Peer {
     heard_at: Instant,
-    /// How many blocks of the view's log it has, flushed or not.
+    /// How many blocks of the view's log the backup has, flushed or not.
     received: u64,
-    /// Whether it is confirmed, or will be once it has the starting log.
+    /// Whether the backup counts in quorums, or will as soon as it has the view's starting log.
     counts: bool,
-    /// The latest round that it has answered, whether confirmed or not.
+    /// The latest heartbeat round that the backup has answered, whether or not it was suspect.
     answered: u64,
-    /// The latest round that it has answered while confirmed.
+    /// The latest heartbeat round that the backup has answered while it was not suspect.
     confirmed_round: u64,
-    /// The most blocks that it has ever acked. Unlike `ack_tracker`, this survives its restart.
+    /// The most blocks that the backup has ever acked in this view. Unlike its entry in
+    /// `ack_tracker`, this is kept when the backup restarts.
     acked: u64,
 }
 
@@ -65,7 +73,8 @@ struct WaitingRead {
     read: ReadId,
     /// The first round of heartbeats that began after the request arrived.
     round: u64,
-    /// The length of `shared` when the request arrived.
+    /// The length in blocks of [`Primary::shared`] when the request arrived. A backup may already
+    /// have committed that much.
     blocks: u64,
 }
 
@@ -178,15 +187,17 @@ impl Primary {
             .reads
             .front()
             .is_some_and(|read| read.blocks > self.commit.blocks);
-        // Halted writes excuse a lack of commits, but only in an established view. Otherwise
-        // another primary might succeed in starting one, and reads need that.
+        // If writes are halted, a lack of commits is no reason to resign, but only once the view is
+        // established. Until then another primary might succeed in starting a view, which reads
+        // need.
         if log_state.halted && self.established && !blocks_a_read
             || is_idle && confirmed >= common.quorums.witnesses()
         {
             self.progressed_at = common.now;
         }
-        // Check before sending the heartbeat. It could overtake the `Resign` message, and the
-        // backups would then wait for this primary again.
+        // Check progress before sending a heartbeat. A heartbeat sent just before resigning could
+        // arrive after the `Resign` message, and the backups would then wait for this primary
+        // again.
         self.check_progress(common)?;
         let isolated = self.is_isolated(common);
         if self.round == 0 || common.now >= self.deadline(common) || isolated != self.isolated {
@@ -291,8 +302,8 @@ impl Primary {
         }
     }
 
-    /// Broadcasts the primary's own ack if the backups are far away, which tells them to count
-    /// acks.
+    /// Broadcasts the primary's own ack if the backups are far away. That tells them to exchange
+    /// acks and find the commit point themselves.
     fn share_ack(&mut self, common: &mut Common) {
         let confirmations = |round| {
             self.peers
@@ -322,8 +333,10 @@ impl Primary {
     /// Answers requests for a read index with the commit point (rule 12).
     ///
     /// If a quorum was still in this view after a request arrived, no later view had committed
-    /// anything by then. So the commit point covers every acknowledged write, provided that it has
-    /// caught up with whatever a backup can have committed by counting acks.
+    /// anything by then. So the commit point covers every acknowledged write, with one exception:
+    /// distant backups count acks themselves, and may have committed and answered more than the
+    /// primary knows. A request therefore also waits until the primary has committed that much, or
+    /// has shown that no backup did.
     fn grant_reads(&mut self, common: &mut Common, log_state: &LogState) {
         while let Some(&WaitingRead {
             from,
@@ -370,9 +383,10 @@ impl Primary {
         confirmed >= common.quorums.witnesses() && answered >= common.quorums.majority()
     }
 
-    /// Whether a backup may have committed more than the primary has, by the time that a round
-    /// began. It cannot have if every majority includes a backup that answered the round without
-    /// acking more. That keeps reads going when full disks have left a batch uncommitted.
+    /// Whether a backup that counts acks itself may have committed more than the primary has, by
+    /// the time that heartbeat `round` began. It cannot have if every majority includes a backup
+    /// that answered the round without acking more. This test keeps reads going when full disks
+    /// have left a batch uncommitted.
     fn backup_may_be_ahead(&self, common: &Common, round: u64) -> bool {
         let short =
             |peer: &&Peer| peer.confirmed_round >= round && peer.acked <= self.commit.blocks;
@@ -399,9 +413,9 @@ impl Primary {
     }
 
     /// Whether a majority has been silent for the suspicion timeout. The primary only reports that
-    /// and does not resign: if every link has just become slow, a view change would cost more than
-    /// waiting. The backups' pre-vote decides, since it can finish before the next heartbeat only
-    /// if their own links are fast.
+    /// in its heartbeats, and does not resign: if every link has just become slow, a view change
+    /// would cost more than waiting. The backups' pre-vote decides instead. It can finish before
+    /// the next heartbeat only if the links between the backups are fast.
     fn is_isolated(&self, common: &Common) -> bool {
         common.suspicion_timeout.is_some_and(|timeout| {
             let heard = self

@@ -66,8 +66,8 @@ impl Quorums {
         )
     }
 
-    /// How many replicas come between `last` and `replica` in round-robin order. `last` itself
-    /// comes last.
+    /// How many replicas come between `last` and `replica` in round-robin order. If `replica` is
+    /// `last` itself, all the others come before it.
     pub fn turn(self, last: ReplicaId, replica: ReplicaId) -> u8 {
         (replica.0 + self.replicas - 1 - last.0) % self.replicas
     }

@@ -5,6 +5,10 @@
 //! index*: a commit point that covers every write acknowledged before the read arrived. It answers
 //! once it has applied that much. One request serves all the reads that arrived before it was sent.
 //!
+//! Unlike in Raft, the primary's own commit point is not always enough. Distant backups commit by
+//! counting acks themselves (see `ack_tracker`), so they may acknowledge a write first. The primary
+//! delays its answer until its commit point covers any such write.
+//!
 //! The primary's side is `Primary::grant_reads`, and the reads wait in the replica's `Frontend`.
 
 use mendlog_base::{Head, Instant, View};
@@ -17,18 +21,22 @@ use crate::common::Common;
 pub(crate) struct ReadIndexRequests {
     /// The ID of the newest read.
     wanted: ReadId,
-    /// The ID of the last request sent, with the view and the time at which it was sent.
+    /// The ID of the last request sent.
     asked: ReadId,
+    /// The view whose primary the last request was sent to.
     asked_in: View,
+    /// When the last request was sent.
     asked_at: Instant,
-    /// The ID of the newest request that has been answered, and its read index.
+    /// The ID of the newest request that has been answered.
     granted: ReadId,
+    /// The read index in the answer to request `granted`.
     commit: Head,
 }
 
 impl ReadIndexRequests {
-    /// Registers a read. It needs a request that has not been sent yet, since an earlier one could
-    /// miss a write.
+    /// Registers a read, and returns the ID of the next request to be sent. A request that is
+    /// already in flight cannot serve it, since its answer could miss a write that was acknowledged
+    /// meanwhile.
     pub fn begin(&mut self) -> ReadId {
         self.wanted = ReadId(self.asked.0 + 1);
         self.wanted

@@ -36,10 +36,10 @@ pub(crate) struct Applier {
     check: Check,
     state_transfer: StateTransfer,
     file_gc: FileGc,
-    /// While a table is being recomputed, how many blocks of the log must be replayed.
+    /// While a table is being recomputed: the log length, in blocks, that the replay must reach.
     replay_through: Option<u64>,
-    /// How many blocks were committed at the start. It is cleared if the state machine is restarted
-    /// from another checkpoint.
+    /// The commit point at startup, in blocks. The state machine is loading until it has applied
+    /// that far. This is cleared if it is reloaded from another checkpoint.
     load_through: Option<u64>,
     /// When a job last made progress, or the state machine was last restarted.
     worked_at: Instant,
@@ -50,9 +50,10 @@ pub(crate) struct Applier {
     hashing_for: Vec<CallToken>,
 }
 
-/// How far the state machine is from being open.
+/// The steps of opening the state machine, in order.
 enum Stage {
-    /// The manifest has to be read, after this block of it has been repaired.
+    /// The manifest has not been read. If a damaged block stopped the last attempt, the next waits
+    /// for that block's repair.
     Unread(Option<BlockRef>),
     Reading,
     /// The manifest has been read, and the checkpoint's tables may still be being fetched.
@@ -63,9 +64,10 @@ enum Stage {
 
 /// A checkpoint that is being loaded.
 struct Opening {
-    /// The parts that have not come back finished, by number.
+    /// The unfinished parts of the load, by part number. The parts run in parallel.
     parts: BTreeMap<usize, Stepper<Option<StateMachine>>>,
-    /// From the part that ended last. Its job need not be the last to come back.
+    /// The loaded state machine, returned by the part that finished last. It is held here until the
+    /// other parts' jobs have returned too.
     result: Option<StateMachine>,
 }
 
@@ -74,7 +76,7 @@ struct Open {
     pipeline: ApplyPipeline,
     maintenance: MaintenanceRunner,
     /// A checkpoint that has been written, but cannot be installed until the local log is flushed
-    /// that far.
+    /// up to the checkpoint's head.
     pending: Option<Manifest>,
     hashing: Option<Stepper<(Position, Hash)>>,
 }
@@ -125,18 +127,20 @@ impl Applier {
         }
     }
 
-    /// Whether the state machine is still being opened and replayed after a start, and is making
-    /// progress.
+    /// Whether the state machine is still loading its checkpoint or replaying the log after a
+    /// restart, and is making progress.
     pub fn is_loading(&self, cx: &Context) -> bool {
         let is_behind = |blocks| self.applied().is_none_or(|applied| applied.blocks < blocks);
         self.load_through.is_some_and(is_behind) && !self.is_stuck(cx)
     }
 
-    /// Whether enough of the disk has been verified for this replica to be confirmed.
+    /// Whether enough of the disk has been verified for this replica to be confirmed, so that it
+    /// counts in quorums again after a restart.
     ///
-    /// A replica that is rebuilding, because its disk `was_empty` or it has a gap, needs the whole
-    /// log after its checkpoint. Any other had that before, and verifies only the end. A bad block
-    /// before that is ordinary damage, and changes nothing that the replica acks or reports.
+    /// A replica that is rebuilding, because its disk `was_empty` or a state transfer is under way,
+    /// must verify the whole log after its checkpoint. Any other replica had that log before the
+    /// restart, and verifies only its last blocks. An earlier bad block is ordinary damage, and
+    /// changes nothing that the replica acks or reports.
     pub fn may_count(&self, cx: &Context, was_empty: bool) -> bool {
         let is_rebuilding = was_empty || self.checkpoints.gap.is_some();
         self.checkpoints.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
@@ -147,8 +151,8 @@ impl Applier {
         self.replay_through.is_some()
     }
 
-    /// Whether no job has made progress for far longer than one takes. It is meaningful only while
-    /// there is work to do.
+    /// Whether no job has made progress for the apply stall timeout. The answer is meaningful only
+    /// while there is work to do.
     pub fn is_stuck(&self, cx: &Context) -> bool {
         cx.now - self.worked_at > cx.tuning.apply_stall_timeout()
     }
@@ -267,7 +271,8 @@ impl Applier {
         }
     }
 
-    /// Deletes obsolete tables, once the `recorded` superblock no longer refers to them.
+    /// Deletes obsolete tables once `recorded`, the superblock on the disk, no longer refers to
+    /// them.
     pub fn poll_file_gc(
         &mut self,
         cx: &mut Context,
@@ -278,13 +283,13 @@ impl Applier {
             .poll(cx, &self.checkpoints, recorded, removable);
     }
 
-    /// Whether the files below the floor have all been removed.
+    /// Whether all files below the prune floor have been deleted.
     pub fn has_removed_to_floor(&self) -> bool {
         self.file_gc.has_removed(self.checkpoints.floor)
     }
 
-    /// Gives up the history below `floor`. Its files are removed later, once the superblock has the
-    /// new floor.
+    /// Raises the prune floor, so that history below it is no longer repaired or read. The files
+    /// are deleted later, once the superblock records the new floor.
     pub fn raise_floor(&mut self, cx: &mut Context, floor: PruneFloor, repairer: &mut Repairer) {
         self.checkpoints.raise_floor(floor);
         cx.store.set_floor(floor);
@@ -386,7 +391,7 @@ impl Applier {
         Vec::new()
     }
 
-    /// Passes the result of a sweep's step to the state transfer.
+    /// Passes the result of a sweep job (a check of some stored blocks) to the state transfer.
     pub fn on_swept(
         &mut self,
         cx: &mut Context,
@@ -398,7 +403,7 @@ impl Applier {
             .on_swept(cx, id, swept, repairer, &self.checkpoints);
     }
 
-    /// Takes a listing of the disk, and deletes the obsolete tables in it.
+    /// Takes a list of the files on the disk, and deletes the obsolete ones.
     pub fn on_listed(
         &mut self,
         cx: &mut Context,
@@ -411,7 +416,7 @@ impl Applier {
             .on_listed(cx, files, &self.checkpoints, recorded, wanted, removable);
     }
 
-    /// Notes that the deletion has finished.
+    /// Records that the job that deletes obsolete files has finished.
     pub fn on_removed(&mut self) {
         self.file_gc.removing = false;
     }

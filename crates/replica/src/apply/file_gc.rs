@@ -1,5 +1,5 @@
 //! Deletes the tables that neither of the last two checkpoints needs, and the history below the
-//! floor.
+//! prune floor.
 //!
 //! The tables of a checkpoint that a peer is fetching are kept. Otherwise new checkpoints could
 //! keep replacing it before the peer had finished.
@@ -20,11 +20,12 @@ use crate::superblock::Critical;
 /// Lists the disk after each new checkpoint, and deletes what is obsolete.
 #[derive(Default)]
 pub(super) struct FileGc {
-    /// How many segments the checkpoint had at the last collection.
+    /// The segment count of the checkpoint that was current when files were last deleted.
     after: u32,
-    /// The floor up to which history has been deleted.
+    /// The prune floor up to which history has been deleted.
     removed: PruneFloor,
-    /// For each horizon of the ID window, the segments of the first checkpoint seen to have it.
+    /// Maps each horizon (the number of epochs that have left the ID window) to the segment count
+    /// of the first checkpoint seen with that horizon.
     horizons: BTreeMap<u32, u32>,
     listing: bool,
     /// When a failed listing may be retried.
@@ -39,8 +40,8 @@ impl FileGc {
         self.removed >= floor && !self.removing
     }
 
-    /// Starts a listing of the disk, if there is a new checkpoint or floor. `removable` is how much
-    /// of the history below the floor may be deleted at present.
+    /// Starts a job to list the disk's files, if there is a new checkpoint or more history may be
+    /// deleted. `removable` is the boundary below which history may be deleted now.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -62,8 +63,8 @@ impl FileGc {
         }
     }
 
-    /// Starts deleting the obsolete files in a listing. `wanted` has the other checkpoints whose
-    /// files must stay, each by its number of segments.
+    /// Starts deleting the obsolete files in a listing. `wanted` lists other checkpoints whose
+    /// files must be kept, each identified by its segment count.
     pub fn on_listed(
         &mut self,
         cx: &mut Context,
@@ -87,8 +88,8 @@ impl FileGc {
             first_seen.or_insert(checkpoints.segments());
         }
         let client_tables: Vec<TableName> = files.iter().filter_map(as_client_table).collect();
-        // If the previous manifest could not be read it may still be repaired, so keep whatever it
-        // must include.
+        // If the previous checkpoint's manifest could not be read, it may still be repaired. So
+        // keep every table that it could list.
         let manifests = checkpoints.manifests.as_ref();
         let unread = checkpoints
             .previous
@@ -121,7 +122,8 @@ impl FileGc {
         });
     }
 
-    /// A lower bound on the ID window's horizon in the checkpoint with this many segments.
+    /// A lower bound on how many epochs had left the ID window at the checkpoint that covers
+    /// `segments` segments.
     fn horizon_by(&self, segments: u32) -> u32 {
         let reached = self.horizons.iter().rfind(|&(_, &first)| first <= segments);
         reached.map_or(0, |(&horizon, _)| horizon)
@@ -135,7 +137,8 @@ fn as_client_table(file: &FileName) -> Option<TableName> {
     }
 }
 
-/// Whether a client table had been written after so many segments, and not yet merged into another.
+/// Whether the client table `name` was live at the checkpoint that covers `segments` segments:
+/// already written, and not yet merged into another table in `all`.
 fn is_unmerged(name: TableName, segments: u32, all: &[TableName]) -> bool {
     let replaces = |other: &TableName| {
         other.first <= name.first && (name.end + 1..=segments).contains(&other.end)
@@ -143,8 +146,8 @@ fn is_unmerged(name: TableName, segments: u32, all: &[TableName]) -> bool {
     name.end <= segments && !all.iter().any(replaces)
 }
 
-/// Whether the superblock on the disk names the current checkpoints. Until it does, a restart would
-/// need the older ones' tables.
+/// Whether files may be deleted: the state machine is open, and the superblock on the disk names
+/// the current checkpoints. Until it does, a restart would need the older checkpoints' tables.
 fn is_safe(checkpoints: &CheckpointSet, recorded: Option<&Critical>) -> bool {
     checkpoints.state_machine.is_some()
         && recorded.is_some_and(|critical| checkpoints.is_recorded(critical))
@@ -155,7 +158,7 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
         .manifests
         .as_ref()
         .and_then(|manifests| manifests.previous.as_ref());
-    // Keep what a checkpoint that is written but not installed yet may include, even if the state
+    // Keep any table that a written but not yet installed checkpoint may list, even if the state
     // machine no longer uses it.
     let may_be_listed = match name.kind {
         TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
@@ -173,7 +176,8 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
     !(may_be_listed || checkpoints.is_in_use(name) || is_previous)
 }
 
-/// Whether a run, snapshot or manifest may be part of the checkpoint with so many segments.
+/// Whether a run, snapshot or manifest may belong to the checkpoint that covers `segments`
+/// segments.
 fn is_part(name: TableName, segments: u32, geometry: Geometry) -> bool {
     match name.kind {
         TableKind::Run => schedule::is_listed(&(name.first..name.end), segments, geometry),
@@ -185,7 +189,8 @@ fn is_part(name: TableName, segments: u32, geometry: Geometry) -> bool {
 mod tests {
     use super::*;
 
-    /// Listing such a checkpoint's runs for each file would block the replica for many seconds.
+    /// Enumerating the runs of such a huge checkpoint once for each file would block the replica
+    /// for many seconds.
     #[test]
     fn a_peer_that_claims_to_be_fetching_billions_of_segments_costs_no_more_than_any_other() {
         let run = TableName {

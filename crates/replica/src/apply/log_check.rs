@@ -1,8 +1,8 @@
-//! Verifies the committed log after a start, back to the checkpoint. It learns the hashes that the
-//! replay needs, and has each damaged block repaired as it reaches it.
+//! Verifies the committed log after a restart, back to the checkpoint. It learns the hashes that
+//! the replay needs, and has each damaged block repaired as it reaches it.
 //!
-//! It goes newest first, one window of blocks at a time. A restarted replica needs only the first
-//! window verified before it can be confirmed.
+//! It goes newest first, `Tuning::window_blocks` blocks at a time. A restarted replica needs only
+//! the first such window verified before it can count in quorums again.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::BlockRef;
@@ -16,11 +16,11 @@ use crate::log::Tail;
 use crate::repair::{Cause, Repairer};
 use crate::walk::{ReadAhead, Walked, last_block, walk_back};
 
-/// The progress of that check.
+/// The progress of the log check that follows a restart.
 pub(crate) struct Check {
     /// The next block to verify.
     next: BlockRef,
-    /// The lowest block to verify.
+    /// The index of the oldest block to verify.
     floor: u64,
     /// How many blocks are left, including `next`.
     left: u64,
@@ -31,8 +31,8 @@ pub(crate) struct Check {
 }
 
 impl Check {
-    /// A check from the commit point backward. With `spare_history` it stops at the checkpoint,
-    /// since the log before that may be in a gap.
+    /// Creates a check that goes backward from the commit point. With `spare_history` it never goes
+    /// back past the checkpoint, since state transfer may not have fetched the older log yet.
     pub fn new(commit: Head, tail: &Tail, spare_history: bool) -> Self {
         let floor = tail.base().min(if spare_history {
             u64::MAX
@@ -56,7 +56,7 @@ impl Check {
         self.left == 0
     }
 
-    /// Whether the last window of the log is known to be intact.
+    /// Whether the last `Tuning::window_blocks` blocks of the committed log have been verified.
     pub fn has_checked_end(&self, cx: &Context) -> bool {
         self.checked >= cx.tuning.window_blocks
     }
@@ -66,7 +66,7 @@ impl Check {
         self.is_done() || repairer.is_lost(&self.next)
     }
 
-    /// Starts a job for the next window, unless a repair is pending.
+    /// Starts a job to verify the next blocks, unless the check is waiting for a repair.
     pub fn poll(&mut self, cx: &mut Context, repairer: &Repairer, generation: Generation) {
         if !self.running && cx.store.floor().covers(self.next.address) {
             self.left = 0;
@@ -83,7 +83,8 @@ impl Check {
         });
     }
 
-    /// Takes the result of that job, and starts a repair if it stopped at damage.
+    /// Takes the result of a verification job, and starts a repair if the job stopped at a damaged
+    /// block.
     pub fn on_walked(
         &mut self,
         cx: &mut Context,

@@ -23,7 +23,7 @@ use crate::repair::Repairer;
 pub(super) struct MaintenanceRunner {
     running: BTreeMap<u64, (MaintenanceKind, Stepper<Option<Manifest>>)>,
     numbered: u64,
-    /// The task that took the last step, so that they take turns.
+    /// The number of the task that ran the last step. Tasks are stepped round-robin from there.
     last: u64,
 }
 
@@ -84,8 +84,8 @@ impl MaintenanceRunner {
             };
             let backlog = state_machine.backlog();
             let cost = cost >> (2 * backlog).min(8);
-            // The rate limit exists to protect payments. Once they are waiting for this flush, it
-            // would only delay them.
+            // The rate limit exists to protect payments. Once applying is blocked on this flush,
+            // the limit would only delay payments, so it is ignored.
             let blocks_apply =
                 *kind == MaintenanceKind::SegmentIndex && backlog >= MAX_UNFLUSHED_SEGMENTS;
             if stepper.is_ready(cx, repairer) && (blocks_apply || pacer.spend(cx, cost)) {

@@ -41,11 +41,12 @@ use crate::repair::{Cause, Repairer};
 use crate::superblock::{Critical, Gap};
 use crate::walk::Walked;
 
-/// The manifests of the two checkpoints. A manifest lists a checkpoint's tables.
+/// The manifests of the current and previous checkpoints. A manifest lists a checkpoint's tables.
 #[derive(Default)]
 pub(crate) struct Manifests {
     pub current: Option<Manifest>,
-    /// This is also `None` if it is damaged, since nothing depends on it.
+    /// The previous checkpoint's manifest. It is `None` if there is none, and also if it is
+    /// damaged, since nothing depends on it.
     pub previous: Option<Manifest>,
 }
 
@@ -53,7 +54,8 @@ pub(crate) struct Manifests {
 pub(crate) struct Unread {
     /// The damaged blocks. There is at least one.
     pub damage: Vec<Damage>,
-    /// The current manifest without its epochs' segments, if only the epochs' tables are damaged.
+    /// The current manifest, without its list of each epoch's segments. It is set if the manifest
+    /// itself is intact and only the epoch tables are damaged.
     pub listing: Option<Manifest>,
 }
 
@@ -73,9 +75,9 @@ impl Manifests {
         })
     }
 
-    /// All the damage that can be seen in a checkpoint's epoch tables, starting with the `first`
-    /// that was met. After a state transfer they are all missing, and would otherwise be fetched
-    /// one block at a time.
+    /// Collects every damaged block in a checkpoint's epoch tables, starting with `first`, the one
+    /// that stopped the read. After a state transfer all these blocks are missing, and would
+    /// otherwise be fetched one at a time.
     fn all_damage(store: &Store, checkpoint: Option<Checkpoint>, first: Damage) -> Box<Unread> {
         let mut found = vec![first];
         let listing = checkpoint.and_then(|it| Manifest::read_listing(store, it).ok());
@@ -120,20 +122,21 @@ fn segments_in(checkpoint: Option<Checkpoint>) -> u32 {
 pub(crate) struct CheckpointSet {
     /// The newest checkpoint, or `None` if the state starts from the empty log.
     pub current: Option<Checkpoint>,
-    /// The one before. It is kept for peers that are fetching it, and for recomputing the current
-    /// one.
+    /// The checkpoint before `current`. It is kept for peers that are fetching it, and for
+    /// recomputing the current one.
     pub previous: Option<Checkpoint>,
     /// What a state transfer has yet to fetch.
     pub gap: Option<Gap>,
-    /// The *floor*: history before it has been pruned, and is only in the archive. It is never past
-    /// either checkpoint.
+    /// The *prune floor*: history before it has been pruned, and is only in the archive. It is
+    /// never past either checkpoint.
     pub floor: PruneFloor,
     /// See [`Unread::listing`].
     listing: Option<Manifest>,
     /// `None` until the manifests have been read.
     manifests: Option<Manifests>,
     state_machine: Option<StateMachine>,
-    /// Whether the log has been verified back to the checkpoint, or up to a lost block.
+    /// Whether the log has been verified from the commit point back to the checkpoint, or back to a
+    /// lost block.
     log_checked: bool,
 }
 
@@ -190,7 +193,7 @@ impl CheckpointSet {
         &self.epochs()[..self.epochs().len().min(count as usize)]
     }
 
-    /// The base checkpoints from the newest archived one on, each by the number of its segments.
+    /// The segment counts of the newest archived base checkpoint and of all later ones.
     pub fn unarchived_bases(&self) -> impl Iterator<Item = u32> {
         self.epochs()
             .iter()
@@ -225,8 +228,8 @@ impl CheckpointSet {
             == (self.current, self.previous, self.floor)
     }
 
-    /// Whether a block is one that this replica has given up, and that the archive has: history
-    /// below the floor, or an index run that has left the ID window.
+    /// Whether a block is one that this replica no longer keeps, and that the archive has: history
+    /// below the prune floor, or an index run that has left the ID window.
     pub fn is_pruned(&self, address: Address) -> bool {
         let is_old_run = |name: TableName| {
             let is_it = |epoch: &Epoch| epoch.run.is_some_and(|run| run.name == name);
@@ -242,8 +245,8 @@ impl CheckpointSet {
         assert!(floor > self.floor && floor.segments <= self.segments());
         self.floor = floor;
         self.gap = self.gap.map(|gap| gap.above(floor));
-        // Drop a previous checkpoint that is below the floor. Nothing could be recomputed from it,
-        // since the log after it is being deleted.
+        // Drop a previous checkpoint that is below the prune floor. Nothing could be recomputed
+        // from it, since the log after it is being deleted.
         if self
             .previous
             .take_if(|previous| previous.head.blocks < floor.blocks)
@@ -274,7 +277,8 @@ impl CheckpointSet {
         self.gap.is_none_or(|gap| !gap.checkpoint)
     }
 
-    /// Whether enough is known to list the blocks for a scrub.
+    /// Whether the manifests have been read and the log checked, so that a scrub can list every
+    /// block.
     pub fn can_list(&self) -> bool {
         self.log_checked && self.manifests.is_some()
     }
@@ -284,8 +288,8 @@ impl CheckpointSet {
         self.log_checked
     }
 
-    /// Whether the replica has a complete checkpoint and has verified the log after it, as it must
-    /// before a rebuilt replica is confirmed.
+    /// Whether the replica has a complete checkpoint and has verified the log after it. A rebuilt
+    /// replica needs both before it counts in quorums again.
     pub fn is_checked(&self) -> bool {
         self.log_checked && self.has_whole_checkpoint()
     }
@@ -306,8 +310,8 @@ impl CheckpointSet {
                 .is_some_and(|state_machine| state_machine.needs(name))
     }
 
-    /// Classifies a bad committed or derived block as damage or as part of the gap. Returns `None`
-    /// if it is pruned, or its table is no longer in use.
+    /// Classifies a bad committed or derived block: either it is damaged, or state transfer has not
+    /// fetched it yet. Returns `None` if the block is pruned, or its table is no longer in use.
     pub fn cause(&self, address: Address, urgent: bool) -> Option<Cause> {
         let in_gap = |gap: Gap| match address {
             Address::Log(index) => self
@@ -333,7 +337,8 @@ impl CheckpointSet {
         }
     }
 
-    /// The ranges to scrub for the segments from number `from` on, leaving out those in the gap.
+    /// The ranges to scrub for the segments numbered `from` and later, leaving out those that state
+    /// transfer has not fetched yet.
     pub fn segment_ranges(&self, from: u32) -> Vec<ScanRange> {
         let held = |segment: &&SegmentIndex| self.gap.is_none_or(|gap| !gap.has_segment(segment));
         self.history()
@@ -345,7 +350,8 @@ impl CheckpointSet {
             .collect()
     }
 
-    /// The ranges to scrub for all other tables, and for the log's tail.
+    /// The ranges to scrub that [`Self::segment_ranges`] does not cover: the remaining tables, and
+    /// the log after the checkpoint.
     pub fn other_ranges(&self, log: &Log) -> Vec<ScanRange> {
         let mut ranges: Vec<ScanRange> = self
             .other_tables()
@@ -356,7 +362,8 @@ impl CheckpointSet {
         ranges
     }
 
-    /// The range that contains a block. For the log's tail, it has only the blocks `around`.
+    /// The scan range that contains the block at `address`. If the block is in the log's tail, the
+    /// range is limited to the indexes in `around`.
     pub fn range_around(
         &self,
         address: Address,
@@ -391,7 +398,7 @@ impl CheckpointSet {
         segments.chain(others).map(|table| table.blocks()).sum()
     }
 
-    /// The checkpoint's segments from the floor on.
+    /// The checkpoint's segments that have not been pruned.
     pub fn history(&self) -> &[SegmentIndex] {
         let segments = self
             .manifest()
@@ -399,7 +406,8 @@ impl CheckpointSet {
         &segments[segments.partition_point(|segment| segment.number() < self.floor.segments)..]
     }
 
-    /// The segment that has a log block, unless that is pruned or comes after the checkpoint.
+    /// The segment that contains log block `index`, or `None` if the block is pruned or comes after
+    /// the checkpoint.
     pub fn segment_of(&self, index: u64) -> Option<&SegmentIndex> {
         let segment = self.history().get(
             self.history()
@@ -427,7 +435,8 @@ impl CheckpointSet {
     }
 }
 
-/// The range of those of these blocks that are in the log's tail, committed and flushed.
+/// A scan range of the blocks in `indexes` that come after the checkpoint, and are committed and
+/// flushed.
 fn tail_range(log: &Log, indexes: Range<u64>) -> ScanRange {
     let indexes = indexes.start.max(log.tail().base())
         ..indexes.end.min(log.commit().min(log.flushed()).blocks);
@@ -445,7 +454,8 @@ pub(crate) enum StateMachineFinished {
 }
 
 impl StateMachineFinished {
-    /// Wraps it as the result of a job that was started for this generation of the state machine.
+    /// Wraps this result as a [`Finished`], tagged with the state machine generation that its job
+    /// was started for.
     fn into_finished(self, generation: Generation) -> Finished {
         Finished::StateMachine(generation, Payload::new(self))
     }

@@ -42,8 +42,8 @@ pub(super) struct ApplyPipeline {
 pub(crate) enum Need {
     /// Callers are waiting for the results.
     Answers,
-    /// Nobody is. A backup's ack is more urgent, so batches are not resolved until they are
-    /// `durable` or committed.
+    /// No caller is waiting. A backup's ack is more urgent than applying, so a batch is not
+    /// resolved until it is flushed (up to `durable`) or committed.
     ToKeepUp { durable: Head },
 }
 
@@ -53,7 +53,8 @@ struct Slot {
 }
 
 impl Slot {
-    /// Whether this batch may join a job that already has `taken` blocks.
+    /// Whether this batch may be added to a job that already has `taken` blocks, out of at most
+    /// `limit`. An empty job takes any batch.
     fn fits(&self, taken: usize, limit: usize) -> bool {
         taken == 0 || taken + self.batch.blocks().len() <= limit
     }
@@ -72,7 +73,7 @@ pub(crate) type Applied = (Head, Vec<RequestResult>);
 pub(crate) struct Progress(Step, Option<Damage>);
 
 impl Progress {
-    /// Whether it was an apply job.
+    /// Whether the job applied batches, as opposed to loading or resolving them.
     pub fn has_applied(&self) -> bool {
         matches!(self.0, Step::Applied(_))
     }
@@ -80,7 +81,8 @@ impl Progress {
 
 enum Step {
     Loaded(Vec<Batch>),
-    /// For each batch: its first block's index, its hash, and the result unless it met damage.
+    /// For each batch: its first block's index, its hash, and the resolved batch, or `None` if a
+    /// damaged block prevented that.
     Resolved(Vec<(u64, Hash, Option<Resolved>)>),
     Applied(Vec<Applied>),
 }
@@ -231,7 +233,7 @@ impl ApplyPipeline {
         let end = log.commit().blocks.min(from + MAX_BATCH_BLOCKS as u64);
         let names = log.tail().names(from..end);
         if names.is_empty() || from + (names.len() as u64) < end {
-            // The check of the log after a start has not learned these hashes yet.
+            // The log check that follows a restart has not learned these blocks' hashes yet.
             return;
         }
         self.loading = true;

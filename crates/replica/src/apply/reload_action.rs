@@ -1,16 +1,16 @@
-//! Decides when to close the state machine and restart it from another checkpoint.
+//! Decides when to close the state machine and reload it from another checkpoint.
 //!
 //! | Problem | Action |
 //! |---|---|
 //! | The log is so far behind that fetching a checkpoint is quicker than pulling it | State transfer from a peer's checkpoint |
-//! | The local checkpoint differs from a majority's | Adopt theirs, and verify all history against it |
-//! | A block of a snapshot or run is lost, and the peers have a newer checkpoint | Adopt that one |
+//! | The local checkpoint differs from a majority's | Fetch the majority's, and verify all history against it |
+//! | A block of a snapshot or run is lost, and the peers have a newer checkpoint | State transfer from that checkpoint |
 //! | A block of an account table is lost, and the state machine works | Rewrite the table from memory |
 //! | Any other block of a table is lost | Replay the log from before the table was written |
 //!
 //! A replay starts at a local checkpoint if it can. Otherwise it starts at the beginning of the log
-//! or, if that has been pruned, at a base checkpoint from the archive. The floor is lowered to
-//! there if necessary.
+//! or, if that has been pruned, at a base checkpoint from the archive. The prune floor is lowered
+//! to that checkpoint if necessary.
 //!
 //! Replaying writes the same tables again, so recomputing needs no code of its own. The replica
 //! still acks meanwhile, but answers no reads. So only one replica replays, and the others repair
@@ -34,7 +34,8 @@ use crate::superblock::Gap;
 pub(crate) enum ReloadAction {
     /// Fetch a peer's newer checkpoint. This is state transfer.
     StateTransfer(Checkpoint),
-    /// Replace this replica's checkpoint with the majority's at the same position, which differs.
+    /// Replace this replica's checkpoint with the different one that a majority has at the same
+    /// position.
     ReplaceDiverged(Checkpoint),
     /// Replay the log from an earlier local checkpoint, or from the beginning.
     Recompute(Option<Checkpoint>),
@@ -55,7 +56,7 @@ impl ReloadAction {
             .map_or(Head::GENESIS, |checkpoint| checkpoint.head)
     }
 
-    /// The event that reports it.
+    /// The event that reports this action.
     pub(super) fn event(self) -> Event {
         let position = self.head().position;
         match self {
@@ -113,8 +114,8 @@ impl ReloadAction {
                     until,
                     tail: 0,
                 });
-                // Any other checkpoint is a base checkpoint, which comes from the archive. So does
-                // any pruned log after it.
+                // A checkpoint that is neither the current nor the previous one is a base
+                // checkpoint. It must be fetched from the archive, as must any pruned log after it.
                 gap.checkpoint =
                     checkpoint.is_some() && checkpoint != old.current && checkpoint != old.previous;
                 let floor = old.floor.min(PruneFloor {
@@ -132,20 +133,22 @@ impl ReloadAction {
     }
 }
 
-/// Decides on recovery actions, and remembers what has been tried.
+/// Chooses each [`ReloadAction`], and remembers what has been tried.
 #[derive(Default)]
 pub(crate) struct ReloadActions {
     /// When a peer last said that it was recomputing.
     peer_recomputed_at: Instant,
-    /// A lost block that a newer checkpoint was adopted to get rid of, and how many segments the
-    /// checkpoint before it had.
+    /// The last lost block that a state transfer was started to get rid of, and the local
+    /// checkpoint's segment count at that time. Only one state transfer is tried for each lost
+    /// block.
     adopted_for: Option<(BlockRef, u32)>,
     /// The account table that was last rewritten, and when.
     rewrote: Option<(TableName, Instant)>,
-    /// The archived base checkpoints, oldest first, noted when a table is lost. If one turns out to
-    /// be missing from the archive, there would be no manifest left to name the one before it.
+    /// The archived base checkpoints, oldest first, saved when a table is lost. If a replay finds
+    /// its base checkpoint missing from the archive, this list names the one before, which no
+    /// readable manifest would.
     bases: Vec<Checkpoint>,
-    /// The lost block whose replay was put off at the last decision, because the archive is not
+    /// A lost block whose recomputation the last decision postponed, because the archive is not
     /// answering.
     pub awaiting_archive: Option<BlockRef>,
 }
@@ -156,14 +159,14 @@ pub(crate) struct Situation {
     pub has_working_state_machine: bool,
     /// Whether this replica is already replaying the log to recompute a table.
     pub is_recomputing: bool,
-    /// How much of the local log is both committed and flushed. A checkpoint beyond it cannot be
-    /// adopted yet.
+    /// How much of the local log is both committed and flushed. The state machine cannot be
+    /// reloaded from a checkpoint beyond this point yet.
     pub held: Head,
 }
 
 impl ReloadActions {
-    /// For a backup: starts a state transfer if a peer's checkpoint is so far ahead that fetching
-    /// it beats pulling the log, or if no peer can supply the log (`starved`).
+    /// For a backup: chooses a state transfer if a peer's checkpoint is so far ahead that fetching
+    /// it is quicker than pulling the log, or if no peer can supply the log (`starved`).
     ///
     /// `is_ours` says whether a peer's log extends this replica's. Peers in a later view are not
     /// used, since they may have committed entries that this view does not have.
@@ -252,8 +255,8 @@ impl ReloadActions {
         Some(name)
     }
 
-    /// Decides what to do about a block of a table that no replica has: adopt a newer checkpoint
-    /// that does not need it, or recompute it.
+    /// Decides what to do about a block of a table that no replica has: start a state transfer of a
+    /// newer checkpoint that does not need the block, or recompute the table.
     pub fn for_loss(
         &mut self,
         cx: &Context,
@@ -289,8 +292,8 @@ impl ReloadActions {
             has_working_state_machine,
         };
         if is_recomputing {
-            // The other replicas are waiting for this one, and adopting a newer checkpoint would
-            // only bring back the first loss.
+            // Keep recomputing. The other replicas are waiting for this one's result, and a newer
+            // checkpoint would still lack the table that was lost first.
             return self.recompute(checkpoints, block, name, risk);
         }
         let tried = self
@@ -302,8 +305,8 @@ impl ReloadActions {
             .gossip(cx)
             .filter(|&(peer, _)| !peers.detector.unresponsive(cx).contains(peer));
         let offers = sources.filter_map(|(_, gossip)| gossip.checkpoints[0]);
-        // Prefer a checkpoint that can be adopted now. The commit point may not advance until this
-        // replica is confirmed.
+        // Prefer a checkpoint within `held`. A later one must wait for the commit point to reach
+        // it, and commits may stall until this replica counts in quorums again.
         let newer = offers
             .filter(|&offer| segments_in(Some(offer)) > checkpoints.segments())
             .max_by_key(|offer| (offer.head.blocks <= held.blocks, offer.head.blocks));
@@ -319,8 +322,8 @@ impl ReloadActions {
         let since = rewrote.map_or(since, |(_, at)| {
             since.max(at + cx.tuning.table_rewrite_timeout())
         });
-        // Replicas take turns, with the primary last, and leave time to fetch from one that has
-        // just finished.
+        // Replicas take turns to recompute, with the primary last. The delay also leaves time to
+        // fetch the table from a peer that has just finished.
         let turn = u32::from(cx.quorums.turn(primary, cx.me));
         // If the local state machine is not working anyway, wait only briefly for a peer. The
         // cluster may need this replica sooner than that peer will finish.
@@ -336,12 +339,12 @@ impl ReloadActions {
         self.recompute(checkpoints, block, name, risk)
     }
 
-    /// Chooses a replay that recreates a lost table, unless that must wait for the archive.
+    /// Chooses a replay that recreates a lost table, unless the replay must wait for the archive.
     ///
-    /// It starts at a local checkpoint if it can, and otherwise at the beginning of the log. If
-    /// that is pruned, it starts at an archived base checkpoint. While a bucket is not answering,
-    /// such a replay would stall, and the bucket may well have the table. So it is not then worth
-    /// closing a working state machine or lowering the floor.
+    /// The replay starts at a local checkpoint if it can, and otherwise at the beginning of the
+    /// log. If that is pruned, it starts at an archived base checkpoint. While a bucket is not
+    /// answering, such a replay would stall, and the bucket may well have the table anyway. So the
+    /// replay is postponed if it would close a working state machine or lower the prune floor.
     fn recompute(
         &mut self,
         checkpoints: &CheckpointSet,
@@ -377,14 +380,14 @@ impl ReloadActions {
     }
 }
 
-/// What decides whether a replay from the archive may begin.
+/// The facts that decide whether a replay from the archive may begin now.
 #[derive(Clone, Copy)]
 struct ReplayRisk {
     archive_may_have_it: bool,
     has_working_state_machine: bool,
 }
 
-/// The newest local checkpoint that does not include a table.
+/// The newest local checkpoint that does not include the table `name`.
 fn own_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
     let Some(manifests) = &checkpoints.manifests else {
         let is_history = matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch);

@@ -1,9 +1,10 @@
-//! State transfer: fetching what is missing after this replica has adopted a peer's checkpoint.
+//! State transfer: fetching a peer's checkpoint and the history before it, instead of replaying the
+//! whole log.
 //!
-//! A replica that is empty or far behind does not pull the whole log. It adopts the newest
-//! checkpoint that a peer gossips (`ReloadActions::for_lag`), moves its head there
-//! (`Log::skip_to_checkpoint`), and records a [`Gap`] in its superblock. This module then fills the
-//! gap: first the checkpoint's tables, so that the state machine can open, and then the history.
+//! A replica that is empty or far behind chooses the newest checkpoint that a peer gossips
+//! (`ReloadActions::for_lag`) and moves its head there (`Log::skip_to_checkpoint`). It records what
+//! it has yet to fetch in its superblock, as a [`Gap`]. This module then fills the gap: first the
+//! checkpoint's tables, so that the state machine can open, and then the history.
 //!
 //! It is a [`Sweep`] that finds blocks missing and has the repairer fetch them. So every block is
 //! verified by hash, any peer can supply it, and the transfer resumes after a crash.
@@ -26,17 +27,18 @@ pub(super) struct StateTransfer {
     sweep: Option<Sweep>,
     /// The checkpoint's tables that have yet to be fetched, with the next one last.
     tables: Vec<Table>,
-    /// The tables that have been fetched completely. If a newer checkpoint is adopted, it will
-    /// include many of them.
+    /// The tables that have been fetched completely. If the transfer restarts with a newer
+    /// checkpoint, that will share many of them, and they are not checked again.
     whole: Vec<Table>,
     began: Option<Instant>,
     fetched: u64,
-    /// How many blocks are left for later sweeps.
+    /// How many blocks remain to be fetched after the current sweep.
     unswept: u64,
 }
 
 impl StateTransfer {
-    /// Drops the current sweep, because another checkpoint has been adopted.
+    /// Drops the current sweep, because the state machine is being reloaded from another
+    /// checkpoint.
     pub fn restart(&mut self, has_gap: bool) {
         if !has_gap {
             *self = Self::default();
@@ -67,7 +69,8 @@ impl StateTransfer {
         })
     }
 
-    /// Advances the transfer, and shrinks the gap as parts of it are finished.
+    /// Advances the transfer, and shrinks the recorded [`Gap`] as tables and segments are
+    /// completed.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -84,7 +87,8 @@ impl StateTransfer {
         }
         let Some(sweep) = &mut self.sweep else { return };
         sweep.poll(cx, repairer, checkpoints, MAX_STATE_SYNC_JOBS, pacer);
-        // The log check fetches the missing part of the tail, so only wait for that here.
+        // Missing log blocks after the checkpoint (`gap.tail`) are fetched by `log_check`. Here it
+        // is enough to wait for that to finish.
         if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep
                 .segment()
@@ -109,7 +113,7 @@ impl StateTransfer {
         }
     }
 
-    /// Takes the result of a step.
+    /// Takes the result of one of the sweep's jobs.
     pub fn on_swept(
         &mut self,
         cx: &mut Context,
@@ -151,8 +155,8 @@ impl StateTransfer {
         );
     }
 
-    /// How many of the tables are left for later sweeps. Account and epoch tables are swept
-    /// together, since one alone is too small to keep the peers busy.
+    /// How many of `self.tables` are left out of the current sweep. Account and epoch tables are
+    /// swept together, since one alone is too small to keep the peers busy.
     fn unplanned(&self) -> usize {
         let is_next_alone = self.tables.last().is_some_and(|next| {
             !matches!(next.name.kind, TableKind::AccountTable | TableKind::Epoch)

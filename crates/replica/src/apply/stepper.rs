@@ -11,7 +11,7 @@ use crate::job::Generation;
 use crate::repair::Repairer;
 use crate::{Effect, Job, Lane};
 
-/// One piece of work that produces a `T`.
+/// A resumable task that produces a `T`, and the state of its steps.
 pub(super) struct Stepper<T> {
     /// `None` while a job is running a step.
     work: Option<BoxedWork<T>>,
@@ -36,14 +36,15 @@ impl<T: 'static> Stepper<T> {
         }
     }
 
-    /// Whether the next step may start now.
+    /// Whether the next step may start now: none is running, and no repair or retry delay is
+    /// pending.
     pub fn is_ready(&self, cx: &mut Context, repairer: &Repairer) -> bool {
         self.work.is_some()
             && self.blocked.is_none_or(|block| !repairer.wants(&block))
             && cx.due(self.not_before)
     }
 
-    /// Starts a job for the next step. `wrap` labels its result.
+    /// Starts a job for the next step. `wrap` converts the step's result into the job's result.
     pub fn step(
         &mut self,
         cx: &mut Context,

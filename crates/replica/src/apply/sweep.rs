@@ -18,7 +18,8 @@ use crate::job::{Finished, Payload};
 use crate::repair::{Cause, Repairer, StepId};
 use crate::{Lane, ScrubReport};
 
-/// A sequence of blocks whose expected hashes all come from one place.
+/// A sequence of blocks whose expected hashes all come from one source: a table, a segment index or
+/// a list.
 #[derive(Clone, Debug)]
 pub(crate) enum ScanRange {
     /// A table, whose Merkle tree has the hashes.
@@ -35,7 +36,7 @@ impl ScanRange {
         [Self::Table(segment.table), Self::History(segment)]
     }
 
-    /// The indexes of its blocks.
+    /// The indexes of the blocks in this range.
     pub fn indexes(&self) -> Range<u64> {
         match self {
             Self::Table(table) => 0..table.blocks(),
@@ -44,8 +45,8 @@ impl ScanRange {
         }
     }
 
-    /// Reads some of its blocks from the disk, and returns the damaged ones. It fails if even their
-    /// hashes cannot be read.
+    /// Reads the blocks at `indexes` from the disk, and returns the damaged ones. It fails if their
+    /// expected hashes cannot be read.
     pub fn check(&self, store: &Store, indexes: Range<u64>) -> Swept {
         Ok(store
             .check(&self.names(store, indexes)?)
@@ -86,8 +87,8 @@ impl ScanRange {
     }
 }
 
-/// The damaged blocks that a step found, or else the damage that kept it from learning their
-/// hashes.
+/// The damaged blocks that a sweep's step found. The error is a damaged block that kept the step
+/// from reading the expected hashes.
 pub(crate) type Swept = Result<Vec<Damage>, Damage>;
 
 /// The state of one sweep.
@@ -95,10 +96,11 @@ pub(crate) type Swept = Result<Vec<Damage>, Damage>;
 pub(crate) struct Sweep {
     todo: VecDeque<(ScanRange, Range<u64>)>,
     steps: Vec<Step>,
-    /// Whether it waits for blocks that are beyond repair, instead of skipping them.
+    /// Whether the sweep waits for blocks that cannot be repaired at present, instead of skipping
+    /// them.
     waits_for_lost: bool,
     total: u64,
-    /// How many blocks are finished.
+    /// How many blocks have been checked, and repaired if necessary.
     passed: u64,
     pub report: ScrubReport,
 }
@@ -111,8 +113,8 @@ struct Step {
 
 enum State {
     Running(StepId),
-    /// It is waiting for these repairs. If `again` is set, the damage hid the hashes, so the step
-    /// must then be repeated.
+    /// The step is waiting for the repairs in `wants`. `again` is set if the damage hid the
+    /// expected hashes, so that the step must be repeated afterwards.
     Waiting {
         wants: Vec<(BlockRef, Cause)>,
         again: bool,
@@ -120,7 +122,7 @@ enum State {
 }
 
 impl Step {
-    /// Whether it is waiting for a lost block.
+    /// Whether this step is waiting for a block that no reachable replica has.
     fn is_stuck(&self, repairer: &Repairer) -> bool {
         let State::Waiting { wants, .. } = &self.state else {
             return false;
@@ -141,7 +143,7 @@ impl Sweep {
         sweep
     }
 
-    /// Makes it wait for every block however long that takes, as a state transfer must.
+    /// Makes the sweep wait for every block however long that takes, as a state transfer must.
     pub fn waiting_for_lost_blocks(self) -> Self {
         Self {
             waits_for_lost: true,
@@ -160,17 +162,18 @@ impl Sweep {
         self.todo.is_empty() && self.steps.is_empty()
     }
 
-    /// How many blocks are not finished.
+    /// How many blocks have yet to be checked or repaired.
     pub fn blocks_left(&self) -> u64 {
         self.total - self.passed
     }
 
-    /// How many blocks are finished.
+    /// How many blocks have been checked, and repaired if necessary.
     pub fn blocks_passed(&self) -> u64 {
         self.passed
     }
 
-    /// The first segment that is not finished, if only segments are left.
+    /// The number of the first unfinished segment. It is `None` if the sweep is done, or is working
+    /// on a table that is not a segment's.
     pub fn segment(&self) -> Option<u32> {
         let open = self
             .steps
@@ -180,8 +183,8 @@ impl Sweep {
         open.map(ScanRange::segment).min()?
     }
 
-    /// Starts steps, as far as the rate limit allows. It keeps `width` full-sized steps running, or
-    /// as many blocks in smaller steps.
+    /// Starts as many steps as the rate limit allows. It keeps `width` full-sized steps running.
+    /// When throttled, it runs the same number of blocks as smaller steps.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -198,8 +201,8 @@ impl Sweep {
             full
         };
         let width = width * (full / blocks) as usize;
-        // Steps that wait for lost blocks do not count toward the width, but their number is
-        // limited too.
+        // Steps that wait for lost blocks do not count toward `width`, but the total is limited to
+        // four times `width`.
         while self
             .steps
             .iter()
@@ -300,8 +303,8 @@ impl Sweep {
             }
             let blocks = step.indexes.end - step.indexes.start;
             if *again {
-                // Keep the queue in order, since the segments before its first one are assumed to
-                // be finished.
+                // Put the step back in segment order. `Sweep::segment` assumes that every segment
+                // before the front of the queue is finished.
                 let earlier = todo
                     .iter()
                     .take_while(|(range, _)| range.segment() < step.range.segment());

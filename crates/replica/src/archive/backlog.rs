@@ -20,7 +20,8 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    /// Notes the commit point, and forgets about the blocks that every bucket has.
+    /// Records the commit point, and drops the samples below `uploaded_blocks`, the log length that
+    /// every bucket has.
     pub fn observe(&mut self, now: Instant, commit: Head, uploaded_blocks: u64) {
         self.at_start.get_or_insert(commit);
         if self
@@ -49,8 +50,8 @@ impl Backlog {
         self.samples.get(first).map(|&(seen_at, _)| seen_at)
     }
 
-    /// How long the blocks after `end` had been waiting when this process started, going by the
-    /// log's own times.
+    /// How long the blocks after `end` had already been waiting for upload when this process
+    /// started, estimated from the log's timestamps.
     pub fn waited_before_start(&self, end: LogEnd) -> Duration {
         let earlier = self
             .at_start
@@ -58,7 +59,7 @@ impl Backlog {
         earlier.map_or(Duration::ZERO, |commit| commit.time - end.time)
     }
 
-    /// The newest commit point that it has seen.
+    /// The newest commit point observed.
     pub fn commit(&self) -> Head {
         self.samples
             .back()

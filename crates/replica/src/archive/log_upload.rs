@@ -26,10 +26,11 @@ use crate::message::LogEnd;
 pub(super) struct LogUpload {
     end: LogEnd,
     advanced_at: Instant,
-    /// The uploads in flight, in order of their blocks. One that has finished stays until all
-    /// earlier ones have.
+    /// The uploads in flight, in block order. A finished upload stays here until all earlier ones
+    /// have finished too.
     puts: Vec<Put>,
-    /// How long this replica's uploads have lately taken.
+    /// How long this replica's last upload took. The estimate is halved at each probe of the
+    /// bucket.
     latency: Duration,
 }
 
@@ -46,12 +47,13 @@ pub(super) enum Upload {
 }
 
 impl LogUpload {
+    /// How far the bucket's log is known to go.
     pub fn end(&self) -> LogEnd {
         self.end
     }
 
-    /// Starts again with a bucket that has just got a new ID. Uploads still in flight were for the
-    /// old one, and are forgotten.
+    /// Resets the state when the bucket has a new ID, which means that it was emptied. Uploads
+    /// still in flight were for the old contents, and are forgotten.
     pub fn reset(&mut self, now: Instant, end: LogEnd) {
         *self = Self {
             end,
@@ -96,14 +98,15 @@ impl LogUpload {
         self.latency /= 2;
     }
 
-    /// How long another replica gets to upload before this one takes over. It grows with the
-    /// latency, or every replica would send each block to a bucket that is slow for all of them.
+    /// How long another replica gets to upload before this one takes over. It grows with the upload
+    /// latency. Otherwise, if a bucket were slow for everyone, every replica would upload every
+    /// block.
     fn takeover_timeout(&self, cx: &Context) -> Duration {
         cx.tuning.gossip_period() + MIN_UPLOAD_TAKEOVER.max(self.latency * 2)
     }
 
-    /// The next object that this replica should upload now, if any. The caller must start it, and
-    /// has `running` others in flight.
+    /// The next object that this replica should upload now, if any. The caller must start the
+    /// upload. `running` is how many uploads it already has in flight.
     pub fn next(
         &mut self,
         cx: &Context,
@@ -190,6 +193,7 @@ impl Upload {
         (segment.start.blocks <= blocks.start).then_some(Self::History(*segment, blocks.start..end))
     }
 
+    /// The indexes of the log blocks to upload.
     pub fn blocks(&self) -> Range<u64> {
         match self {
             Self::Tail(names) => {

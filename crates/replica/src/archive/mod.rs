@@ -70,22 +70,23 @@ pub(crate) struct Archiver {
     review_at: Instant,
 }
 
+/// The archiver's state once it knows which ledger it holds, and so which keys to use.
 struct Connected {
     targets: Vec<Target>,
     sources: Sources,
     backlog: Backlog,
-    /// Archived entries that are lost, and that the operator has not accepted.
+    /// Archived entries that are lost, unless the operator has accepted their loss.
     loss: Option<ArchiveLoss>,
-    /// A block that a read could not find in any bucket, with its epoch.
+    /// A block that a read could not find in any bucket, and the number of its epoch.
     suspect: Option<(u32, Address)>,
     /// When this replica may next look for a block that is missing from the archive.
     inspect_at: Instant,
 }
 
-/// Where passes get blocks from.
+/// Where passes read blocks from.
 struct Sources {
     reader: Arc<Reader>,
-    /// Reads from the local disk, and failing that from the buckets.
+    /// A store that reads from the local disk, and falls back to the buckets.
     store: Store,
 }
 
@@ -122,22 +123,23 @@ fn marks(checkpoints: &CheckpointSet) -> ArchiveMarks {
         .unwrap_or_default()
 }
 
-/// A finished job of the archiver's.
+/// The result of one of the archiver's jobs.
 pub(crate) struct ArchiveJob {
-    /// The index of the bucket that it was for.
+    /// The index, in the configuration, of the bucket that the job used.
     target: usize,
     outcome: Outcome,
 }
 
-/// What a finished job showed that concerns the rest of the replica.
+/// Something that an archive job found, and that the rest of the replica must act on.
 pub(crate) enum Discovery {
     /// A block on this replica's own disk is damaged.
     Damage(Damage),
-    /// A restore has replaced this cluster with the incarnation of this number.
+    /// A restore has replaced this cluster. The value is the new incarnation's number.
     Superseded(u64),
 }
 
 impl Archiver {
+    /// Creates the archiver. It makes no calls to the buckets until it is polled.
     pub fn new(config: ArchiveConfig, cluster: Cluster) -> Self {
         assert!(config.buckets.len() <= ArchiveConfig::MAX_BUCKETS);
         Self {
@@ -188,12 +190,12 @@ impl Archiver {
         self.connected.as_ref()?.loss
     }
 
-    /// The `Archived` entry that a primary should log, if more epochs are verified than the log
-    /// says.
+    /// The `Archived` entry that a primary should log, if more epochs have been verified in the
+    /// buckets than the log records.
     ///
-    /// A peer's report counts too, so that the disks do not fill because the primary cannot reach a
-    /// bucket. That is safe, because each replica checks the buckets itself before it deletes
-    /// anything.
+    /// A peer's report counts too, so that the disks do not fill just because the primary cannot
+    /// reach a bucket. That is safe, because each replica checks the buckets itself before it
+    /// deletes anything.
     pub fn control(
         &self,
         cx: &Context,
@@ -211,7 +213,7 @@ impl Archiver {
             .then_some(Control::Archived { epochs })
     }
 
-    /// Starts a round of the scrub now, instead of when it is due.
+    /// Starts a scrub of the archive now, instead of when it is due.
     pub fn request_scrub(&mut self) {
         let targets = self
             .connected
@@ -220,7 +222,8 @@ impl Archiver {
         targets.for_each(|target| target.passes.request_scrub());
     }
 
-    /// Checks a pruned block that a read could not find, ahead of the scrub.
+    /// Schedules a check of a pruned block that a read could not find in the archive, without
+    /// waiting for the scrub to reach it.
     pub fn suspect(&mut self, checkpoints: &CheckpointSet, address: Address) {
         if let Some((connected, epoch)) = self.connected.as_mut().zip(checkpoints.epoch_of(address))
         {
@@ -245,7 +248,7 @@ impl Archiver {
         connected.review(cx, replica);
     }
 
-    /// Takes the result of one of its jobs.
+    /// Takes the result of one of the archiver's jobs.
     pub fn on_finished(&mut self, cx: &mut Context, job: ArchiveJob) -> Option<Discovery> {
         self.review_at = cx.now;
         self.connected.as_mut()?.targets[job.target].on_finished(cx, job.outcome)
@@ -376,8 +379,8 @@ impl Connected {
     }
 
     /// Checks a block that a read or a peer could not find in the archive. If this replica still
-    /// has it, it uploads it again. Otherwise it records the loss too, so that the loss is not
-    /// forgotten when that peer restarts.
+    /// has the block, it uploads it again. Otherwise this replica records the loss as well, so that
+    /// the loss is not forgotten when the peer that reported it restarts.
     fn inspect_missing(&mut self, cx: &Context, replica: ReplicaContext) {
         let missing = replica
             .peers
@@ -409,10 +412,10 @@ fn draw(cx: &Context, salt: usize) -> u64 {
     .short()
 }
 
-/// Limits a rate of bytes, allowing a burst of one review period.
+/// A limit on bytes per second, which allows a burst of one `ARCHIVE_REVIEW_PERIOD`.
 #[derive(Default)]
 struct Pacer {
-    /// When the rate limit will have caught up with the bytes sent so far.
+    /// The time by which the bytes charged so far would have been sent at the permitted rate.
     paid_at: Instant,
 }
 

@@ -12,25 +12,27 @@ use crate::config::{CONCLUSIVE_TRIES, MAX_PASS_RETRY_WAIT, PASS_RETRY_STEP, PASS
 
 /// A pass that is under way.
 pub(super) struct Pass {
-    /// Distinguishes its steps from those of a pass that was abandoned.
+    /// Identifies this pass, so that late results from an abandoned pass are ignored.
     pub id: u64,
-    /// The pass ends with the base checkpoint after this many epochs.
+    /// The pass ends with the base checkpoint that covers this many epochs.
     pub epochs: u32,
-    /// If set, it checks only the part with this block, and writes no seal or statement.
+    /// If set, the pass checks only the part that contains this block, and writes no seal or
+    /// read-back statement.
     pub only: Option<Address>,
-    /// Whether it covers only log that is not sealed yet. `epochs` is then the next seal, whose
-    /// arrival makes the pass unnecessary.
+    /// Whether the pass covers only log blocks that no seal covers yet. `epochs` then identifies
+    /// the next seal, whose arrival makes the pass unnecessary.
     pub is_for_unsealed_log: bool,
     tasks: VecDeque<Task>,
     running: usize,
     /// Steps that have failed. Nothing else starts until they have been retried, one at a time.
     failed: VecDeque<Task>,
-    /// Whether the one step that is running is such a retry.
+    /// Whether the running step is the retry of a failed one.
     is_retrying: bool,
     finish: Option<Task>,
     progressed_at: Instant,
-    /// How often the first of the failed steps has failed, and when it may be tried again.
+    /// How many times in a row the first step in `failed` has failed.
     failures: u32,
+    /// When the first step in `failed` may be retried.
     retry_at: Instant,
     obstacle: Option<Obstacle>,
 }
@@ -46,15 +48,15 @@ pub(super) struct Obstacle {
 }
 
 impl Obstacle {
-    /// Whether the block has been looked for often enough to be considered lost.
+    /// Whether the block has been looked for `CONCLUSIVE_TRIES` times, which is enough to consider
+    /// it lost.
     pub fn is_conclusive(&self) -> bool {
         self.tries >= CONCLUSIVE_TRIES
     }
 }
 
 impl Pass {
-    /// A pass over the epochs from number `from` up to the last of `epochs`, and that one's base
-    /// checkpoint.
+    /// Creates a pass over `epochs[from..]`, and over the last epoch's base checkpoint.
     pub fn new(id: u64, now: Instant, me: ReplicaId, epochs: &[Epoch], from: u32) -> Self {
         let base: Checkpoint = epochs[epochs.len() - 1].base;
         let earlier = from.checked_sub(1).map(|last| epochs[last as usize].base);
@@ -79,8 +81,8 @@ impl Pass {
         }
     }
 
-    /// A pass over some of the log that comes before the seal of so many `epochs`. It writes no
-    /// seal.
+    /// Creates a pass over log blocks that no seal covers yet. `epochs` identifies the next seal,
+    /// which will cover them. The pass itself writes no seal.
     pub fn over_unsealed_log(id: u64, now: Instant, epochs: u32, tasks: Vec<Task>) -> Self {
         Self {
             id,
@@ -99,7 +101,8 @@ impl Pass {
         }
     }
 
-    /// Narrows a new pass over one epoch to the part with one block.
+    /// Narrows a new pass over one epoch, so that it checks only the part that contains the block
+    /// at `address`.
     pub fn narrowed_to(mut self, address: Address) -> Self {
         let last = self.tasks.pop_back();
         let run = last
@@ -139,7 +142,7 @@ impl Pass {
         self.obstacle
     }
 
-    /// Takes the next step, if one may start now and `is_affordable`.
+    /// Takes the next step, if one may start now. `is_affordable` applies the rate limit to it.
     pub fn next(
         &mut self,
         now: Instant,

@@ -26,31 +26,34 @@ pub(super) struct Passes {
     /// One for each [`Goal`].
     slots: [Slot; 3],
     numbered: u64,
-    /// The scrub continues with the first seal after this one. It is `None` until a random starting
-    /// point has been chosen.
+    /// The epoch count of the seal that was scrubbed last. The scrub continues with the next seal.
+    /// It is `None` until a random starting point has been chosen.
     scrubbed: Option<u32>,
     scrub_at: Instant,
     /// Whether an operator has requested a scrub, which starts at the first epoch and runs without
     /// pauses.
     is_scrub_requested: bool,
     scrub_pacer: Pacer,
-    /// A block that a peer cannot find, with its epoch.
+    /// A block that a read or a peer could not find in the archive, and the number of its epoch.
     to_inspect: Option<(u32, Address)>,
-    /// Log blocks that were uploaded, and of which a listing has since left some out.
+    /// A range of log blocks that were uploaded, but that a later listing of the bucket showed to
+    /// be incomplete.
     to_patch: Option<Range<u64>>,
-    /// The first block that a pass could not find, and that this replica has pruned. It comes with
-    /// its epoch.
+    /// The epoch number and address of the first block that a pass could not find, and that this
+    /// replica has pruned.
     missing: Option<(u32, Address)>,
 }
 
 #[derive(Default)]
 struct Slot {
     pass: Option<Pass>,
-    /// Steps in flight, including those of passes that were abandoned.
+    /// How many steps are in flight, including those of abandoned passes.
     jobs: usize,
-    /// Since when this goal has needed one more replica to work on it.
+    /// When this goal began to need another replica to work on it. This replica's wait for its turn
+    /// is measured from then.
     needed_since: Option<Instant>,
-    /// The newest base checkpoint that was abandoned because its own tables could not be found.
+    /// The epoch count of the newest base checkpoint whose pass was abandoned, because the
+    /// checkpoint's own tables could not be found.
     given_up: u32,
     /// Whether the pass has just failed to find one of the base checkpoint's own tables.
     lacks_base: bool,
@@ -75,6 +78,7 @@ pub(super) struct BucketState<'a> {
 }
 
 impl Passes {
+    /// Creates the state with no pass under way, and schedules the first scrub.
     pub fn new(cx: &Context) -> Self {
         Self {
             slots: Default::default(),
@@ -89,7 +93,7 @@ impl Passes {
         }
     }
 
-    /// Abandons all passes, because the bucket is no longer the one that they were for.
+    /// Abandons all passes, because the bucket has been emptied or replaced since they began.
     pub fn reset(&mut self) {
         for slot in &mut self.slots {
             *slot = Slot {
@@ -101,7 +105,7 @@ impl Passes {
         self.missing = None;
     }
 
-    /// Starts a round of the scrub.
+    /// Starts a scrub of the whole archive, from the first epoch.
     pub fn request_scrub(&mut self) {
         self.is_scrub_requested = true;
         self.scrubbed = Some(0);
@@ -110,7 +114,8 @@ impl Passes {
             .take_if(|pass| pass.obstacle().is_none());
     }
 
-    /// Checks the part with one block ahead of the scrub.
+    /// Schedules a check of the part that contains the block at `address`, ahead of the regular
+    /// scrub.
     pub fn inspect(&mut self, replica: ReplicaContext, epoch: u32, address: Address) {
         if (epoch as usize) < replica.epochs().len() {
             self.to_inspect = Some((epoch, address));
@@ -122,7 +127,8 @@ impl Passes {
         self.to_patch = Some(blocks);
     }
 
-    /// The seal that a pass is making progress towards.
+    /// The epoch count of the seal that this replica's pass for `goal` is working on, if that pass
+    /// is making progress.
     pub fn working_on(&self, now: Instant, goal: Goal) -> Option<u32> {
         self.slots[goal as usize]
             .pass
@@ -131,8 +137,8 @@ impl Passes {
             .map(|pass| pass.epochs)
     }
 
-    /// A block that a pass needs, that this replica has pruned, and that no bucket has. It comes
-    /// with its epoch.
+    /// The epoch number and address of a block that a pass needs, that this replica has pruned, and
+    /// that no bucket has.
     pub fn missing(&self) -> Option<(u32, Address)> {
         self.missing
     }
@@ -245,8 +251,9 @@ impl Passes {
         })
     }
 
-    /// The seal that this replica could read back next, if it still needs a reader. It prefers one
-    /// that another replica has read or is reading, since both must read the same one.
+    /// The seal that this replica could read back next, if one still needs a reader. It prefers a
+    /// seal that another replica has read or is reading, since a seal is verified only when two
+    /// replicas have read that same seal.
     fn read_back_wanted(&self, cx: &Context, bucket_state: BucketState) -> Option<Wanted> {
         let BucketState {
             seals,
@@ -279,7 +286,8 @@ impl Passes {
         let needed = Seals::readers_needed(cx)
             .checked_sub(readers.len())
             .filter(|&needed| needed > 0)?;
-        // Use the turn after the sealer's, so that different replicas seal and read back.
+        // Rank for the turn after the one used for sealing, so that the first reader is not the
+        // replica that wrote the seal.
         let rank = bucket_peers.rank(u64::from(epochs) + 1, readers);
         Some(Wanted {
             from,
@@ -455,15 +463,17 @@ impl Passes {
 
 /// A pass that some replica should make.
 struct Wanted {
-    /// How many epochs at the start it need not cover.
+    /// The number of the first epoch to cover. Earlier epochs are already done.
     from: u32,
-    /// The seal that it is for.
+    /// The epoch count of the seal to write or read back.
     epochs: u32,
-    /// How many other replicas should get the chance first.
+    /// How many takeover timeouts to wait before starting, so that replicas earlier in the turn can
+    /// start first.
     waits: u32,
 }
 
-/// Whether this replica should have the block itself, so that its repairer deals with it.
+/// Whether the missing block is one that this replica has not pruned, and which its repairer will
+/// therefore fetch.
 fn is_local(replica: ReplicaContext, obstacle: &Obstacle) -> bool {
     !replica.checkpoints.is_pruned(obstacle.damage.block.address)
 }

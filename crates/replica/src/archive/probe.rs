@@ -1,5 +1,5 @@
-//! The job that probes a bucket: it checks whose bucket it is, claims it if it is unused, and lists
-//! what is new there.
+//! The job that probes a bucket. It checks which ledger the bucket belongs to, claims it if it is
+//! unused, and lists its new seals.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -21,10 +21,11 @@ pub(super) enum Probed {
     Superseded(u64),
     Ours {
         id: BucketId,
-        /// The seals from this number of epochs on.
+        /// The epoch count at which the listing in `seals` starts.
         from: u32,
         seals: Vec<SealedEpoch>,
-        /// How far the bucket's log goes. It is looked up only if the ID is new.
+        /// How far the bucket's log goes. It is looked up only if the bucket's ID has changed since
+        /// the last probe.
         log_end: Option<LogEnd>,
         /// Uploaded log blocks to check again, starting with the first that the bucket no longer
         /// lists.
@@ -34,21 +35,22 @@ pub(super) enum Probed {
 
 /// What a probe's job needs.
 pub(super) struct ProbeRequest {
-    /// What to write if the bucket has no identity.
+    /// The identity object to write if the bucket has none.
     pub identity: Identity,
     pub incarnation: u64,
     pub may_write: bool,
-    /// The bucket's ID at the last probe, and the newest verified seal that it had.
+    /// The bucket's ID at the last probe.
     pub known: Option<BucketId>,
+    /// The epoch count of the newest verified seal at the last probe.
     pub verified: u32,
-    /// Log blocks that should be listed.
+    /// Log blocks that were uploaded earlier. The probe checks that the bucket still lists them.
     pub relist: Option<Range<u64>>,
     /// This replica's base checkpoints, oldest first, if the bucket is not known yet.
     pub bases: Vec<Checkpoint>,
 }
 
 impl ProbeRequest {
-    /// Probes the bucket. It blocks.
+    /// Probes the bucket. This blocks until the bucket answers or its calls time out.
     pub fn run(self, store: &Store, archive: &Archive) -> Result<Probed, Outage> {
         let bucket = archive.bucket();
         let found = if self.may_write {
@@ -139,7 +141,8 @@ impl ProbeRequest {
     }
 }
 
-/// Lists the log from the newest seal on, or from this replica's floor if that is later.
+/// Finds where the bucket's log ends, by listing it from the newest seal on, or from this replica's
+/// prune floor if that is later.
 fn find_log_end(store: &Store, archive: &Archive, seals: &[SealedEpoch]) -> Result<LogEnd, Outage> {
     let sealed = match seals.last().map(|seal| archive.read_seal(seal)) {
         Some(Ok(seal)) => seal.head,

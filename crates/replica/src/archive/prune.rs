@@ -1,9 +1,9 @@
 //! Decides how much archived history this replica deletes from its own disk.
 //!
-//! There are two separate decisions. The *floor*, which is kept in the superblock, says what the
-//! replica no longer repairs, scrubs or fetches. The files below the floor are *removed* only once
-//! that superblock is durable, and only while this replica itself sees their epochs verified in
-//! every bucket. So a peer's report alone never causes a file to be deleted.
+//! There are two separate decisions. The *prune floor*, which is kept in the superblock, says what
+//! the replica no longer repairs, scrubs or fetches. The files below the floor are *removed* only
+//! once that superblock is durable, and only while this replica itself sees their epochs verified
+//! in every bucket. So a peer's report alone never causes a file to be deleted.
 //!
 //! | The floor rises past an epoch that the log has declared archived, when | [`PruneReason`] |
 //! |---|---|
@@ -26,9 +26,10 @@ use crate::apply::{Applier, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
 
-/// The disk is short of room if its free space is less than the reserve plus this many times an
-/// epoch's log. An epoch takes about one and a half times its log, and its largest compaction a
-/// third more, so pruning stays an epoch ahead of a full disk.
+/// The disk is short of room if its free space is less than the reserve plus this many times the
+/// size of one epoch's log. With its tables, an epoch takes about 1.5 times the size of its log,
+/// and its largest compaction needs a third more. So this margin starts pruning about one epoch
+/// before the disk would fill.
 const SPARE_EPOCH_LOGS: u64 = 4;
 
 /// What pruning depends on, apart from the checkpoints and the peers.
@@ -44,15 +45,16 @@ pub(crate) struct Conditions {
     pub time: Timestamp,
 }
 
-/// Decides when the floor rises.
+/// Decides when the prune floor rises.
 pub(crate) struct Pruner {
     keep: Duration,
-    /// When files were last waiting to be removed. Free space is understated until it has been
-    /// measured again.
+    /// The last time at which pruned files were still waiting to be deleted. A measurement of free
+    /// space from before then is too low.
     removing_at: Instant,
 }
 
 impl Pruner {
+    /// Creates a pruner that keeps archived history on the local disk for `keep`.
     pub fn new(keep: Duration) -> Self {
         Self {
             keep,
@@ -60,7 +62,7 @@ impl Pruner {
         }
     }
 
-    /// The last epoch to prune, if the floor should rise.
+    /// Returns the last epoch to prune and the reason, if the prune floor should rise.
     pub fn decide(
         &mut self,
         cx: &Context,
@@ -118,7 +120,8 @@ impl Pruner {
     }
 }
 
-/// As much of the history below the floor as may be removed from the disk at present.
+/// The boundary below which history may be deleted now: the lower of the prune floor and the end of
+/// the last epoch that this replica sees safely archived.
 pub(crate) fn removable(checkpoints: &CheckpointSet, verified_epochs: u32) -> PruneFloor {
     let safe = safe_epochs(checkpoints, verified_epochs).last();
     safe.map_or(PruneFloor::default(), Epoch::floor_after)

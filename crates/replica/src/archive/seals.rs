@@ -2,8 +2,9 @@
 //!
 //! A seal says that a base checkpoint and all the history before it have been uploaded. It is
 //! *verified* once two different replicas have each read all of that back against their own hashes.
-//! Backups take turns to upload, so no single replica is sure to be someone other than the
-//! uploader. Of two, one always is.
+//! Each block should be checked by a replica that did not upload it. Replicas take turns to upload,
+//! so one reader may have uploaded some blocks itself, but two readers cannot both be a block's
+//! uploader.
 
 use std::collections::BTreeMap;
 
@@ -14,10 +15,12 @@ use mendlog_state::Epoch;
 use crate::config::EPOCH_READERS;
 use crate::context::Context;
 
-/// The seals that listings of one bucket have shown. A seal is known by its number of epochs.
+/// The seals that listings of one bucket have shown. Each is identified by the number of epochs
+/// that it covers.
 #[derive(Default)]
 pub(super) struct Seals {
-    /// Those that match this replica's own base checkpoints, with their readers.
+    /// The seals that match this replica's own base checkpoints, each with the replicas that have
+    /// read it back.
     matched: BTreeMap<u32, ReplicaSet>,
     /// The seals of epochs that this replica has not reached yet, by number of epochs and root
     /// hash.
@@ -33,8 +36,8 @@ impl Seals {
         EPOCH_READERS.min(cx.quorums.everyone().len())
     }
 
-    /// Takes a listing of the seals from `from` epochs on, where `from` was then the newest
-    /// verified one.
+    /// Takes a listing of the seals that cover at least `from` epochs. `from` was the newest
+    /// verified seal when the listing began.
     pub fn on_listed(&mut self, cx: &Context, from: u32, listed: &[SealedEpoch]) {
         let per_epoch = cx.store.geometry().epoch_segments();
         let is_there = from == 0 || listed.iter().any(|seal| seal.segments / per_epoch == from);
@@ -47,7 +50,7 @@ impl Seals {
         }
     }
 
-    /// Notes a seal, or some of its readers.
+    /// Records a seal, and adds `readers` to the replicas known to have read it back.
     pub fn add(&mut self, epochs: u32, root: Hash, readers: ReplicaSet) {
         let known = self.ahead.entry((epochs, root)).or_default();
         *known = known.iter().chain(readers.iter()).collect();
@@ -73,12 +76,12 @@ impl Seals {
         }
     }
 
-    /// The newest seal, or 0.
+    /// How many epochs the newest seal covers, or 0 if there is none.
     pub fn sealed(&self) -> u32 {
         self.before(u32::MAX)
     }
 
-    /// The newest verified seal, or 0.
+    /// How many epochs the newest verified seal covers, or 0 if there is none.
     pub fn verified(&self) -> u32 {
         self.verified
     }
@@ -93,7 +96,8 @@ impl Seals {
         !self.ahead.is_empty()
     }
 
-    /// The newest seal that covers fewer than this many epochs, or 0.
+    /// The epoch count of the newest seal that covers fewer than `epochs` epochs, or 0 if there is
+    /// none.
     pub fn before(&self, epochs: u32) -> u32 {
         self.matched
             .range(..epochs)

@@ -28,12 +28,12 @@ use crate::job::{Finished, Payload};
 use crate::message::{BucketGossip, LogEnd};
 use crate::{BucketCounters, BucketHealth, BucketStatus, Event, Lane};
 
-/// One bucket.
+/// This replica's state for one bucket of the archive.
 pub(super) struct Target {
     /// The bucket's index in the configuration.
     nth: usize,
     archive: Archive,
-    /// What to write if it has no identity.
+    /// The identity object to write if the bucket has none.
     identity: Identity,
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
@@ -45,17 +45,17 @@ pub(super) struct Target {
     health: BucketHealth,
     is_fit: bool,
     log: LogUpload,
-    /// Uploads of the log that are in flight, including any to an earlier ID.
+    /// How many log uploads are in flight, including any that began before the bucket's ID changed.
     log_jobs: usize,
-    /// Set while the bucket lacks history that this replica has deleted: how far its log really
-    /// goes, and since when.
+    /// Set while the bucket lacks history that this replica has pruned. It holds the end of the
+    /// bucket's sealed log, and when the hole was noticed.
     hole: Option<(LogEnd, Instant)>,
     seals: Seals,
     pub passes: Passes,
     pacer: Pacer,
-    /// How many seals and read-back statements this replica has written, and its peers say that
-    /// they have.
+    /// How many markers (seals and read-back statements) this replica has written.
     markers: u32,
+    /// The total number of markers that the peers say they have written.
     peers_markers: u64,
     counters: BucketCounters,
 }
@@ -64,13 +64,13 @@ pub(super) struct Target {
 struct Probing {
     due_at: Instant,
     started_at: Option<Instant>,
-    /// Whether a peer has announced a new marker since the last probe began. The next field says
-    /// whether that probe was itself started for a new marker.
+    /// Whether a peer has announced a new seal or read-back statement since the last probe began.
     has_news: bool,
+    /// Whether the probe in flight was started because of such an announcement by a peer.
     is_for_news: bool,
 }
 
-/// Consecutive failures.
+/// A run of consecutive failed calls to the bucket, and when to retry.
 #[derive(Default)]
 struct Streak {
     count: u32,
@@ -109,6 +109,8 @@ pub(super) enum Outcome {
 }
 
 impl Target {
+    /// Creates the state for the bucket at index `nth` in the configuration. Its health is unknown
+    /// until the first probe.
     pub fn new(cx: &Context, nth: usize, archive: Archive, identity: Identity) -> Self {
         Self {
             nth,
@@ -133,25 +135,29 @@ impl Target {
         }
     }
 
+    /// The handle for reading and writing this bucket.
     pub fn archive(&self) -> &Archive {
         &self.archive
     }
 
+    /// Whether calls to this bucket are failing.
     pub fn is_failing(&self) -> bool {
         matches!(self.health, BucketHealth::Failing(_))
     }
 
+    /// How far this bucket's log is known to go.
     pub fn log_end(&self) -> LogEnd {
         self.log.end()
     }
 
-    /// The epochs that are verified in this bucket, or 0 unless this replica can read it and still
-    /// sees them there.
+    /// How many epochs are verified in this bucket. It is 0 unless the bucket is healthy and its
+    /// last listing still showed the newest verified seal.
     pub fn verified_epochs(&self) -> u32 {
         let is_current = self.health == BucketHealth::Healthy && self.seals.omissions() == 0;
         if is_current { self.seals.verified() } else { 0 }
     }
 
+    /// What to tell peers about this bucket, or `None` until it is known to belong to this ledger.
     pub fn gossip(&self, cx: &Context) -> Option<BucketGossip> {
         Some(BucketGossip {
             id: self.id?,
@@ -163,6 +169,7 @@ impl Target {
         })
     }
 
+    /// This bucket's health and upload progress, for the replica's status.
     pub fn status(&self, cx: &Context, backlog: &Backlog) -> BucketStatus {
         let end = self.hole.map_or(self.log.end(), |(end, _)| end);
         let waited = self
@@ -219,9 +226,9 @@ impl Target {
     }
 
     fn update_health(&mut self, cx: &mut Context) {
-        // A write that still needs doing is tried again, and fails again, well within this time.
-        // One that another replica has done meanwhile never is, and its failure must not stay for
-        // ever.
+        // Forget old write failures. A write that is still needed would have been retried by now,
+        // and failed again. If another replica has done the write meanwhile, nothing retries it,
+        // and the bucket would stay marked as failing forever.
         if self.log_jobs == 0 && cx.now >= self.writes.retry_at + BUCKET_PROBE_PERIOD {
             self.writes = Streak::default();
         }
@@ -234,7 +241,8 @@ impl Target {
             .or(is_hung.then(|| Outage::new(OutageCause::Unreachable, "it does not answer")))
         {
             Some(outage) => BucketHealth::Failing(outage),
-            // Keep the old health. A hung call has timed out, and the next may hang as well.
+            // Keep the previous health while probes are failing. A hung call has just timed out,
+            // and the next may hang as well.
             None if self.probes.count > 0 => return,
             None if self.id.is_some() => BucketHealth::Healthy,
             None => BucketHealth::Unknown,
@@ -265,8 +273,8 @@ impl Target {
             .sum();
         self.probe.has_news |= std::mem::replace(&mut self.peers_markers, markers) != markers;
 
-        // History that is no longer on this disk is left to a pass, which can get it from the other
-        // bucket.
+        // The log upload skips history that this replica has pruned. A pass uploads that instead,
+        // since it can read it from the other bucket.
         let end_of = |epochs: u32| {
             replica
                 .epochs()
@@ -405,7 +413,7 @@ impl Target {
         });
     }
 
-    /// Takes the result of one of its jobs.
+    /// Takes the result of one of this bucket's jobs.
     pub fn on_finished(&mut self, cx: &mut Context, outcome: Outcome) -> Option<Discovery> {
         match outcome {
             Outcome::Probed(result) => self.on_probed(cx, result),

@@ -21,25 +21,27 @@ use super::ReplicaContext;
 pub(super) enum Goal {
     /// Upload all that a base checkpoint refers to, and then write its seal.
     Seal,
-    /// Check all that a seal covers, and then say so in the bucket.
+    /// Download and verify all that a seal covers, and then write a read-back statement to the
+    /// bucket.
     ReadBack,
-    /// Verify what a seal covers again, long afterwards.
+    /// Verify again what a seal covers, to find damage that has appeared since.
     Scrub,
 }
 
 /// One step of a pass.
 #[derive(Clone, Debug)]
 pub(super) struct Task {
-    /// The epoch whose history this is. `None` for the files of a base checkpoint, and for the log
-    /// that no seal covers yet.
+    /// The epoch that this step's blocks belong to. `None` for the files of a base checkpoint, and
+    /// for the log that no seal covers yet.
     pub epoch: Option<Epoch>,
     pub work: Work,
 }
 
+/// What one step of a pass does.
 #[derive(Clone, Debug)]
 pub(super) enum Work {
-    /// Lists the tables of a base checkpoint, apart from those of an earlier one that has been
-    /// dealt with.
+    /// Lists the tables of the `base` checkpoint, except those that it shares with `earlier`, which
+    /// a previous pass has covered.
     ListBase {
         base: Checkpoint,
         earlier: Option<Checkpoint>,
@@ -59,12 +61,13 @@ pub(super) enum Work {
 /// What a step did.
 #[derive(Default)]
 pub(super) struct Progress {
-    /// The steps that a listing step found.
+    /// The further steps that a listing step produced.
     pub tasks: Vec<Task>,
-    /// How many blocks it downloaded to check.
+    /// How many blocks the step downloaded to verify.
     pub checked: u64,
-    /// How many blocks the bucket lacked and now has, and the first of them.
+    /// How many blocks the step uploaded because the bucket lacked them.
     pub uploaded: u64,
+    /// The address of the first block that the step uploaded.
     pub first_uploaded: Option<Address>,
 }
 
@@ -75,7 +78,8 @@ pub(super) enum Failure {
     Outage(Outage),
     /// A block could not be read. For a pass, it is neither on the local disk nor in any bucket.
     Damage(Damage),
-    /// A block could not be read, and log entries are missing with it, so it cannot be recomputed.
+    /// A block could not be read, and log entries are lost with it. Unlike a table, entries cannot
+    /// be recomputed.
     MissingEntries(Damage),
 }
 
@@ -91,19 +95,19 @@ impl From<Damage> for Failure {
     }
 }
 
-/// What a step works with.
+/// The store and buckets that a step reads and writes.
 #[derive(Clone)]
 pub(super) struct Tools {
     /// Reads from the local disk, and failing that from any bucket.
     pub store: Store,
-    /// All the buckets.
+    /// A reader over all the buckets.
     pub reader: Arc<Reader>,
     /// The bucket that the pass is for.
     pub archive: Archive,
 }
 
 impl Task {
-    /// How many blocks it may move.
+    /// The most blocks that this step may upload or download, for the rate limit.
     pub fn blocks(&self) -> u64 {
         match &self.work {
             Work::Table(_, blocks) | Work::Log(_, blocks) => blocks.end - blocks.start,
@@ -112,12 +116,13 @@ impl Task {
         }
     }
 
-    /// Whether it is about a base checkpoint's own files, which a later checkpoint can replace.
+    /// Whether this step handles a base checkpoint's own tables. If those are lost, a later
+    /// checkpoint can be sealed instead.
     pub fn is_for_base(&self) -> bool {
         self.epoch.is_none() && matches!(self.work, Work::ListBase { .. } | Work::Table(..))
     }
 
-    /// Whether it deals with this block, or may lead to a step that does.
+    /// Whether this step handles the block at `address`, or may produce a step that does.
     pub fn may_cover(&self, address: Address) -> bool {
         match (&self.work, address) {
             (Work::Table(table, blocks), Address::Table(name, index)) => {
@@ -280,7 +285,7 @@ pub(super) fn list_log(replica: ReplicaContext, part_blocks: u64, blocks: Range<
         .collect()
 }
 
-/// Splits a range of blocks at the boundaries between parts.
+/// Splits a range of blocks at every multiple of `size`, the number of blocks in a part.
 fn parts(size: u64, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
     let numbers = blocks.start / size..blocks.end.div_ceil(size);
     numbers.map(move |part| blocks.start.max(part * size)..blocks.end.min((part + 1) * size))

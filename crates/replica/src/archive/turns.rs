@@ -14,7 +14,7 @@ use crate::message::BucketGossip;
 
 /// The other replicas that use one bucket, and this replica's place among them.
 pub(super) struct BucketPeers {
-    /// What each reachable one last said about the bucket.
+    /// The latest gossip about this bucket from each reachable peer.
     pub peers: Vec<(ReplicaId, BucketGossip)>,
     me: ReplicaId,
     fit: ReplicaSet,
@@ -22,6 +22,8 @@ pub(super) struct BucketPeers {
 }
 
 impl BucketPeers {
+    /// Collects the gossip about the bucket `id`. `is_fit` says whether this replica is able to
+    /// upload to it.
     pub fn of(cx: &Context, replica: ReplicaContext, id: BucketId, is_fit: bool) -> Self {
         let peers = replica.peers.gossip(cx).filter_map(|(peer, gossip)| {
             Some((
@@ -48,9 +50,9 @@ impl BucketPeers {
         }
     }
 
-    /// How many replicas come before this one in a turn, leaving out the `excused`. Fit backups
-    /// come first, then the primary, which has the least time to spare, and then this replica if it
-    /// is not fit.
+    /// How many replicas come before this one in the given `turn`, not counting those in `excused`.
+    /// Backups that are fit to upload come first. The primary comes next, since it has the least
+    /// time to spare. If this replica is not fit, it comes after all of them.
     pub fn rank(&self, turn: u64, excused: ReplicaSet) -> u32 {
         let fit = self.fit.minus(excused);
         let backups = self.primary.map_or(fit, |primary| fit.without(primary));

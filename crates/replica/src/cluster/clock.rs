@@ -27,14 +27,16 @@ const REPLICAS: usize = ReplicaId::LIMIT as usize;
 pub(crate) struct Time {
     /// The lower bound.
     pub earliest: Timestamp,
-    /// The upper bound, or `None` while it is unknown or too far from the lower one.
+    /// The upper bound, or `None` while it is unknown or more than `MAX_CLOCK_UNCERTAINTY` above
+    /// the lower bound.
     pub latest: Option<Timestamp>,
 }
 
 /// This replica's own clocks, and its readings of each peer's.
 pub(crate) struct Clocks {
     own: Now,
-    /// Since when the monotonic clock has shown no sign of having been suspended.
+    /// When the wall clock last jumped against the monotonic clock, which may mean that the machine
+    /// was suspended. Echoes of earlier pings are ignored.
     steady_since: Instant,
     peers: [PeerClock; REPLICAS],
 }
@@ -42,16 +44,18 @@ pub(crate) struct Clocks {
 /// The last few readings of a peer's clock. A message can be delayed by any amount, so each reading
 /// bounds the clock on only one side.
 ///
-/// Both local clocks may have been suspended together, which nothing here would show. Lower bounds
-/// stay true in that case, but upper bounds do not. So an upper bound counts only while it is
-/// recent, its peer is reachable, and no later reading contradicts it.
+/// This replica's wall and monotonic clocks may both have been suspended, which it cannot detect.
+/// Lower bounds stay true in that case, but upper bounds do not. So an upper bound counts only
+/// while it is recent, its peer is reachable, and no later reading contradicts it.
 #[derive(Default)]
 struct PeerClock {
-    /// The peer's last ping, to be echoed back.
+    /// The peer's last ping and the local wall time at which it arrived, to be echoed back.
     echo: Option<(Ping, Timestamp)>,
-    /// Lower bounds: what its clock said, and when that message arrived.
+    /// Lower bounds: the peer's wall time in a message, and the local instant at which that message
+    /// arrived.
     at_least: [Option<Now>; 8],
-    /// Upper bounds: what its clock said when a ping arrived, and when that ping was sent.
+    /// Upper bounds: the peer's wall time when it received a ping, and the local instant at which
+    /// that ping was sent.
     at_most: [Option<Now>; 8],
     /// The round trip and offset, which are only for metrics.
     status: Option<PeerClockStatus>,
@@ -86,7 +90,7 @@ impl Clocks {
         self.own.wall
     }
 
-    /// The sample to put in the next gossip.
+    /// The clock sample to put in this replica's next gossip.
     pub fn clock_sample(&self, cx: &Context) -> ClockSample {
         let ping = Ping {
             boot: cx.boot,
@@ -99,7 +103,7 @@ impl Clocks {
         }
     }
 
-    /// Takes the sample in a peer's gossip.
+    /// Updates the bounds on a peer's clock from the sample in its gossip.
     pub fn on_clock_sample(&mut self, cx: &Context, from: ReplicaId, clock_sample: ClockSample) {
         let keep = |readings: &mut [Option<Now>], instant, wall| {
             readings.rotate_right(1);
@@ -192,7 +196,7 @@ impl PeerClock {
     }
 }
 
-/// How far `time` is ahead of `reference`, which is negative if it is behind.
+/// How many seconds `time` is ahead of `reference`. It is negative if `time` is behind.
 fn seconds_ahead(time: Timestamp, reference: Timestamp) -> f64 {
     (time - reference).as_secs_f64() - (reference - time).as_secs_f64()
 }
@@ -203,8 +207,9 @@ fn bound(mut clocks: Vec<Time>, wrong: usize, logged: Timestamp) -> Time {
     let mut latest: Vec<_> = clocks.iter().filter_map(|clock| clock.latest).collect();
     latest.sort_unstable();
 
-    // The log's time is never far ahead of the truth, so a clock far behind it is wrong and is left
-    // out. If too many are that far behind, it is the log that is wrong.
+    // The log's last timestamp is never far ahead of the true time, so a clock far behind it is
+    // wrong and is left out. If more than `wrong` clocks are that far behind, the timestamp must be
+    // at fault, and all the clocks are kept.
     let floor = Timestamp(
         logged
             .0

@@ -41,37 +41,39 @@ pub(crate) struct FailureDetector {
     view: Option<(View, Instant)>,
     /// When this replica was last the primary.
     led_at: Instant,
-    /// When it had last heard from a majority, counting itself.
+    /// The last time by which this replica had heard from a majority, counting itself.
     majority_heard_at: Option<Instant>,
     /// When this process last woke up late. Its peers are not blamed for a silence that began
     /// before then.
     resumed_at: Instant,
-    /// False alarms: short silences of the primary, while this replica was a backup.
+    /// Recent false alarms as a backup: times when the primary was briefly silent, and then turned
+    /// out to be alive.
     primary_silences: Silences,
-    /// False alarms: short silences of a majority, while this replica was the primary.
+    /// Recent false alarms as the primary: times when a majority was briefly silent, and then
+    /// turned out to be alive.
     majority_silences: Silences,
-    /// The timeout that results from all replicas' requests. It is zero until the first
-    /// [`update`](Self::update).
+    /// The timeout for a silent primary, combined from the [`WantedTimeouts`] of all replicas. It
+    /// is zero until the first [`update`](Self::update).
     agreed: Duration,
 }
 
 #[derive(Default)]
 struct Peer {
-    /// When its last message arrived.
+    /// When the last message from this peer arrived.
     heard_at: Option<Instant>,
-    /// False if its connection has closed since then.
+    /// False if the peer's connection has closed since its last message.
     connected: bool,
     requests: RequestHistory,
-    /// When it was last this replica's primary.
+    /// The last time at which this peer was this replica's primary.
     followed_at: Instant,
-    /// Its silences that were long even for a peer that sends only gossip.
+    /// Recent gaps between this peer's messages that were longer than the stall threshold.
     stalls: Silences,
-    /// The timeouts that it last asked for, and when.
+    /// The timeouts that this peer last asked for in its gossip, and when that arrived.
     wanted: Option<(WantedTimeouts, Instant)>,
 }
 
 impl Peer {
-    /// When its last message arrived, unless its connection has closed since.
+    /// When the peer's last message arrived, or `None` if its connection has closed since.
     fn heard_on_connection(&self) -> Option<Instant> {
         self.heard_at.filter(|_| self.connected)
     }
@@ -81,13 +83,14 @@ impl Peer {
 /// numbered in one sequence.
 #[derive(Clone, Copy, Default)]
 struct RequestHistory {
-    /// When it last let a request time out.
+    /// When a request to this peer last timed out.
     timed_out_at: Option<Instant>,
-    /// Since when it has answered no request in time.
+    /// When the peer's current run of timeouts began. A response that arrives in time clears it.
     late_since: Option<Instant>,
     /// Whether a request has timed out with no response of any kind since it was sent.
     unresponsive: bool,
-    /// The number of the newest request when it last responded.
+    /// The number of the newest request that had been sent, to any peer, when this peer last
+    /// responded.
     responded_after: u64,
 }
 
@@ -98,7 +101,8 @@ impl RequestHistory {
     }
 }
 
-/// Recent silences that ended by themselves: when each ended, and how long it was.
+/// Recent periods in which no message arrived, and after which messages resumed: when each ended,
+/// and how long it was.
 #[derive(Default)]
 struct Silences(Vec<(Instant, Duration)>);
 
@@ -114,7 +118,8 @@ impl Silences {
 }
 
 impl FailureDetector {
-    /// Call whenever time has passed. `due` is when the replica had asked to be woken.
+    /// Updates the detector when time has passed. `due` is when the replica had asked to be woken,
+    /// which shows whether this process itself has stalled.
     pub fn tick(&mut self, cx: &Context, due: Instant, active_view: Option<View>) {
         if cx.now - due > cx.tuning.tolerated_lateness() {
             self.resumed_at = cx.now;
@@ -129,11 +134,11 @@ impl FailureDetector {
         }
     }
 
-    /// Call for every message from a peer, of whatever kind.
+    /// Records that a message of any kind has arrived from a peer.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         let tuning = &cx.tuning;
-        // A silence is a false alarm if heartbeats were still expected when one became overdue, and
-        // if the whole timeout would have outlasted it.
+        // A silence is a false alarm if it lasted long enough for a heartbeat to be overdue while
+        // heartbeats were still expected, and yet ended within the configured timeout.
         let overdue = tuning.heartbeat_overdue();
         let is_false_alarm = |began: Instant, expected_until: Instant| {
             (overdue..tuning.timeout).contains(&(cx.now - began))
@@ -177,8 +182,8 @@ impl FailureDetector {
         self.peers[from.index()].wanted = Some((wanted, cx.now));
     }
 
-    /// Recomputes the timeouts, and returns this replica's own request for its gossip. A primary
-    /// passes its `round_trip` to a majority.
+    /// Recomputes the timeouts, and returns the values that this replica asks for in its gossip. A
+    /// primary passes its `round_trip` time to a majority.
     pub fn update(&mut self, cx: &Context, round_trip: Option<Duration>) -> WantedTimeouts {
         self.peers
             .iter_mut()
@@ -207,8 +212,8 @@ impl FailureDetector {
             .min(cx.tuning.max_extra_timeout())
     }
 
-    /// The shorter silence after which to suspect the primary, or `None` if it must get the full
-    /// timeout.
+    /// How long the primary may be silent before it is suspected early, or `None` if it must be
+    /// given the full configured timeout.
     pub fn suspicion_timeout(&self, cx: &Context) -> Option<Duration> {
         let (_, since) = self.view?;
         let is_settled = cx.now - since >= cx.tuning.new_view_period();
@@ -216,8 +221,8 @@ impl FailureDetector {
         (is_settled && has_been_listening && self.agreed < cx.tuning.timeout).then_some(self.agreed)
     }
 
-    /// This replica's own request: twice the silences that keep recurring, and no less than a view
-    /// change would take.
+    /// The timeouts that this replica asks for: twice the length of the silences that keep
+    /// recurring, and no less than a view change would take.
     fn wanted(&self, cx: &Context, round_trip: Duration) -> WantedTimeouts {
         let stalls = self
             .peers
@@ -237,7 +242,7 @@ impl FailureDetector {
     }
 }
 
-/// Whether a peer is alive.
+/// Queries about whether each peer is alive.
 impl FailureDetector {
     /// The peers that have been heard within the peer timeout, and whose connection has not closed
     /// since.
@@ -288,8 +293,8 @@ impl FailureDetector {
     }
 }
 
-/// Whether a peer answers requests for blocks. One whose disk hangs, or which cannot hear this
-/// replica, still sends gossip and so stays reachable.
+/// Queries about whether each peer answers requests for blocks. A peer whose disk hangs, or which
+/// cannot hear this replica, still sends gossip and so stays reachable.
 impl FailureDetector {
     /// Records a response. `newest_request` is the number of the last request sent to any peer.
     pub fn on_response(&mut self, from: ReplicaId, newest_request: u64, is_in_time: bool) {
@@ -316,14 +321,16 @@ impl FailureDetector {
         self.select(cx, |peer| peer.requests.has_timed_out_recently(cx))
     }
 
-    /// The slow peers that have sent no response at all since that request.
+    /// The peers that have recently let a request time out, and have sent no response of any kind
+    /// since that request was sent.
     pub fn unresponsive(&self, cx: &Context) -> ReplicaSet {
         self.select(cx, |peer| {
             peer.requests.unresponsive && peer.requests.has_timed_out_recently(cx)
         })
     }
 
-    /// The slow peers that have answered no request in time for at least `span`.
+    /// The peers whose requests have kept timing out for at least `span`, with none answered in
+    /// time.
     pub fn slow_for(&self, cx: &Context, span: Duration) -> ReplicaSet {
         self.select(cx, |peer| {
             peer.requests.has_timed_out_recently(cx)
@@ -342,9 +349,8 @@ impl FailureDetector {
     }
 }
 
-/// Whether something that a peer said at this time is still current. Modules that track peers whose
-/// messages the replica does not accept, such as those of another founding, apply the same peer
-/// timeout through this.
+/// Whether a message that arrived at `heard_at` is within the peer timeout. It is for modules that
+/// track peers unknown to the failure detector, such as those of another founding.
 pub(crate) fn is_recent(cx: &Context, heard_at: Instant) -> bool {
     cx.now - heard_at < cx.tuning.peer_timeout()
 }

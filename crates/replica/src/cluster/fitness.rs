@@ -21,20 +21,21 @@ use crate::Role;
 use crate::config::{SLOW_DISK_LATENESS, SLOW_DISK_PERIOD};
 use crate::context::Context;
 
-/// What the rest of the replica knows that bears on its fitness.
+/// The facts about the rest of the replica that affect its fitness to lead.
 #[derive(Clone, Copy)]
 pub(crate) struct Condition {
     /// The operator is stopping this replica.
     pub is_retiring: bool,
-    /// Its own disk is full.
+    /// This replica's own disk is full.
     pub is_disk_full: bool,
-    /// Writes are halted because it reaches too few replicas that have room.
+    /// Writes are halted because too few of the reachable replicas have disk space.
     pub is_cluster_full: bool,
-    /// As the primary, it has long been more than a timeout away from a majority.
+    /// This replica is the primary, and its round trip to a majority has long been greater than the
+    /// timeout.
     pub is_remote: bool,
-    /// The highest commit point that it has heard of.
+    /// The highest commit point that this replica has heard of.
     pub commit: Head,
-    /// How far its state machine has applied the log, or `None` if that is not open.
+    /// How far the state machine has applied the log, or `None` if it is not open.
     pub applied: Option<Head>,
     /// How long a trivial job has been waiting for a thread that serves reads.
     pub read_lane_wait: Duration,
@@ -45,24 +46,26 @@ pub(crate) struct Condition {
 pub(crate) struct Fitness {
     log: Lag,
     state_machine: Lag,
-    /// Since when every flush of the log has been late.
+    /// Since when every flush of the log has finished more than `SLOW_DISK_LATENESS` after its
+    /// blocks were committed.
     late_since: Option<Instant>,
     /// The commit point at the last poll, in blocks.
     commit: u64,
-    /// For a primary: the time for which its batches have been slow, less the time for which they
-    /// have not.
+    /// For a primary: a running total that rises with the time for which batches commit slowly, and
+    /// falls with the time for which they commit quickly.
     slow_batch_score: Duration,
-    /// When that score was last updated.
+    /// When `slow_batch_score` was last updated.
     scored_at: Instant,
     pull_rate: PullRate,
-    /// Since when its own disk has been full, or too many of the cluster's have.
+    /// Since when this replica's disk has been full, or writes have been halted by other replicas'
+    /// full disks.
     disk_full_since: Option<Instant>,
-    /// Whether its own disk or links have stalled a fetch, in a view change since the last active
-    /// view.
+    /// Whether this replica has abandoned a view change because its own disk or links stalled its
+    /// fetch of the log. It is cleared when a view becomes active.
     fetch_stalled: bool,
 }
 
-/// The verdicts.
+/// Decisions about whether to campaign or resign.
 impl Fitness {
     /// Why this replica would make a poor primary, if it would.
     pub fn reason_not_to_lead(&self, cx: &Context, condition: Condition) -> Option<Reason> {
@@ -71,7 +74,8 @@ impl Fitness {
         if condition.is_retiring {
             Some(Reason::Shutdown)
         } else if condition.is_disk_full || condition.is_cluster_full {
-            // Even if its own disk has room, another primary may reach more replicas that do.
+            // Even if this replica's own disk has room, another primary may reach more replicas
+            // that have room.
             Some(Reason::DiskFull)
         } else if !condition.applied.is_some_and(keeps_up) {
             Some(Reason::Lagging)
@@ -154,7 +158,7 @@ impl Fitness {
     }
 }
 
-/// The measurements.
+/// Measurements that the decisions are based on.
 impl Fitness {
     /// Compares the flushed log and the state machine with the commit point. Call it at every poll.
     pub fn observe_progress(&mut self, cx: &Context, commit: Head, durable: Head, applied: Head) {
@@ -203,8 +207,9 @@ impl Fitness {
         self.fetch_stalled = false;
     }
 
-    /// Ends a gossip period. `latency` is that of the primary's slowest batch, zero if none was
-    /// answered, and `None` on a backup. Slow links show up nowhere else, since acks keep arriving.
+    /// Updates the scores at the end of a gossip period. `latency` is that of the primary's slowest
+    /// batch, zero if none was answered, and `None` on a backup. This latency is the only sign of
+    /// slow links, since acks still arrive over them.
     pub fn end_period(&mut self, cx: &Context, latency: Option<Duration>) {
         self.pull_rate.end_period(cx.quorums.witnesses());
         let Some(latency) = latency else {
@@ -227,18 +232,20 @@ impl Fitness {
     }
 }
 
-/// Measures how far in time the flushed log, or the state machine, trails the commit point.
+/// Measures how long the flushed log, or the state machine, takes to reach the commit point.
 #[derive(Default)]
 struct Lag {
-    /// A commit point that it has not reached yet, in blocks, and when that was committed.
+    /// The commit point, in blocks, that is being waited for, and when it was first seen.
     behind: Option<(u64, Instant)>,
-    /// How many blocks it has reached, and when it reached them.
+    /// How many blocks have been flushed or applied.
     reached: u64,
+    /// When `reached` last changed.
     reached_at: Instant,
 }
 
 impl Lag {
-    /// Records progress. If that reaches the commit point in `behind`, returns how long it took.
+    /// Records progress. If it reaches the commit point that was being waited for, returns how long
+    /// the wait was.
     fn observe(&mut self, now: Instant, reached: u64, commit: u64) -> Option<Duration> {
         let caught_up = self.behind.take_if(|(blocks, _)| reached >= *blocks);
         if reached != self.reached {
@@ -251,13 +258,15 @@ impl Lag {
         caught_up.map(|(_, since)| now - since)
     }
 
-    /// Whether it has been behind one commit point for too long, though it may still be moving.
+    /// Whether one commit point has gone unreached for the lag timeout, even if there is some
+    /// progress.
     fn is_stuck(&self, cx: &Context) -> bool {
         self.behind
             .is_some_and(|(_, since)| cx.now - since > cx.tuning.lag_timeout())
     }
 
-    /// Whether it is stuck and has not moved at all in that time.
+    /// Whether the commit point is unreached, and there has been no progress at all for the lag
+    /// timeout.
     fn has_stopped(&self, cx: &Context) -> bool {
         self.is_stuck(cx) && cx.now - self.reached_at > cx.tuning.lag_timeout()
     }

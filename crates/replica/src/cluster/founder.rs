@@ -31,16 +31,18 @@ use crate::message::{Announcement, Body, Claim};
 use crate::superblock::LogOrigin;
 use crate::{Event, Founding, Message, StopReason};
 
-/// The replica that draws the identity of a new founding.
+/// The replica that generates the random identity of a new founding.
 const PROPOSER: ReplicaId = ReplicaId(0);
 
-/// How many verified processes are remembered for each peer. With only one, a delayed announcement
-/// from a process that has since restarted would shut its successor out for a round trip.
+/// How many verified boot IDs are remembered for each peer. With only one, a delayed announcement
+/// from before a peer's restart would cause its new process's messages to be dropped for a round
+/// trip.
 const VERIFIED_BOOTS: usize = 4;
 
 /// What [`Founder::poll`] has decided.
 pub(crate) enum Decision {
-    /// The replica is now a member. Unless it helped to found the cluster, it counts as `empty`.
+    /// The replica is now a member of `founding`. Unless it helped to found the cluster, `empty` is
+    /// set, and it must rebuild before it counts in quorums.
     Join {
         founding: Founding,
         empty: bool,
@@ -51,17 +53,17 @@ pub(crate) enum Decision {
 /// What is known of one peer.
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    /// What it last said about its own disk, and when that arrived.
+    /// What the peer last said about the founding of its disk, and when that message arrived.
     claim: Option<(Claim, Instant)>,
-    /// Whether that claim was made after this replica started.
+    /// Whether `claim` is known to have been sent after this replica started.
     is_fresh: bool,
-    /// The process that last announced itself under this peer's number.
+    /// The boot ID of the process that last announced itself under this peer's number.
     boot: Option<BootId>,
     /// The processes that have echoed this replica's boot ID, newest first.
     verified: [Option<BootId>; VERIFIED_BOOTS],
-    /// When an unverified process may next be asked for an echo.
+    /// When an unverified process may next be asked to echo this replica's boot ID.
     next_challenge_at: Instant,
-    /// When it was last heard as a member of this replica's founding.
+    /// When the peer was last heard claiming to be a member of this replica's founding.
     matched_at: Option<Instant>,
 }
 
@@ -80,12 +82,13 @@ impl Peer {
 
 /// Tracks which founding this replica and each peer belong to.
 pub(crate) struct Founder {
-    /// What the superblock should say.
+    /// The membership that should be recorded in the superblock.
     membership: Membership,
-    /// Where the log came from, on a disk that has no superblock.
+    /// Which ledger and founding the log's blocks belong to. It is used only for a disk that has no
+    /// superblock.
     logged: LogOrigin,
     peers: [Peer; ReplicaId::LIMIT as usize],
-    /// Whether it has left standby.
+    /// Whether the replica has left standby, and takes part in the protocol.
     running: bool,
     announced: Option<Claim>,
     announce_at: Instant,
@@ -108,7 +111,7 @@ impl Founder {
         }
     }
 
-    /// What the superblock should say.
+    /// The membership that should be recorded in the superblock.
     pub fn membership(&self) -> Membership {
         self.membership
     }
@@ -160,7 +163,8 @@ impl Founder {
         }
     }
 
-    /// Whether this process has shown that it receives what this replica sends to `peer`.
+    /// Whether the process with this `boot` ID has shown that it receives what this replica sends
+    /// to `peer`.
     pub fn is_verified(&self, peer: ReplicaId, boot: BootId) -> bool {
         self.peers[peer.index()].is_verified(boot)
     }
@@ -306,9 +310,9 @@ impl Founder {
         }
     }
 
-    /// The founding to agree to, once every peer has said, since this replica started, that it
-    /// belongs to none. That also shows that this replica cannot have acknowledged anything before
-    /// it was formatted.
+    /// The founding to propose or accept. There is one only once every peer has said, since this
+    /// replica started, that it belongs to no founding. That also shows that this replica cannot
+    /// have acknowledged anything before it was formatted.
     fn proposal(&self, cx: &Context) -> Option<Founding> {
         let is_unfounded = |&(peer, claim): &(ReplicaId, Claim)| {
             self.peers[peer.index()].is_fresh
@@ -332,8 +336,8 @@ impl Founder {
         {
             return Some((proposal, false));
         }
-        // Fewer members could be stray disks, and could not confirm this replica anyway. Two
-        // foundings cannot both have this many.
+        // Require `witnesses` members. Fewer could be disks mounted by mistake, and would be too
+        // few to rebuild this replica from. Two foundings cannot both have this many.
         let (founding, _) = self.founding_with(cx, cx.quorums.witnesses())?;
         (!self.excludes(founding)).then_some((founding, true))
     }
@@ -371,7 +375,7 @@ impl Founder {
             })
     }
 
-    /// Whether this replica's disk holds data of another founding than this one.
+    /// Whether this replica's disk holds data of a founding other than `founding`.
     fn excludes(&self, founding: Founding) -> bool {
         match self.membership {
             Membership::Member(ours) => ours != founding,

@@ -17,12 +17,12 @@ pub(crate) struct Peers {
     /// Says which peers are alive. Only their gossip counts.
     pub detector: FailureDetector,
     peers: [Peer; ReplicaId::LIMIT as usize],
-    /// The alarms in the last gossip sent.
+    /// The failure detector. Only gossip from the peers that it considers reachable is used.
     sent_alarms: Alarms,
     /// When the next gossip is due.
     gossip_due_at: Instant,
-    /// The checkpoints in the last three gossips sent, by their numbers of segments. A peer may
-    /// have started to fetch any of them without having said so yet.
+    /// The checkpoints in the last three gossip messages sent, each identified by its segment
+    /// count. A peer may have started to fetch any of them without having said so yet.
     offered: [Option<u32>; 3],
 }
 
@@ -36,7 +36,8 @@ impl Peers {
     /// Records that a message of any kind has arrived from a peer.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         if !self.detector.reachable(cx).contains(from) {
-            // The peer has missed this replica's gossip, and may need its clock sample to lead.
+            // The peer was unreachable, so it may have missed this replica's gossip. Send it now,
+            // since the peer cannot lead without clock samples from a majority.
             self.gossip_due_at = cx.now;
         }
         self.detector.hear(cx, from);
@@ -84,7 +85,7 @@ impl Peers {
             .filter_map(|peer| Some((peer, self.peers[peer.index()].gossip.as_ref()?)))
     }
 
-    /// The checkpoints that peers may be fetching, by their numbers of segments.
+    /// The checkpoints that peers may be fetching, each identified by its segment count.
     pub fn fetching(&self, cx: &Context) -> Vec<u32> {
         self.gossip(cx)
             .map(|(_, gossip)| gossip.alarms.fetching)

@@ -16,8 +16,8 @@ pub(crate) struct Health {
     free_space_probe: FreeSpaceProbe,
 }
 
-/// The job that measures free space. It runs in [`Lane::Read`], so it also shows whether that lane
-/// is stuck.
+/// The job that measures free space. It runs in [`Lane::Read`], so it also shows whether that
+/// lane's threads are stuck.
 #[derive(Default)]
 struct FreeSpaceProbe {
     running_since: Option<Instant>,
@@ -76,8 +76,8 @@ impl Health {
             .is_some_and(|free| free < cx.tuning.reserve_bytes)
     }
 
-    /// Whether half the reserve is gone too. The log and the tables then stop growing, which leaves
-    /// the rest for repairs and view changes.
+    /// Whether free space is below half the reserve. The log and the tables then stop growing,
+    /// which leaves the rest for repairs and view changes.
     pub fn must_not_grow(&self, cx: &Context) -> bool {
         self.free_bytes
             .is_some_and(|free| free < cx.tuning.hard_reserve_bytes())

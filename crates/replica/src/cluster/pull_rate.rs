@@ -15,8 +15,8 @@ pub(crate) struct PullRate {
     pulling: ReplicaSet,
     bad_periods: u32,
     chronic: bool,
-    /// How often the losses have become chronic. The threshold rises each time, since resigning
-    /// only adds view changes if every replica's links are as bad.
+    /// How many times batch loss has been judged chronic. The threshold rises each time, since
+    /// resigning only adds view changes if every replica's links are as bad.
     chronic_count: u32,
     good_in_a_row: u32,
 }
@@ -27,8 +27,8 @@ impl PullRate {
         self.pulling.insert(from);
     }
 
-    /// Ends a gossip period. It was bad if at least `witnesses` backups pulled, since with fewer a
-    /// majority still needed no pull.
+    /// Ends a gossip period. The period was bad if at least `witnesses` backups had to pull
+    /// batches. With fewer, a majority still got its batches directly.
     pub fn end_period(&mut self, witnesses: usize) {
         let is_bad = std::mem::take(&mut self.pulling).len() >= witnesses;
         self.bad_periods = if is_bad {

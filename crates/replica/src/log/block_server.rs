@@ -56,12 +56,13 @@ impl BlockServer {
         self.enqueue(from, Request::Blocks(request));
     }
 
-    /// Queues a pull of a view's log. `ours` is this replica's own view.
+    /// Queues a peer's pull of the log of `view`, from block `from` on. `ours` is this replica's
+    /// own view.
     ///
-    /// It serves only blocks that are known to be in that view's log: those matched in the same
+    /// Only blocks that are known to be in that view's log are served: those matched in the same
     /// view, or else committed ones. A replica in a later view serves nothing, since the requester
-    /// would ack later commits to a deposed primary. Nor does one whose log may have forked (rule
-    /// 17).
+    /// would then ack later commits to a deposed primary. Nor does a replica whose log may have
+    /// forked (rule 17).
     #[allow(
         clippy::too_many_arguments,
         reason = "three are the request, and the rest describe this replica"
@@ -78,8 +79,8 @@ impl BlockServer {
     ) {
         let end = match log.matched() {
             _ if !log.may_be_copied() => 0,
-            // The asker must get pruned history from another peer, or skip it by taking a
-            // checkpoint.
+            // The requester must get pruned history from another peer, or skip it by state
+            // transfer.
             _ if from < floor.blocks => 0,
             Some(matched) if matched.view == view => matched.head.blocks,
             _ if ours <= view => log.commit().blocks,

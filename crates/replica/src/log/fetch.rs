@@ -37,7 +37,7 @@ enum Stage {
     Reading(Instant),
     /// The repairer is asking the peers for `next`.
     Asking,
-    /// The fetch has ended, with the batches if it succeeded.
+    /// The fetch has ended. It holds the batches if it succeeded.
     Over(Option<Vec<Batch>>),
 }
 
@@ -58,8 +58,8 @@ impl Fetch {
         }
     }
 
-    /// Advances the fetch. When it ends, returns the head and whether the whole log was obtained,
-    /// once.
+    /// Advances the fetch. The call that ends it returns the head, and whether the whole log was
+    /// obtained. All other calls return `None`.
     pub fn poll(&mut self, cx: &mut Context, repairer: &mut Repairer) -> Option<(Head, bool)> {
         if let Stage::Asking = self.stage {
             match repairer.collect(&self.next) {
@@ -126,7 +126,7 @@ impl Fetch {
         }
     }
 
-    /// Whether the fetched log has a different block where `head` ends.
+    /// Whether the fetched log has a different block at the index of `head`'s last block.
     pub fn contradicts(&self, head: Head) -> bool {
         let Stage::Over(Some(batches)) = &self.stage else {
             return false;
@@ -153,7 +153,7 @@ impl Fetch {
         }
     }
 
-    /// Takes a chain of blocks that begins with `next`.
+    /// Adds a chain of blocks, newest first, that begins with the block named by `self.next`.
     fn gather(&mut self, blocks: Vec<Block>) {
         for block in blocks
             .into_iter()

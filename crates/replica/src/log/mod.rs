@@ -40,11 +40,12 @@ use crate::superblock::{LogActivity, State};
 use crate::walk::{Walked, last_block, walk_durably};
 use crate::{Event, Lane};
 
-/// The time that a write takes is averaged over about this many writes, so that one slow write
-/// changes it little.
+/// The duration of a log write is averaged over about this many writes, so that one slow write
+/// changes the average little.
 const WRITE_TIME_SMOOTHING: u32 = 16;
 
-/// This replica's log: its marks, and the batches that are still in memory.
+/// This replica's log: its head, commit point and matched prefix, and the batches that are still in
+/// memory.
 pub(crate) struct Log {
     head: Head,
     commit: Head,
@@ -54,15 +55,15 @@ pub(crate) struct Log {
     tail: Tail,
     uncommitted: Uncommitted,
     install: Option<Install>,
-    /// Whether a view since the start has been shown to extend the committed log, and none has been
-    /// shown not to.
+    /// Whether some view's log has been shown, since this process started, to extend the local
+    /// committed log, and no view's log has been shown to contradict it.
     was_anchored: bool,
     /// Accepted batches, which are kept until they are both flushed and applied.
     recent: VecDeque<Recent>,
     /// How many of the `recent` batches are flushed.
     written: usize,
     writing: bool,
-    /// The block index at which the last write that was started ends.
+    /// The index of the block after the end of the most recently started write.
     writing_end: u64,
     writing_since: Instant,
     /// A moving average of how long a write takes, once there has been one.
@@ -77,13 +78,13 @@ pub(crate) struct Log {
     failed: bool,
 }
 
-/// What the start found in the blocks between the commit point and the head.
+/// What the check at startup found in the blocks between the commit point and the head.
 enum Uncommitted {
     Unchecked,
     Intact,
-    /// The last block of this range is damaged, so the hashes of the others are unknown. They may
-    /// have been acknowledged, so they are neither truncated nor trusted until a view's log says
-    /// what belongs there.
+    /// The last block of this range is damaged, so the hashes of the blocks before it are unknown.
+    /// The range may have been acknowledged, so it is neither truncated nor trusted until a view's
+    /// log shows what belongs there.
     Hole(Range<u64>, Damage),
 }
 
@@ -97,7 +98,8 @@ struct Install {
     /// need be copied.
     shortcut: Option<Head>,
     ancestry: Ancestry,
-    /// A head of the view's log, to be compared with the local log once that has matched so far.
+    /// A head that is known to be in the view's log. Once the matched prefix reaches it, it is
+    /// compared with the local log to check for a fork.
     expected: Option<Head>,
 }
 
@@ -115,12 +117,13 @@ enum Ancestry {
 struct Recent {
     parent: Head,
     batch: Batch,
-    /// Whether it lengthens the log, rather than filling a hole.
+    /// Whether the batch lengthens the log, rather than overwriting a damaged range.
     extends: bool,
 }
 
 impl Log {
-    /// Opens the log that a start has `found`, and starts verifying its uncommitted blocks.
+    /// Opens the log that was `found` on the disk at startup, and starts verifying its uncommitted
+    /// blocks.
     pub fn open(cx: &mut Context, found: &State, debris_end: u64) -> Self {
         let head = found.head;
         let commit = found.hints.commit;
@@ -182,7 +185,7 @@ impl Log {
         self.head
     }
 
-    /// The most that this replica holds and knows to be committed.
+    /// The end of the longest prefix that this replica holds and knows to be committed.
     pub fn commit(&self) -> Head {
         self.commit
     }
@@ -197,12 +200,13 @@ impl Log {
         &self.tail
     }
 
-    /// The same, for recording hashes and moving the checkpoint.
+    /// Mutable access to the hashes of the blocks after the checkpoint, for recording hashes and
+    /// moving the checkpoint.
     pub fn tail_mut(&mut self) -> &mut Tail {
         &mut self.tail
     }
 
-    /// How many times the head has moved other than by appending.
+    /// How many times the head has been truncated, or moved forward by a state transfer.
     pub fn truncations(&self) -> u64 {
         self.truncations
     }
@@ -223,7 +227,8 @@ impl Log {
             .map_or(self.head, |recent| recent.parent)
     }
 
-    /// The head to put in the superblock. It includes any hole that is still being filled.
+    /// The head to record in the superblock. It covers what is flushed, and also any damaged range
+    /// that is still being rewritten.
     pub fn recordable(&self) -> Head {
         self.recent
             .range(self.written..)
@@ -231,7 +236,7 @@ impl Log {
             .map_or(self.head, |recent| recent.parent)
     }
 
-    /// Whether the start's check is done and every accepted batch is flushed.
+    /// Whether the check at startup is done and every accepted batch is flushed.
     pub fn is_idle(&self) -> bool {
         self.is_checked() && !self.writing && self.written == self.recent.len()
     }
@@ -246,7 +251,8 @@ impl Log {
         self.write_time.unwrap_or_default()
     }
 
-    /// What the superblock writer must know before it starts a write.
+    /// The state of the log's writes, which the superblock writer must know before it starts a
+    /// write of its own.
     pub fn activity(&self) -> LogActivity {
         LogActivity {
             is_writing: self.writing,
@@ -254,7 +260,7 @@ impl Log {
         }
     }
 
-    /// Whether the start has verified the uncommitted blocks.
+    /// Whether the check of the uncommitted blocks at startup has finished.
     pub fn is_checked(&self) -> bool {
         !matches!(self.uncommitted, Uncommitted::Unchecked)
     }
@@ -294,9 +300,9 @@ impl Log {
         found.ok().map(|nth| &self.recent[nth].batch)
     }
 
-    /// For a new primary: turns its log into a hole up to the newest of these damaged blocks, so
-    /// that it is rewritten from what was fetched. Nothing else repairs uncommitted blocks, and the
-    /// backups must be able to pull them from here.
+    /// For a new primary: marks its uncommitted log as damaged (a *hole*) up to the newest of these
+    /// damaged blocks, so that it is rewritten from the log fetched in the view change. Nothing
+    /// else repairs uncommitted blocks, and the backups must be able to pull them from the primary.
     pub fn mark_hole(&mut self, cx: &mut Context, newest_first: &[Damage]) {
         let is_ours =
             |damage: &&Damage| self.tail.name(damage.block.address.index()) == Some(damage.block);
@@ -314,8 +320,8 @@ impl Log {
         }
     }
 
-    /// Starts matching the log to a view's (rule 9). Every view's log has what is committed, so
-    /// matching starts at the commit point.
+    /// Starts matching the local log to the log of `view` (rule 9). Every view's log contains all
+    /// committed entries, so matching starts at the commit point.
     pub fn begin_install(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
         let shortcut = Some(if installed { self.head } else { start });
         self.install = Some(Install {
@@ -351,7 +357,7 @@ impl Log {
             .is_some_and(|install| install.ancestry == Ancestry::Proven)
     }
 
-    /// Whether this log has been shown not to have forked, so that peers may pull from it or adopt
+    /// Whether this log has been shown not to have forked, so that peers may pull from it or fetch
     /// its checkpoint.
     pub fn may_be_copied(&self) -> bool {
         self.was_anchored
@@ -488,8 +494,8 @@ impl Log {
             .saturating_sub(cx.tuning.max_lag_blocks());
         self.forget(cx, applied.max(keep_from));
 
-        // After a truncation, wait until the superblock records it. Until then its head refers to
-        // the blocks that would be overwritten.
+        // After a truncation, wait until the superblock records it. Until then the superblock's
+        // head refers to the blocks that this write would overwrite.
         let may_write = !self.writing && recorded_truncations == Some(self.truncations);
         if !may_write || self.written == self.recent.len() || !cx.due(self.not_before) {
             return;
@@ -515,7 +521,8 @@ impl Log {
         if first.extends {
             return cx.write(cx.store.plan_write(&blocks), Purpose::Append(hashes));
         }
-        // Filling a hole first reads the old blocks and may save a copy, so it needs a job.
+        // Overwriting a damaged range first reads the old blocks and may save a copy of them, so it
+        // needs a job instead of a plain write.
         let after_failure = self.failed;
         cx.run(Lane::Log, "append", move |store| {
             Finished::Appended(store.repair(&blocks, after_failure).map(|()| hashes))
@@ -545,7 +552,7 @@ impl Log {
         }
     }
 
-    /// Panics unless the marks in the module's diagram are in order.
+    /// Panics unless the checkpoint, commit point, matched prefix and head are in that order.
     pub fn check_invariants(&self) {
         let commit = self.commit.blocks;
         let head = self.head.blocks;
@@ -618,8 +625,9 @@ impl Log {
         }
     }
 
-    /// Compares a head of the view's log with the local log, to prove or disprove the ancestry.
-    /// After a state transfer there may be no hash to compare with.
+    /// Compares a head of the view's log with the local log, to prove or disprove that the view's
+    /// log extends the local one. After a state transfer there may be no local hash to compare
+    /// with.
     fn compare(&mut self, expected: Head) {
         let theirs = last_block(expected);
         let (Some(ours), Some(install)) = (self.name(theirs.address.index()), &mut self.install)
@@ -671,7 +679,7 @@ impl Log {
         self.recent.push_back(recent);
     }
 
-    /// Drops from memory the flushed batches that end at or before this block.
+    /// Drops from memory the flushed batches that lie within the first `blocks` blocks of the log.
     fn forget(&mut self, cx: &mut Context, blocks: u64) {
         while self.written > 0
             && let Some(recent) = self

@@ -27,7 +27,7 @@ pub(crate) struct LogPuller {
 }
 
 struct Pull {
-    /// The peer that was asked, or `None` once it has answered with nothing.
+    /// The peer that was asked, or `None` once it has replied that it has no blocks to send.
     source_peer: Option<ReplicaId>,
     from: u64,
     over_at: Instant,
@@ -126,8 +126,8 @@ impl LogPuller {
         }
         let primary = cx.quorums.owner(view);
         let far = target.blocks - from > cx.tuning.long_pull_blocks();
-        // After one failed long pull, ask the primary next. It might otherwise resign because this
-        // backup is making no progress.
+        // After one failed long pull from a backup, ask the primary next. The primary might
+        // otherwise resign because this backup is making no progress.
         let may_ask_backups = if far {
             self.failures != 1
         } else {

@@ -28,7 +28,7 @@ pub(crate) struct RelayPicker {
 /// The backups that a batch is sent to.
 pub(crate) struct Audience {
     pub all: ReplicaSet,
-    /// Those that have everything committed, and so may be the relay.
+    /// The backups that have every committed block, and so may act as the relay.
     pub caught_up: ReplicaSet,
 }
 
@@ -73,7 +73,8 @@ impl RelayPicker {
         });
     }
 
-    /// Picks the next relay in turn, with the backups that can hear it.
+    /// Picks the next relay in rotation. Returns it with the backups that can hear it, or `None` if
+    /// the batch should be sent directly.
     fn choose(
         &mut self,
         cx: &Context,
@@ -102,7 +103,7 @@ impl RelayPicker {
     }
 }
 
-/// The relay's side: passes a batch on to the `onward` backups.
+/// On the relay: passes a batch on to the `onward` backups.
 pub(crate) fn pass_on(cx: &mut Context, view: View, batch: &Batch, onward: ReplicaSet) {
     let onward = cx
         .peers()
@@ -119,8 +120,8 @@ fn push(cx: &mut Context, to: ReplicaSet, batch: &Batch, wrap: impl FnOnce(Batch
     }
 }
 
-/// The other backups' side: tracks which batches are on their way from a relay, and how long to
-/// wait for them.
+/// On a backup that is not the relay: tracks which batches are on their way from a relay, and how
+/// long to wait for them.
 #[derive(Default)]
 pub(crate) struct PendingRelays {
     /// Each expected batch's relay and when it was announced, by the index of its first block.

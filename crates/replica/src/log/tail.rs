@@ -16,7 +16,8 @@ const PAGE: u64 = 512;
 /// the superblock says that the log is.
 pub(crate) struct Tail {
     base: u64,
-    /// A zero hash stands for an unknown one.
+    /// The hashes, in pages of [`PAGE`] keyed by page number. A zero hash stands for an unknown
+    /// one.
     pages: BTreeMap<u64, Vec<Hash>>,
 }
 
@@ -43,12 +44,13 @@ impl Tail {
         })
     }
 
-    /// The names of these blocks, up to the first that is unknown.
+    /// The addresses and hashes of the blocks at `indexes`, stopping at the first whose hash is
+    /// unknown.
     pub fn names(&self, indexes: Range<u64>) -> Vec<BlockRef> {
         indexes.map_while(|index| self.name(index)).collect()
     }
 
-    /// The names of those of these blocks that are known.
+    /// The addresses and hashes of the blocks at `indexes`, skipping any whose hash is unknown.
     pub fn known(&self, indexes: Range<u64>) -> impl Iterator<Item = BlockRef> {
         let Range { start, end } = indexes;
         let pages = self
@@ -61,7 +63,7 @@ impl Tail {
             .filter_map(|index| self.name(index))
     }
 
-    /// Whether the log is known to have this head as a prefix.
+    /// Whether the log that ends at `head` is known to be a prefix of this log.
     pub fn has(&self, head: Head) -> bool {
         head.blocks > 0 && self.name(head.blocks - 1) == Some(last_block(head))
     }

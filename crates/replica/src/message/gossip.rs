@@ -18,28 +18,29 @@ pub(crate) struct Gossip {
     pub role: Role,
     pub trust_level: TrustLevel,
     pub alarms: Alarms,
-    /// The peers that are reachable from it.
+    /// The peers that the sender has heard from recently.
     pub hears: ReplicaSet,
-    /// The peers whose committed log it has found to differ from its own.
+    /// The peers whose committed log the sender has found to differ from its own.
     pub diverged: ReplicaSet,
     pub commit: Head,
-    /// Its log view and the length of its log, by which a view change would rank it.
+    /// The sender's log view and its log's length in blocks, by which a view change would rank its
+    /// log.
     pub rank: (View, u64),
-    /// Whether a view has shown that its committed log has not forked (rule 17).
+    /// Whether a view has shown that the sender's committed log has not forked (rule 17).
     pub may_be_copied: bool,
     pub applied: Position,
-    /// The complete checkpoints that it holds, newest first.
+    /// The complete checkpoints that the sender holds, newest first.
     pub checkpoints: [Option<Checkpoint>; 2],
-    /// How many blocks must be read to load the newest.
+    /// How many blocks must be read to load the sender's newest checkpoint.
     pub load_blocks: u64,
-    /// How many epochs it has pruned.
+    /// How many epochs the sender has pruned.
     pub pruned_epochs: u32,
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     pub clock_sample: ClockSample,
     /// From a primary: the latency of its slowest batch in the last gossip period.
     pub latency_micros: u64,
-    /// How long it would wait for a silent peer.
+    /// The timeouts for a silent primary that the sender asks the cluster to use.
     pub timeouts: WantedTimeouts,
     pub archive: ArchiveGossip,
 }
@@ -47,28 +48,30 @@ pub(crate) struct Gossip {
 /// The conditions that are gossiped at once when they change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Alarms {
-    /// It can get no intact copy of a committed entry.
+    /// The sender can get no intact copy of a committed entry.
     pub lost: bool,
-    /// No replica that it can reach has a committed entry, and it is waiting for the archive to
-    /// answer.
+    /// A committed entry is missing from every replica that the sender can reach, and the sender is
+    /// waiting for the archive to answer.
     pub awaiting_archive: bool,
-    /// It has found archived entries to be lost, and the operator has not accepted that.
+    /// The sender has found archived entries to be lost, and the operator has not accepted the
+    /// loss.
     pub archive_lost: bool,
-    /// Its disk is full.
+    /// The sender's disk is full.
     pub full: bool,
-    /// It is replaying the log to recreate a table that no replica has.
+    /// The sender is replaying the log to recreate a table that no replica has.
     pub recomputing: bool,
-    /// It is fetching the checkpoint with this many segments, which peers should keep until it is
-    /// done.
+    /// The segment count of a checkpoint that the sender is fetching. Peers keep that checkpoint's
+    /// tables until it is done.
     pub fetching: Option<u32>,
-    /// It would make a poor primary.
+    /// The sender would make a poor primary.
     pub unfit_to_lead: bool,
-    /// It is loading its state machine after a start, and will not campaign until that is done.
+    /// The sender is loading its state machine after a restart, and will not campaign until that is
+    /// done.
     pub loading: bool,
 }
 
 impl Alarms {
-    /// Whether it needs an entry that none of the replicas in its reach has.
+    /// Whether the sender needs an entry that none of the replicas it can reach has.
     pub fn lacks_entries(&self) -> bool {
         self.lost || self.awaiting_archive
     }
@@ -94,24 +97,25 @@ pub(crate) struct Ping {
 /// The timeouts that one replica asks for in its gossip, in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WantedTimeouts {
-    /// The timeout that its peers' silences call for. It takes effect once every majority includes
-    /// a replica that asks for as much.
+    /// The timeout that the sender needs, given the stalls and false alarms that it has seen. It
+    /// takes effect once every majority includes a replica that asks for as much.
     pub as_observer: u64,
-    /// The timeout that a majority's round trip calls for, which only a primary can measure. One
-    /// replica's request is enough.
+    /// The timeout that the sender needs, given its round trip to a majority, which only a primary
+    /// can measure. One replica's request is enough for it to take effect.
     pub as_primary: u64,
 }
 
 /// What a replica tells its peers about the archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ArchiveGossip {
-    /// How many buckets it has been given.
+    /// How many buckets the sender is configured with.
     pub configured: u8,
-    /// The buckets whose identity it knows.
+    /// The sender's state for each bucket whose identity it has read.
     pub buckets: [Option<BucketGossip>; ArchiveConfig::MAX_BUCKETS],
-    /// How many epochs it has seen verified in all of its buckets.
+    /// How many epochs the sender has seen verified in all of its buckets.
     pub verified_epochs: u32,
-    /// A block that it has deleted and cannot find in any bucket, with its epoch.
+    /// The epoch number and address of a block that the sender has pruned and cannot find in any
+    /// bucket.
     pub missing: Option<(u32, Address)>,
 }
 
@@ -119,28 +123,30 @@ pub(crate) struct ArchiveGossip {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct BucketGossip {
     pub id: BucketId,
-    /// How far it knows the bucket's log to go.
+    /// How far the sender knows the bucket's log to go.
     pub log_end: LogEnd,
-    /// Whether it can take its turn: it has the data, and its calls to the bucket succeed promptly.
+    /// Whether the sender can take its turn to upload: it has the data, and its calls to the bucket
+    /// succeed promptly.
     pub is_fit: bool,
-    /// The seal that it is making progress towards writing, by its number of epochs.
+    /// The epoch count of the seal that the sender is working on, if it is making progress.
     pub sealing: Option<u32>,
-    /// The seal that it is reading back, by its number of epochs.
+    /// The epoch count of the seal that the sender is reading back.
     pub reading: Option<u32>,
-    /// How many seals and read-back statements it has written. A change tells its peers to list
-    /// them again.
+    /// How many seals and read-back statements the sender has written. A change tells its peers to
+    /// list the bucket's seals again.
     pub markers: u32,
 }
 
 /// How far a bucket's log goes without a hole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogEnd {
-    /// The index of the first block that it lacks.
+    /// The index of the first log block that the bucket lacks.
     pub blocks: u64,
-    /// The last entry that it has. This and the time are only for the status, and may be
-    /// understated.
+    /// The position of the last entry in the bucket. It is used only for the status, and may be too
+    /// low.
     pub position: Position,
-    /// No entry that it lacks is older than this.
+    /// A lower bound on the timestamps of the entries that the bucket lacks. It is used only for
+    /// the status.
     pub time: Timestamp,
 }
 

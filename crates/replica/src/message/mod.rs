@@ -30,8 +30,8 @@ pub struct Message {
     /// The sender's founding, if it has joined one. A replica ignores messages from any other
     /// founding than its own.
     pub(crate) founding: Option<Founding>,
-    /// The sender's boot ID. A replica acts only on messages from a process that has shown that it
-    /// hears the replica.
+    /// The sender's boot ID. The receiver acts on a message only once that process has shown that
+    /// it receives the receiver's messages.
     pub(crate) boot: BootId,
 }
 
@@ -48,7 +48,8 @@ pub(crate) enum Body {
         frontend: BootId,
         requests: Vec<(CallId, Request)>,
     },
-    /// The primary's answers to those writes.
+    /// The primary's answers to forwarded writes. `frontend` is the boot ID of the process that
+    /// forwarded them.
     Answer {
         frontend: BootId,
         answers: Vec<(CallId, Result<Receipt, Rejection>)>,
@@ -62,8 +63,8 @@ pub(crate) enum Body {
         /// The backups to which the receiver should relay the batch.
         onward: ReplicaSet,
     },
-    /// From the primary to each of those backups: the batch that starts at block `start` will come
-    /// from `relay`.
+    /// From the primary to a backup: the batch that starts at block `start` will arrive from
+    /// `relay`, and not directly.
     Expect {
         view: View,
         commit: Head,
@@ -89,8 +90,9 @@ pub(crate) enum Body {
     /// The answer to `RequestBlocks`.
     Blocks(Blocks),
 
-    /// From the primary to a distant frontend: where its writes are in the batch with this head. It
-    /// is sent before the batch.
+    /// From the primary to a distant frontend: which requests in the batch that ends at `head` are
+    /// that frontend's writes. It is sent before the batch, so that the frontend can answer them
+    /// from its own state machine.
     BatchSlots {
         frontend: BootId,
         head: Head,
@@ -117,13 +119,13 @@ impl Body {
 /// A request for blocks.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RequestBlocks {
-    /// The process that asks.
+    /// The boot ID of the requesting process.
     pub asker: BootId,
     /// Identifies the request. The response repeats it.
     pub number: u64,
     pub blocks: Vec<BlockRef>,
-    /// How many log blocks before the first are wanted as well. The requester does not know their
-    /// hashes yet.
+    /// How many log blocks before the first requested block are wanted as well. The requester does
+    /// not know their hashes yet.
     pub ancestors: u16,
     /// Whether damaged copies are wanted too, for splicing.
     pub damaged_copies: bool,
@@ -135,7 +137,7 @@ pub(crate) struct Blocks {
     pub asker: BootId,
     pub number: u64,
     pub blocks: Vec<Block>,
-    /// The log blocks before the first one, newest first.
+    /// The log blocks that precede the requested block, newest first.
     pub ancestors: Vec<Block>,
     /// For each requested block that is damaged at the sender: the raw bytes at its address and at
     /// its ancestors', by index.
@@ -145,7 +147,8 @@ pub(crate) struct Blocks {
 /// What a replica says about its own disk, in an [`Announcement`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Claim {
-    /// It belongs to no founding, but may have lost one's data, so it cannot help to found another.
+    /// The replica belongs to no founding. Its disk may have been wiped after it belonged to one,
+    /// so it cannot help to found a new cluster.
     Empty,
     Formatted,
     Proposed(Founding),

@@ -27,9 +27,9 @@ use crate::superblock::{Critical, Gap, State, Superblock, read_own_superblock};
 /// What [`Plan::apply`] did to a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Applied {
-    /// It now belongs to the recovered cluster.
+    /// This run has made the disk a member of the recovered cluster.
     Now,
-    /// An earlier run had done it.
+    /// An earlier run had already applied the plan to this disk.
     Already,
 }
 
@@ -121,9 +121,9 @@ impl Plan {
                 self.back_up(&store, step)?;
                 self.recovered_state(step, &current.state)
             }
-            // The earlier run may have written too few copies of the superblock for a start to
-            // trust it, so write it again. A replica that has since promised a view has rewritten
-            // them all.
+            // The earlier run may have written too few copies of the superblock for a starting
+            // replica to trust it, so write it again. A replica that has since promised a view has
+            // already rewritten every copy.
             Applied::Already if survey.original.is_some() && !has_promised => {
                 let hard_state = self
                     .recovered_state(step, &current.state)

@@ -16,7 +16,7 @@ use super::survey::{Evidence, Link};
 /// too.
 const SPLICE_REACH: u64 = 24;
 
-/// A log's length in blocks and its last block's hash, which together name it.
+/// A log's length in blocks and its last block's hash, which together identify the log.
 pub(super) type Tip = (u64, Hash);
 
 /// The tip of the log that ends at this head.
@@ -74,7 +74,8 @@ impl BlockTree {
         complete
     }
 
-    /// The hash of each prefix of a log by its length, as far back as the surveys show.
+    /// Maps each length, in blocks, of a prefix of the log ending at `head` to that prefix's last
+    /// hash, as far back as the surveys show.
     pub fn prefixes(&self, head: Head) -> BTreeMap<u64, Hash> {
         std::iter::successors(Some(tip(head)), |child| self.links.get(child).map(parent)).collect()
     }

@@ -33,8 +33,8 @@ pub use survey::{Assignment, Survey};
 
 use crate::{Cluster, OpenError};
 
-/// Why a disk could not be surveyed, a plan made, or a plan applied. Only after
-/// [`Open`](Self::Open) can the disk have been written to.
+/// Why surveying a disk, making a plan or applying a plan failed. The disk may have been written to
+/// only if the error is [`Open`](Self::Open).
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     /// The disk cannot be read or written, or belongs to another replica than the operator said.
@@ -58,14 +58,15 @@ pub enum RecoveryError {
     /// Two disks hold entries of different foundings, or of rival recoveries of one founding.
     #[error("replicas {0} and {1} hold different ledgers, from different foundings under one name")]
     OtherFounding(ReplicaId, ReplicaId),
-    /// One disk was left out of an earlier recovery, after which another disk went on.
+    /// One disk was left out of an earlier recovery, and another disk belongs to the cluster that
+    /// ran after that recovery.
     #[error(
         "replica {stale} was left out of an earlier recovery, after which replica {current} went on"
     )]
     LeftOut {
-        /// The disk from before that recovery.
+        /// The replica whose disk was left out of the earlier recovery.
         stale: ReplicaId,
-        /// A disk from after it.
+        /// A replica whose disk took part in the earlier recovery.
         current: ReplicaId,
     },
     /// Two disks have different committed entries at this position.

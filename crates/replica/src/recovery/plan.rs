@@ -39,12 +39,14 @@ impl fmt::Display for Token {
 /// What a plan does to one disk.
 #[derive(Clone, Debug)]
 pub(super) struct Step {
-    /// The disk must still look like this.
+    /// The disk's state when it was surveyed. The step is applied only if the disk is still in this
+    /// state.
     pub evidence: Evidence,
-    /// Where its log will end: the longest prefix of the kept log that it is known to have reached.
+    /// Where the disk's log will end: the longest prefix of the kept log that the disk is known to
+    /// have reached.
     pub head: Head,
-    /// The intact blocks that are dropped. They and the damaged ones are copied aside, since the
-    /// recovered cluster will overwrite them.
+    /// The intact blocks that are dropped. They and the damaged blocks are copied to a backup file,
+    /// since the recovered cluster will overwrite them.
     pub intact: Vec<Link>,
     pub damaged: Vec<DamagedBlock>,
 }
@@ -72,8 +74,8 @@ impl Plan {
         let quorums = Quorums::of(cluster.replicas);
         let newest = find_newest(&disks)?;
         let ledger = newest.metadata.ledger;
-        // A disk of another founding counts as blank. It has no entries, or `find_newest` would
-        // have refused it.
+        // Treat a disk of another founding as blank. It holds no entries, since `find_newest` would
+        // have refused it otherwise.
         let mut ours = disks.clone();
         ours.retain(|_, disk| {
             disk.metadata
@@ -167,7 +169,7 @@ impl Plan {
         })
     }
 
-    /// What the operator must read before confirming.
+    /// The plan's report, which the operator must read before confirming the plan.
     pub fn report(&self) -> &Report {
         &self.report
     }
@@ -236,8 +238,8 @@ fn belongs_to(disk: &Evidence, founding: Founding) -> bool {
         })
 }
 
-/// The disk that best shows which founding is to be recovered. All that hold entries must be of
-/// that one.
+/// The disk that best shows which founding is to be recovered. It is an error if any disk that
+/// holds entries belongs to another founding.
 fn find_newest<'a>(disks: &Disks<'a>) -> Result<&'a Evidence, RecoveryError> {
     let holders = || disks.iter().filter(|(_, disk)| disk.has_entries());
     let (&current, &newest) = holders()
@@ -314,8 +316,8 @@ fn is_covered(disk: &Evidence, best: Candidate, committed: Head) -> bool {
         || (state.critical.hard_state.log_view, most_blocks) <= best.rank()
 }
 
-/// Refuses disks whose commit points are not on one chain. Those too far behind to compare are left
-/// to [`Plan::compare_commits`].
+/// Fails if two disks' commit points are not on one hash chain. Disks that are too far behind to
+/// compare here are checked by [`Plan::compare_commits`].
 fn check_commits(
     disks: &Disks,
     prefixes: &BTreeMap<u64, Hash>,

@@ -14,14 +14,16 @@ pub struct Report {
     pub cluster: Cluster,
     /// What the recovered disks will belong to: the same ledger, in a new incarnation.
     pub founding: Founding,
-    /// What they belonged to before, unless no disk has a superblock to say.
+    /// The founding that the disks belonged to before, or `None` if no disk has a superblock that
+    /// names it.
     pub previous: Option<Founding>,
-    /// Whether the ledger has been recovered before. The verdict then says nothing of what was
-    /// given up that time.
+    /// Whether the ledger has been recovered before. The verdict then says nothing about entries
+    /// that the earlier recovery dropped.
     pub recovered_before: bool,
     /// The end of the log that is kept.
     pub kept: Head,
-    /// The disks whose logs reach that end. One of them must be started for a view to form.
+    /// The disks whose logs reach the end of the kept log. One of them must be started for a view
+    /// to form.
     pub holders: ReplicaSet,
     /// The furthest point that any disk knows to be committed. Whatever the verdict, every
     /// acknowledged entry up to here is in the kept log.
@@ -33,7 +35,7 @@ pub struct Report {
     pub witnesses_needed: usize,
     /// Whether every acknowledged entry is in the kept log.
     pub verdict: Verdict,
-    /// A row for each disk, in order.
+    /// A report on each disk, in order of replica number.
     pub disks: Vec<DiskReport>,
     /// The replicas whose disks were not given. They will not be able to rejoin with the disks that
     /// they have.
@@ -49,8 +51,8 @@ pub struct Report {
 /// Whether every acknowledged entry is in the kept log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// Yes, unless more than so many of the witnesses are old copies of their disks, which cannot
-    /// be detected.
+    /// Every acknowledged entry is kept, unless more than `old_disks_tolerated` of the witnesses
+    /// are old copies of their disks, which cannot be detected.
     Proven {
         /// How many more witnesses there are than are needed.
         old_disks_tolerated: usize,
@@ -65,26 +67,28 @@ pub enum Verdict {
 pub struct DiskReport {
     /// The replica that the disk belongs to.
     pub replica: ReplicaId,
-    /// How much its superblock shows about what the replica acknowledged.
+    /// How much the disk's superblock shows about what the replica acknowledged.
     pub superblock: SuperblockStatus,
-    /// The latest view whose log it installed, if it has a superblock.
+    /// The latest view whose log the replica installed. It is meaningful only if the disk has a
+    /// superblock.
     pub log_view: View,
-    /// The last position that its superblock or any of its intact blocks has.
+    /// The highest position in the disk's superblock or in any of its intact blocks.
     pub last: Position,
-    /// The last position that it knows to be committed.
+    /// The highest position that the disk shows to be committed.
     pub committed: Position,
-    /// What it holds beyond [`Report::committed`] that is not known to be in the kept log.
+    /// What the disk holds beyond [`Report::committed`] that is not known to be in the kept log.
     pub dropped: Dropped,
 }
 
 /// How much a disk's superblock shows about what its replica acknowledged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SuperblockStatus {
-    /// It says exactly how far the log went.
+    /// The superblock says exactly how far the log went.
     Intact,
-    /// It gives only a bound on how far the log went.
+    /// The superblock gives only an upper bound on how far the log went.
     HeadLost,
-    /// It is marked empty: the replica lost a disk or a superblock, and had not caught up since.
+    /// The superblock is marked empty: the replica lost a disk or a superblock, and had not caught
+    /// up since.
     Empty,
     /// The disk was formatted, and has never installed a view of this ledger.
     Unused,
@@ -96,15 +100,16 @@ pub enum SuperblockStatus {
 /// same disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Dropped {
-    /// The first and last positions in its intact blocks that are dropped.
+    /// The first and last positions in the intact blocks that are dropped.
     pub positions: Option<RangeInclusive<Position>>,
-    /// How many such blocks there are.
+    /// How many intact blocks are dropped.
     pub intact_blocks: u64,
-    /// Damaged blocks, which may have held anything.
+    /// How many damaged blocks are dropped. They may have held any entries.
     pub damaged_blocks: u64,
-    /// Those of the damaged blocks that gave a read error, and so cannot be copied.
+    /// How many of the damaged blocks gave a read error, and so cannot be copied.
     pub unreadable_blocks: u64,
-    /// Where its superblock says that its log ended, if that is not in the kept log.
+    /// The position at which the disk's superblock says that its log ended, if that end is not in
+    /// the kept log.
     pub recorded_end: Option<Position>,
 }
 

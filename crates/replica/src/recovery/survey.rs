@@ -30,22 +30,23 @@ use crate::{Cluster, Founding, OpenError};
 /// The first bytes of a survey file.
 const MAGIC: &[u8] = b"mendlog survey\n";
 
-/// Log blocks in one read, which is a megabyte.
+/// How many log blocks one read covers (1 MiB).
 const STRIDE: u64 = 256;
 
-/// The most damaged blocks whose bytes a survey carries for splicing, which makes it 16 MiB.
+/// The most damaged blocks whose bytes a survey carries for splicing. It limits a survey to about
+/// 16 MiB.
 const MAX_DAMAGED_COPIES: usize = 4096;
 
-/// The size of the block cache, which is enough for a manifest's Merkle tree.
+/// The size of the block cache, in blocks. It is enough for a manifest's Merkle tree.
 const CACHE_BLOCKS: usize = 16;
 
 /// Which replica of which cluster the operator says that a disk belongs to. It is checked against
 /// the superblock if there is one, and trusted otherwise.
 #[derive(Clone, Debug)]
 pub struct Assignment {
-    /// The cluster that it belongs to.
+    /// The cluster that the disk belongs to.
     pub cluster: Cluster,
-    /// The replica that runs on it.
+    /// The replica that runs on the disk.
     pub replica: ReplicaId,
     /// Any value that distinguishes this directory from others without a superblock, and from
     /// itself after a later wipe. Empty directories look alike, so without it an old plan could be
@@ -77,25 +78,26 @@ pub(super) struct Evidence {
     pub damaged: Vec<DamagedBlock>,
 }
 
-/// What a disk says apart from its log. Applying a plan changes this and nothing else.
+/// Everything that a survey reads from a disk apart from its log. Applying a plan changes only
+/// this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Metadata {
-    /// The state that a start would find.
+    /// The superblock state that a starting replica would find.
     pub state: State,
     pub has_superblock: bool,
-    /// The superblock's sequence number, which every start raises.
+    /// The superblock's sequence number, which rises every time the replica starts.
     pub sequence: u64,
     /// The ledger ID, from the superblock or else from the log's blocks.
     pub ledger: LedgerId,
     /// A checkpoint whose manifest is on the disk, and which a lost superblock may have named.
     pub found_checkpoint: Option<Checkpoint>,
-    /// History before this has been pruned, so the archive has it.
+    /// The prune floor. History before it has been deleted from this disk, and is in the archive.
     pub floor: PruneFloor,
-    /// If the superblock names no founding, the latest recovery that has left a file here. See
-    /// [`Founding::generation`].
+    /// If the superblock names no founding: the generation of the latest recovery that left a
+    /// backup file on this disk. See [`Founding::generation`].
     pub marked_generation: u64,
-    /// If the superblock names no founding, the highest view at the end of the log. The scan could
-    /// miss it, since that starts at the checkpoint.
+    /// If the superblock names no founding: the highest view among the last blocks of the log.
+    /// [`Evidence::scan`] could miss that view, since it reads only from the checkpoint on.
     pub logged_view: View,
     /// [`Assignment::label`], if there is no superblock.
     pub label: u64,
@@ -108,7 +110,7 @@ pub(super) struct Link {
     pub head: Head,
     pub parent: Hash,
     pub first: Position,
-    /// The view that ordered it.
+    /// The view in which the block was added to the log.
     pub view: View,
     pub ends_batch: bool,
 }
@@ -285,7 +287,8 @@ impl Metadata {
         self.state.critical.membership.founding()
     }
 
-    /// The most that this disk shows to be committed. Only committed entries are ever checkpointed.
+    /// The highest commit point that this disk shows. A checkpoint counts, since only committed
+    /// entries are ever checkpointed.
     pub fn commit(&self) -> Head {
         self.found_checkpoint
             .map_or(self.state.hints.commit, |checkpoint| checkpoint.head)
@@ -326,11 +329,12 @@ impl Metadata {
     }
 }
 
-/// Whether the superblock's unreadable sectors are those that a plan was writing when the power
-/// failed. They then hide nothing but that plan's own superblock, and running it again will write
-/// them anew.
+/// Whether the superblock's unreadable sectors are the ones that a plan was writing when the power
+/// failed. If so, they hide only that plan's own superblock, and running the plan again will
+/// rewrite them.
 fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> io::Result<bool> {
-    // The plan's superblock is the newest. Any promise made since would be in the spare file.
+    // Case 1: the newest readable superblock is the plan's own. A view promised after it would have
+    // been written to the spare file, which is readable.
     if let Ok((Superblock { state, .. }, _)) = Superblock::decode(reading)
         && state.critical.hard_state.view == state.critical.hard_state.log_view
         && reading
@@ -341,8 +345,9 @@ fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> 
     {
         return Ok(true);
     }
-    // Or the newest superblock is the one that the plan was replacing. A disk's first superblock
-    // goes to the spare file first.
+    // Case 2: the newest readable superblock is the one that the plan was replacing. A disk's first
+    // superblock is written to the spare file first, so on a disk that had none, the plan cannot
+    // have torn the main file.
     let sequence = reading.newest.as_ref().map_or(0, |copy| copy.sequence);
     if sequence == 0
         && reading
@@ -392,8 +397,8 @@ impl Evidence {
             store.disk().check_access(file)?;
             for first in (start.max(history_end)..end).step_by(STRIDE as usize) {
                 let found = store.survey(Address::Log(first), STRIDE.min(end - first) as usize);
-                // So many bad sectors in a row more likely mean that the whole disk is
-                // disconnected.
+                // A whole read's worth of consecutive bad sectors more likely means that the disk
+                // is disconnected.
                 let unreadable = found
                     .iter()
                     .filter(|block| matches!(block, Err(Flaw::Unreadable)))
@@ -444,7 +449,7 @@ impl Evidence {
         }
     }
 
-    /// Whether the disk holds any entry, or says that it should.
+    /// Whether the disk holds any entry, or its superblock says that it should.
     pub fn has_entries(&self) -> bool {
         self.metadata.state.head.blocks > 0
             || self.metadata.commit().blocks > 0
@@ -467,7 +472,8 @@ impl Evidence {
     }
 }
 
-/// The indexes of the blocks in a log file. A file with an absurd number gets none.
+/// The indexes of the blocks in log file `number`. The range is empty if the number is so large
+/// that the indexes would overflow.
 fn log_file_range(number: u64, file_blocks: u64) -> Range<u64> {
     number.saturating_mul(file_blocks)..number.saturating_add(1).saturating_mul(file_blocks)
 }
@@ -508,8 +514,9 @@ impl Link {
     }
 }
 
-/// The first block of a [`FileName::Recovery`]. Block `1 + n` of that file is a copy of log block
-/// `first_copy + n`, if the plan dropped that.
+/// The first block of a [`FileName::Recovery`] file, which holds the superblock state from before
+/// the plan. Block `1 + n` of that file is a copy of log block `first_copy + n`, if the plan
+/// dropped that block.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Backup {
     pub first_copy: u64,

@@ -16,18 +16,18 @@ pub(super) type PerBucket = [bool; ArchiveConfig::MAX_BUCKETS];
 #[derive(Clone, Copy)]
 pub(crate) struct BucketSource<'a> {
     pub archive: &'a Archive,
-    /// Whether its calls are succeeding, so that a repair should wait for its answer.
+    /// Whether the bucket's calls are succeeding, so that a repair should wait for its answer.
     pub is_healthy: bool,
 }
 
 /// How far the search of the archive for one block has got.
 #[derive(Clone, Copy)]
 pub(super) struct ArchiveSearch {
-    /// The buckets that are yet to be asked in this round, and those whose answer is worth waiting
-    /// for.
+    /// The buckets that have yet to be asked in this round.
     pub to_ask: PerBucket,
+    /// The buckets whose answers the repair should wait for, because they are healthy.
     pub awaited: PerBucket,
-    /// The buckets that may have a copy, because they have never said otherwise.
+    /// The buckets that may have a copy, because they have not yet answered that they lack one.
     pub undecided: PerBucket,
     asked_at: Option<Instant>,
 }
@@ -41,13 +41,14 @@ impl ArchiveSearch {
         asked_at: None,
     };
 
-    /// For a block that was known to be lost before a restart.
+    /// A search that every bucket has already failed. It is for a block that was known to be lost
+    /// before a restart.
     pub const CONCLUDED: Self = Self {
         undecided: [false; _],
         ..Self::NEW
     };
 
-    /// Asks the buckets again, unless that was done lately.
+    /// Marks the buckets to be asked again, unless they were asked within `ARCHIVE_FETCH_PERIOD`.
     pub fn begin_round(&mut self, now: Instant, buckets: &[BucketSource]) {
         let mut configured = PerBucket::default();
         let is_due = self

@@ -19,12 +19,12 @@ pub(crate) enum Cause {
     /// This replica has yet to fetch the block in a state transfer. It is urgent if a read is
     /// waiting for it.
     Gap { urgent: bool },
-    /// The block is in the log that this replica has chosen as a candidate. It is kept only in
-    /// memory.
+    /// The block is in the log that this replica, as a candidate, has chosen in a view change. It
+    /// is kept only in memory.
     Candidacy,
-    /// This process of this peer has lost the block. This replica may reach a holder that the peer
-    /// cannot, so it searches for one round and sends what it finds. The block is kept only in
-    /// memory.
+    /// The peer with this replica number and boot ID has lost the block. This replica may reach a
+    /// holder that the peer cannot, so it searches for one round and sends what it finds. The block
+    /// is kept only in memory.
     ForPeer(ReplicaId, BootId),
 }
 
@@ -44,39 +44,41 @@ impl Cause {
 /// The search for one block.
 pub(super) struct BlockRepair {
     pub cause: Cause,
-    /// Whether something may be waiting for it.
+    /// Whether a client or the state machine may be waiting for the block.
     pub urgent: bool,
-    /// How many of the preceding log blocks to request with it.
+    /// How many of the preceding log blocks to request along with this one.
     pub ancestors: u16,
     pub stage: Stage,
     /// The peers that have been asked in the current phase.
     pub tried: ReplicaSet,
-    /// The peers that have said in this round that they lack it.
+    /// The peers that have answered in this round that they lack the block.
     pub denied: ReplicaSet,
     /// How many rounds have failed.
     pub rounds: u32,
-    /// Since when rounds have ended with a majority lacking the block, but some reachable peer not
-    /// answering.
+    /// When rounds began to end inconclusively: a majority lacked the block, but some reachable
+    /// peer did not answer.
     pub inconclusive_since: Option<Instant>,
-    /// Since when no reachable replica has had the block. A bucket that is not answering may still
-    /// have it.
+    /// When the block was declared lost, because no reachable replica has it. A bucket that is not
+    /// answering may still have it.
     pub lost_at: Option<Instant>,
     pub archive: ArchiveSearch,
-    /// The position of the first entry that no copy has intact, if known.
+    /// The position of the first entry in the block that is damaged in every copy, if known.
     pub first_lost: Option<Position>,
-    /// Whether it was rebuilt from damaged copies.
+    /// Whether the block was rebuilt by splicing damaged copies.
     pub spliced: bool,
     /// How many preceding blocks the current attempt at splicing looks at.
     pub reach: u16,
     chain_splicer: Option<ChainSplicer>,
-    /// The blocks that it has tried to write, oldest first. After a failed flush the ancestors may
-    /// read back intact without being on the disk, so every retry writes them all again.
+    /// The block and any ancestors that this repair has tried to write, oldest first. After a
+    /// failed flush the ancestors may read back intact without being on the disk, so every retry
+    /// writes them all again.
     chain: Vec<Block>,
-    /// The last time that it was not waiting for the local disk.
+    /// The last time at which this search was not waiting for a read of the local disk.
     last_ready_at: Instant,
 }
 
-/// What peers are being asked for.
+/// What the peers are being asked for: an intact copy of the block, or their damaged copies for
+/// splicing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum RepairPhase {
     Intact,
@@ -85,14 +87,14 @@ pub(super) enum RepairPhase {
 
 /// The step that a search has reached.
 pub(super) enum Stage {
-    /// It is waiting to be sent to the next peer.
+    /// The search is ready to ask the next peer.
     ToAsk(RepairPhase),
-    /// It is waiting for the response to the request with this number.
+    /// The search is waiting for the response to the request with this number.
     Asked(RepairPhase, u64),
     AwaitingArchive,
-    /// It is waiting for a job to reread the local disk.
+    /// The search is waiting for a free job to reread the block from the local disk.
     ToExamine,
-    /// That job is running.
+    /// A job is rereading the block from the local disk.
     Examining,
     /// The round has failed, and the next starts at this time.
     Paused(Instant),
@@ -169,8 +171,9 @@ impl BlockRepair {
         !matches!(self.stage, Stage::Writing | Stage::Fetched(_))
     }
 
-    /// Whether unresponsive peers may be skipped, as they may once a majority lacks the block. A
-    /// candidate still waits once for each before it sets a report aside.
+    /// Whether the search may go on without waiting for unresponsive peers, as it may once a
+    /// majority lacks the block. A candidate still waits once for every peer, because a failed
+    /// search makes it ignore a voter's `DoViewChange`.
     pub fn may_skip_unresponsive(&self, cx: &Context) -> bool {
         let is_final_round = self.cause == Cause::Candidacy && self.rounds > 0;
         self.majority_lacks_it(cx)
@@ -182,9 +185,9 @@ impl BlockRepair {
         self.denied.len() + 1 >= cx.quorums.majority()
     }
 
-    /// Moves to the next step if no peer is left to ask, or if the pause is over. The `overdue`
-    /// peers have not answered for so long that a search for a table's block does not wait for
-    /// them.
+    /// Moves to the next step if no peer is left to ask, or if the pause between rounds is over.
+    /// `overdue` lists peers that have not answered for a long time. A search for a table's block
+    /// does not wait for them.
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -346,8 +349,8 @@ impl BlockRepair {
             cx.tuning.table_loss_timeout()
         };
         let heard_all = unheard.is_empty() || cx.now - since >= timeout;
-        // One round is not enough unless every peer has answered. After a start peers connect one
-        // by one, and the last may have the block.
+        // Declare a loss after only one round only if every peer has answered. After a restart
+        // peers connect one by one, and the last may have the block.
         let lost = majority_lacks_it && heard_all && (self.rounds > 1 || self.denied == cx.peers());
         if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);

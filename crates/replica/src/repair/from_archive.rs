@@ -24,14 +24,16 @@ pub(super) struct ArchiveFetcher {
     running: PerBucket,
 }
 
-/// One bucket's answers. Each block that it has comes with its wanted ancestors, newest first.
+/// One bucket's answers for a set of blocks. Each block that was found comes with its wanted
+/// ancestors, newest first.
 pub(crate) struct FetchedFromArchive {
     bucket: usize,
     results: Vec<(BlockRef, Result<Vec<Block>, Miss>)>,
 }
 
 impl ArchiveFetcher {
-    /// Starts a job for each bucket that has none, and has blocks to be asked for.
+    /// Starts a fetch job for each bucket that is idle and has blocks waiting to be requested from
+    /// it.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -103,8 +105,8 @@ fn fetch(
         .collect()
 }
 
-/// Reads a log block, and up to `count` of those before it in the same part. Each is verified by
-/// the parent hash in the next.
+/// Returns a log `block` followed by up to `count` of the blocks before it in the same archive
+/// part, newest first. Each is verified against the parent hash in its successor.
 fn with_ancestors(archive: &Archive, block: Block, count: u16) -> Vec<Block> {
     let part = block.address().index() / archive.part_blocks();
     let earlier = if count > 0 {

@@ -63,7 +63,8 @@ pub(crate) struct Repairer {
     has_failed_write: bool,
     /// Newly found damage. The scrubber takes these, and checks the blocks around them.
     pub recent_damage: Vec<Address>,
-    /// The most recent repairs, each with the last step that had started when it finished.
+    /// The most recent repairs. Each has the last [`StepId`] given out before it finished, so that
+    /// damage reported by an earlier job can be recognized as out of date.
     recent_repairs: VecDeque<(BlockRef, StepId)>,
 }
 
@@ -79,7 +80,7 @@ impl StepId {
     }
 }
 
-/// The state of the repairs, as of the last time that they were advanced.
+/// A summary of the repairs, as of the last time that they were polled.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Summary {
     /// How many blocks are damaged.
@@ -91,7 +92,8 @@ pub(crate) struct Summary {
     /// A lost block of a table, which can be recomputed from the log, and since when it has been
     /// lost.
     pub lost_derived: Option<(BlockRef, Instant)>,
-    /// The last block that a candidate failed to fetch, and the position of its first lost entry.
+    /// The last block that this replica failed to fetch as a candidate, and the position of its
+    /// first lost entry.
     pub unobtainable: Option<(BlockRef, Option<Position>)>,
 }
 
@@ -113,11 +115,11 @@ pub(crate) enum Collected {
 }
 
 impl Repairer {
-    /// Starts looking for a block, unless that is already under way. For a log block, so many of
-    /// the preceding blocks (`ancestors`) are requested with it.
+    /// Starts looking for a block, unless a search is already under way. For a log block,
+    /// `ancestors` is how many of the preceding blocks to request with it.
     pub fn repair(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
-        // A search on behalf of a peer is replaced, since only this replica's own search writes the
-        // block to its disk.
+        // If the existing search is only on behalf of a peer, replace it, since such a search does
+        // not write the block to this disk.
         if let Some(repair) = self
             .wants
             .get_mut(&damage.block)
@@ -166,8 +168,9 @@ impl Repairer {
         self.summary.loss = Some((loss, None));
     }
 
-    /// Has this replica's own copies checked, of blocks that a peer has lost. If they are damaged
-    /// too, this replica joins the search, and it may reach a holder that the peer cannot.
+    /// Schedules a check of this replica's own copy of one of the `blocks` that a peer has lost. If
+    /// that copy is damaged too, this replica joins the search, and it may reach a holder that the
+    /// peer cannot.
     pub fn check_own_copies(&mut self, blocks: &[BlockRef]) {
         let unknown = blocks.iter().find(|block| !self.wants(block));
         self.recent_damage
@@ -212,8 +215,9 @@ impl Repairer {
             };
             match &mut repair.stage {
                 Stage::Fetched(found) => {
-                    // Requests are numbered from 1, so this response closes none of them. The peer
-                    // accepts the block because of its hash.
+                    // Requests are numbered from 1, so a response numbered 0 is not mistaken for
+                    // the answer to one. The peer accepts the block anyway, because its hash is the
+                    // one wanted.
                     let blocks = found.drain(..).take(1).collect();
                     let response = Blocks {
                         asker,
@@ -249,8 +253,8 @@ impl Repairer {
         self.wants(block) && !self.wants.get(block).is_some_and(is_cached)
     }
 
-    /// Whether a block was repaired after a step started, so that the step's report of damage is
-    /// out of date.
+    /// Whether `block` was repaired after the job numbered `step` started, so that the job's report
+    /// of damage is out of date.
     pub fn has_repaired_since(&self, block: BlockRef, step: StepId) -> bool {
         self.recent_repairs
             .iter()
@@ -264,7 +268,8 @@ impl Repairer {
             .is_some_and(|repair| repair.lost_at.is_some())
     }
 
-    /// Whether no bucket has it either, so that a read of it must be refused as lost.
+    /// Whether no reachable replica and no bucket has the block, so that a read of it must fail
+    /// with data loss.
     pub fn is_lost_everywhere(&self, block: &BlockRef) -> bool {
         self.wants
             .get(block)
@@ -303,7 +308,8 @@ impl Repairer {
         result
     }
 
-    /// Forgets a candidate's failed fetch, once a view has started.
+    /// Clears the record of a block that a candidate could not fetch. Call it once a view has
+    /// started.
     pub fn forget_unobtainable(&mut self) {
         self.summary.unobtainable = None;
     }
@@ -328,8 +334,9 @@ impl Repairer {
         self.review_at = cx.now + cx.tuning.heartbeat;
         cx.due(self.review_at);
         let buckets: Vec<_> = buckets.collect();
-        // A candidate sets a voter's report aside if nobody supplies its blocks. So it also asks
-        // peers that are only reported to have disconnected.
+        // A candidate ignores a voter's `DoViewChange` if nobody supplies that log's blocks. To
+        // avoid doing so wrongly, it also asks peers whose connections are reported closed, since
+        // such a report may be stale.
         let is_candidate = self
             .wants
             .values()
@@ -532,8 +539,8 @@ impl Repairer {
         let is_repair = blocks.iter().any(is_damage);
         let after_failure = self.has_failed_write;
         if urgent {
-            // Put them in the cache, so that waiting readers can continue even if the sector is
-            // permanently bad.
+            // Put the blocks in the cache, so that waiting readers can continue even if the sector
+            // is permanently bad.
             blocks.iter().for_each(|block| cx.store.unpin(block));
         }
         cx.run(

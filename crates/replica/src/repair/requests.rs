@@ -48,7 +48,7 @@ struct Outstanding {
     until: Instant,
 }
 
-/// What searches must have in common to share a request.
+/// The properties that searches must have in common for their blocks to go in one request.
 #[derive(Clone, Copy, PartialEq)]
 struct Kind {
     phase: RepairPhase,
@@ -87,10 +87,10 @@ impl Kind {
         }
     }
 
-    /// How long a peer has to answer. The timeout grows with each round, for slow links, and
-    /// because damaged copies are useless if they arrive late. A table's block is useful however
-    /// late it comes, so once a majority lacks it the timeout stays short, and its loss is detected
-    /// sooner.
+    /// How long a peer has to answer. The timeout grows with each round, to allow for slow links,
+    /// and because damaged copies are useless if they arrive after the round. For a table's block
+    /// that a majority lacks, it does not grow: a late copy is still accepted, and the loss is
+    /// detected sooner.
     fn timeout(self, cx: &Context, blocks: &[BlockRef], rounds: u32) -> Duration {
         let size = match blocks.len() {
             _ if self.ancestors > SMALL_RESPONSE_ANCESTORS => RequestSize::Large,
@@ -109,8 +109,8 @@ impl Kind {
 }
 
 impl BlockRequests {
-    /// Sends requests for the searches that are waiting to ask. Returns whether any skipped a peer,
-    /// and so may be able to continue at once.
+    /// Sends requests for the searches that are ready to ask a peer. Returns whether any search
+    /// skipped an unresponsive peer, and so may be able to continue at once.
     pub fn send(
         &mut self,
         cx: &mut Context,
@@ -151,8 +151,8 @@ impl BlockRequests {
         passed_over
     }
 
-    /// Closes a request that has been answered. The peer lacks whichever of its blocks are still
-    /// wanted.
+    /// Closes a request that has been answered. Any of its blocks that are still wanted were not in
+    /// the response, so the peer is recorded as lacking them.
     pub fn answered(
         &mut self,
         source_peer: ReplicaId,
@@ -233,8 +233,9 @@ impl BlockRequests {
         }
     }
 
-    /// Picks the peer to ask next: the least busy of the best class that has not been tried.
-    /// Responsive and punctual peers come first, and backups come before the primary.
+    /// Picks the peer to ask next, among those not yet tried. Peers that are responsive and
+    /// recently heard from come first, and backups come before the primary. Among equals, the least
+    /// busy is chosen.
     fn choose(&self, cx: &Context, kind: Kind, sources: RepairPeers) -> Option<ReplicaId> {
         let RepairPeers {
             reachable,

@@ -105,7 +105,8 @@ impl Replica {
         }
     }
 
-    /// Reports each move of the horizon, and a logged window that is not the one given to `format`.
+    /// Emits an event when entries leave the ID window, or when the log's ID window differs from
+    /// the one that the disk was formatted with.
     fn report_id_window(&mut self) {
         let state_machine = self.applier.checkpoints.state_machine();
         let Some(state_machine) = state_machine.filter(|_| self.applied().position > Position(0))
@@ -128,7 +129,7 @@ impl Replica {
         }
     }
 
-    /// Updates the alarms and the halt, and sends gossip if it is due.
+    /// Updates the alarms and the reason to halt writes, and sends gossip if it is due.
     pub(super) fn poll_condition(&mut self) {
         self.report_id_window();
         self.health.poll(&mut self.cx);
@@ -152,14 +153,15 @@ impl Replica {
         let cx = &self.cx;
         let full = self.health.is_full(cx);
         self.alarms = Alarms {
-            // A replica that is cut off cannot know that no other has the block.
+            // Raise the alarm only while a majority is reachable. A replica that is cut off cannot
+            // know that no other replica has the block.
             lost: self.repairer.summary().loss.is_some() && self.peers.detector.has_majority(cx),
             awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
                 && self.peers.detector.has_majority(cx),
             archive_lost: self.archiver.loss().is_some(),
             full,
-            // Peers wait for a replica that says that it is recomputing, so one that is making no
-            // progress must not say so.
+            // Peers wait for a replica that announces that it is recomputing, so stop announcing it
+            // if no progress is being made.
             recomputing: self.applier.is_recomputing()
                 && !self.applier.is_stuck(cx)
                 && !self.health.must_not_grow(cx),
@@ -184,7 +186,8 @@ impl Replica {
         }
     }
 
-    /// The rule on a lost entry, and its like for full disks.
+    /// Why writes must be refused, if they must: a committed entry is lost, too few replicas have
+    /// disk space, or the log has used all its positions.
     fn reason_to_halt(&self) -> Option<Rejection> {
         let alarms = self
             .peers
@@ -204,8 +207,8 @@ impl Replica {
         }
     }
 
-    /// Whether some replica has found archived entries to be lost. Only controls are then logged,
-    /// until a copy turns up or the operator accepts the loss.
+    /// Whether some replica has found archived entries to be lost. Only control entries are then
+    /// logged, until a copy is found or the operator accepts the loss.
     pub(super) fn archive_loss_halts(&self) -> bool {
         self.archiver.is_configured() && !self.alarmed(|alarms| alarms.archive_lost).is_empty()
     }

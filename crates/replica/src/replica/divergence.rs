@@ -45,41 +45,43 @@ impl Comparison {
     }
 }
 
-/// Where the name of a peer's block came from.
+/// The kind of message in which the peer's block hash arrived.
 #[derive(Clone, Copy, PartialEq)]
 enum Source {
-    /// The commit point in a protocol message. These are too frequent to read history for.
+    /// The commit point in a protocol message. These messages are too frequent to justify reading
+    /// the disk, so only hashes in memory are compared.
     Protocol,
     /// The commit point in the peer's `DoViewChange` to this replica.
     Promise,
-    /// The commit point in its gossip. If the peer believes that this replica has forked, it
-    /// `needs_reply` to learn otherwise.
+    /// The commit point in the peer's gossip. `needs_reply` is set if the peer believes that this
+    /// replica has forked, since only a reply can show it otherwise.
     Gossip { needs_reply: bool },
-    /// A `CommitHash` from this process of the peer, in reply to this replica's gossip.
+    /// A `CommitHash` from the peer's process with this boot ID, in reply to this replica's gossip.
     Reply(BootId),
 }
 
 /// What a peer has recently replied about this replica's commit point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Agreement {
-    /// The peer's log includes that commit point.
+    /// The peer's committed log includes this replica's commit point.
     Includes,
-    /// The peer cannot tell, because that part of its history is missing or damaged.
+    /// The peer cannot tell, because the part of its history with that block is missing or damaged.
     Unknown,
 }
 
 #[derive(Clone, Copy, Default)]
 struct Peer {
-    /// The lowest block index at which its committed log has been seen to differ, and when that was
-    /// last seen.
+    /// The lowest block index at which the peer's committed log has been seen to differ, and when a
+    /// difference was last seen.
     differs: Option<(u64, Instant)>,
     agreement: Option<(Agreement, BootId, Instant)>,
-    /// Whether a job is reading local history to compare with it.
+    /// Whether a job is reading a hash from the local disk, to compare with this peer's.
     looking_up: bool,
-    /// Whether a job is reading the archive to compare with it. That may be slow, and must not
-    /// delay local look-ups.
+    /// Whether a job is reading a hash from the archive, to compare with this peer's. It is tracked
+    /// separately because it may be slow, and must not delay local look-ups.
     looking_up_pruned: bool,
-    /// The last commit point in a `DoViewChange` for which history has been read.
+    /// The commit point of the peer's last `DoViewChange` whose local hash has been looked up on
+    /// the disk.
     looked_up: Option<BlockRef>,
 }
 
@@ -112,8 +114,8 @@ impl Divergence {
         self.peers[peer.index()].differs.is_some()
     }
 
-    /// What this process of a peer has recently said about this replica's commit point. A peer
-    /// replies only if that point is before its own checkpoint.
+    /// What the peer's process with this `boot` ID has recently said about this replica's commit
+    /// point. A peer replies only if that point is before the peer's checkpoint.
     pub fn agreement(&self, cx: &Context, peer: ReplicaId, boot: BootId) -> Option<Agreement> {
         let (agreement, said_by, at) = self.peers[peer.index()].agreement?;
         (said_by == boot && is_recent(cx, at)).then_some(agreement)
@@ -181,8 +183,9 @@ impl Divergence {
         if let Some(ours) = ours {
             self.conclude(cx, comparison, ours);
         }
-        // A peer this far behind may want to adopt this replica's checkpoint, and must first know
-        // that the checkpoint extends its own log.
+        // Always reply to gossip whose commit point is before the local checkpoint. That peer may
+        // want a state transfer from this replica, and must first know that the checkpoint extends
+        // its own log.
         if let Source::Gossip { .. } = comparison.source {
             reply(cx, comparison, ours);
         }
@@ -207,7 +210,8 @@ impl Divergence {
     }
 
     fn on_gossip(&mut self, cx: &mut Context, from: ReplicaId, gossip: &Gossip, own: OwnLog) {
-        // If the peer's commit point is now before the fork, it has been given another disk.
+        // If the peer's commit point is now before the fork, the peer must have been given another
+        // disk, so forget the difference.
         self.peers[from.index()]
             .differs
             .take_if(|(index, _)| gossip.commit.blocks <= *index);

@@ -28,8 +28,8 @@ impl Replica {
         }
     }
 
-    /// Reports that the callers of these reads have gone. Reads that have not started will be
-    /// rejected instead of run. This scans all open calls, so report many at a time.
+    /// Reports that the callers of these reads have disconnected. Reads that have not started will
+    /// be rejected instead of run. This scans all open calls, so report many at a time.
     pub fn cancel_reads(&mut self, tokens: &BTreeSet<CallToken>) {
         self.frontend.cancel(tokens);
     }
@@ -299,10 +299,10 @@ impl Replica {
                 self.repairer
                     .on_blocks(cx, from, response, &mut self.peers.detector)
             }
-            // `accepts` has already handled these.
+            // `Self::accepts` has already handled announcements and commit hashes.
             Body::Announce(_) | Body::CommitHash(_) => {}
-            // These are from a replica that does not lead the view, for another view, or for an
-            // earlier process.
+            // Drop any message that failed its guard above: it is from a replica that does not lead
+            // the view, for another view, or addressed to this replica's previous process.
             Body::Answer { .. }
             | Body::BatchSlots { .. }
             | Body::Prepare { .. }

@@ -47,7 +47,8 @@ impl Replica {
         );
     }
 
-    /// Rule 13.
+    /// Checks rule 13: the log and the superblock are never written at once, and the superblock
+    /// never names log blocks that are not flushed.
     fn check_superblock(&self) {
         let writer = &self.superblock_writer;
         assert!(

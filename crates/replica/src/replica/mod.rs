@@ -53,11 +53,11 @@ use crate::{
 pub struct Replica {
     cx: Context,
     clocks: Clocks,
-    /// Set while the start is waiting for an unreadable disk. All the other modules are idle
-    /// placeholders until then.
+    /// Set while startup is waiting for an unreadable disk. Until it is cleared, all the other
+    /// fields are idle placeholders.
     unreadable: Option<Unreadable>,
     founder: Founder,
-    /// What `format` was given, which the superblock keeps.
+    /// The ID window that was given to `mendlog format`. It is kept in the superblock.
     formatted_id_window: Option<IdWindow>,
     /// The ID window as of the last poll, so that changes can be reported.
     reported_id_window: Option<WindowState>,
@@ -93,7 +93,7 @@ pub struct Replica {
     halt: Option<Rejection>,
     /// The active view, or the lack of one, as of the last poll.
     active: Option<View>,
-    /// Since when `active` has had that value.
+    /// When `active` last changed.
     active_since: Instant,
     retiring: bool,
     /// The commit point when the invariants were last checked.
@@ -303,7 +303,7 @@ impl Replica {
         self.cx.boot.0
     }
 
-    /// The most that this replica holds and knows to be committed.
+    /// The end of the longest prefix of the log that this replica holds and knows to be committed.
     pub fn committed(&self) -> Head {
         self.log.commit()
     }
@@ -353,8 +353,8 @@ impl Replica {
         self.block_server.poll(cx);
     }
 
-    /// On a backup, gets the primary's log: by accepting and pulling batches, or by starting a
-    /// state transfer.
+    /// On a backup: brings the log up to the primary's, by accepting and pulling batches or by
+    /// starting a state transfer.
     fn poll_log(&mut self) {
         let RoleInfo::Backup { view, target, .. } = self.node.role_info() else {
             return;
@@ -367,9 +367,9 @@ impl Replica {
             return;
         }
         let starved = self.puller.is_starved(&self.cx);
-        // A state transfer overwrites the local log, so the peer's log must extend it (rule 17). A
-        // peer that cannot tell whether it does is trusted only if there is no other way to catch
-        // up.
+        // A state transfer overwrites the local log, so the peer's log must extend it (rule 17). If
+        // a peer cannot tell whether its log does, use that peer only when there is no other way to
+        // catch up.
         let is_ours = |peer, gossip: &Gossip| {
             let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
             let includes_ours = self.log.commit() == Head::GENESIS
@@ -483,8 +483,8 @@ impl Replica {
         }
     }
 
-    /// Carries out the protocol's effects. Returns whether that changed anything that the protocol
-    /// reads.
+    /// Carries out the protocol's effects. Returns whether they changed the protocol's inputs, so
+    /// that it must be polled again.
     fn run_protocol_effects(&mut self) -> bool {
         let mut changed = false;
         let mut to_self = Vec::new();
@@ -624,9 +624,9 @@ impl Replica {
                 Unavailability::Reloading
             };
         }
-        // Callers are sent elsewhere only if the replicas that this one cannot hear are enough to
-        // serve them. A replica that has just started, and so is not confirmed, has had no time to
-        // hear anyone.
+        // Report `CutOff`, which sends callers to another replica, only if the replicas that this
+        // one cannot hear are a majority. A replica that is still suspect after a restart does not
+        // report it, since it may have had no time to hear anyone.
         if self.node.is_confirmed() && self.peers.detector.is_cut_off(&self.cx) {
             Unavailability::CutOff
         } else {
@@ -645,13 +645,15 @@ impl Replica {
             .control(cx, &self.peers, &self.applier.checkpoints);
         if let Some(rejection) = self.halt {
             sequencer.refuse(cx, rejection);
-            // Full disks can be pruned only after an `Archived` entry, so that still gets logged.
+            // Log an `Archived` entry even when the disks are full, since history can be pruned
+            // only after one.
             let can_log = rejection == Rejection::DisksFull && !self.health.must_not_grow(cx);
             if !can_log || control.is_none() {
                 return;
             }
         }
-        // The operator's control that accepts the loss must get through.
+        // After a loss in the archive, control entries are still logged, since the operator accepts
+        // the loss with one.
         let controls_only = self
             .halt
             .or(has_archive_loss.then_some(Rejection::DataLoss));
@@ -724,7 +726,7 @@ impl Replica {
         let cx = &mut self.cx;
         let applier = &mut self.applier;
         // A state transfer writes history over the old log, so it waits until the superblock
-        // records the skip to the checkpoint.
+        // records that the head has moved to the new checkpoint.
         let is_skip_unrecorded = applier.checkpoints.gap.is_some()
             && self.superblock_writer.state().critical.truncations != self.log.truncations();
         if !self.health.must_not_grow(cx) && !is_skip_unrecorded {
@@ -739,8 +741,8 @@ impl Replica {
             &self.log,
             &mut self.budget,
         );
-        // A requested scrub would skip the gap, although some of that is on the disk by now. So it
-        // waits for the state transfer to finish.
+        // A requested scrub would skip all that state transfer has not finished, although some of
+        // that is on the disk by now. So the scrub waits for the state transfer to finish.
         let is_catching_up = applier.checkpoints.gap.is_some()
             && self.halt.is_none()
             && !self.alarms.full

@@ -56,8 +56,8 @@ impl Replica {
     }
 
     /// Returns the call if it can be dispatched now, and otherwise queues or rejects it. Only
-    /// scrubs and state hashes need queueing here: they have no deadline of their own, and would
-    /// wait for ever on a replica that never runs.
+    /// scrubs and state hashes are queued here. They have no deadline of their own, and would
+    /// otherwise wait forever on a replica that never leaves standby.
     pub(super) fn defer(&mut self, token: CallToken, call: Call) -> Option<Call> {
         if self.unreadable.is_some() {
             self.cx.effects.push(Effect::Reply(
@@ -103,12 +103,12 @@ impl Replica {
             self.peers.detector.disconnected(from);
             return false;
         }
-        // A stopped replica still compares hashes above, so that its peers can report why it
-        // stopped.
+        // The hashes above are compared even by a stopped replica, so that its peers can report why
+        // it stopped.
         self.stopped.is_none()
     }
 
-    /// Stops the replica for good. Running jobs finish, and their results are dropped.
+    /// Stops the replica permanently. Running jobs finish, and their results are dropped.
     pub(super) fn stop(&mut self, reason: StopReason) {
         self.stopped = Some(reason);
         self.cx.event(Event::Stopped(reason));
@@ -117,7 +117,8 @@ impl Replica {
 
     fn poll_founder(&mut self) {
         if self.founder.is_running() {
-            // A disk of another founding can leave standby if it starts while its peers are down.
+            // Keep checking for a foreign majority. A disk of another founding can leave standby if
+            // it starts while its peers are down.
             let foreign = self.founder.reason_to_stop(&mut self.cx);
             if let Some(reason) = foreign.or_else(|| self.divergence.reason_to_stop(&self.cx)) {
                 self.stop(reason);
@@ -125,8 +126,9 @@ impl Replica {
             return;
         }
         let recorded = match self.superblock_writer.state().critical.membership {
-            // A proposal read at the start may never have been flushed. It is not announced until
-            // it has been written again, since the peers found the cluster on the strength of it.
+            // A proposal that was read at startup may never have been flushed. Do not announce it
+            // until it has been written again, since the peers rely on it when they found the
+            // cluster.
             Membership::Proposed(_) if !self.superblock_writer.has_booted() => Membership::None,
             recorded => recorded,
         };

@@ -17,7 +17,7 @@ const CLOSED: &str =
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 
 impl Replica {
-    /// The explanation for the status, or `None` if all is well.
+    /// The text for the status's `trouble` field, or `None` if nothing is wrong.
     pub(super) fn trouble(&self) -> Option<String> {
         if let Some(reason) = self.stopped {
             return Some(format!(
@@ -142,8 +142,8 @@ impl Replica {
         })
     }
 
-    /// If no view is active although a majority is reachable: the replicas that will campaign once
-    /// they have loaded their state machines.
+    /// The replicas that are still loading their state machines, and will campaign when they
+    /// finish. It is empty if a view is active or no majority is reachable.
     pub(super) fn awaited_loaders(&self) -> ReplicaSet {
         if self.active.is_some() || !self.peers.detector.has_majority(&self.cx) {
             return ReplicaSet::NONE;
@@ -151,7 +151,7 @@ impl Replica {
         self.alarmed(|alarms| alarms.loading)
     }
 
-    /// The replicas, including this one, that have raised an alarm.
+    /// The replicas, including this one, that have raised the alarm that `alarm` selects.
     pub(super) fn alarmed(&self, alarm: fn(&Alarms) -> bool) -> ReplicaSet {
         let peers = self
             .peers

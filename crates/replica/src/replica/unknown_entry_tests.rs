@@ -51,8 +51,8 @@ fn log(replica: &mut Replica, payload: &[u8]) {
 
 #[test]
 fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
-    // Each begins with its mark. After 2, for an entry that the cluster wrote itself, comes the
-    // operation.
+    // An entry's first byte says who wrote it, and 2 means the cluster itself. The next byte is the
+    // operation. Each of these payloads has a value that this version does not know.
     let new_mark = [3, 0];
     let new_operation = [2, 7];
     let new_control = [2, 6, 1];
@@ -73,7 +73,8 @@ fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
         crate::format(&*disk, &config.cluster, config.me, None, 1).unwrap();
         let mut replica = open(&disk, &config, 1);
 
-        // A garbled entry of a known kind means nothing to any version, and only holds its place.
+        // A malformed entry of a known kind has no effect in any version, so the replica applies it
+        // as a placeholder and carries on.
         log(&mut replica, &[2, 4]);
         assert_eq!(
             (replica.status().applied, replica.status().stopped),

@@ -1,18 +1,18 @@
-//! What a replica does while it cannot read its own superblock at a start.
+//! What a replica does while it cannot read its own superblock at startup.
 //!
 //! A failed read may be a bad sector, which only a write will fix. It may also be wrong
 //! permissions, a lack of file descriptors or a disconnected disk, and a write would then destroy
 //! an intact superblock. So the replica stays up, rejects calls, sends nothing, and keeps rereading
 //! the disk until one of these holds:
 //!
-//! - The failed reads no longer matter. It then starts as usual.
-//! - They have gone on for [`UNREADABLE_TIMEOUT`], although the files open and the disk accepts a
-//!   write. It then starts with what it can read.
+//! - The failed reads no longer matter. The replica then starts as usual.
+//! - Reads have kept failing for [`UNREADABLE_TIMEOUT`], although the files open and the disk
+//!   accepts a write. The replica then starts with what it can read.
 //!
-//! If the second case would leave it empty, it also waits until its peers could form a view without
-//! it (rule 3). So the cluster never depends on a superblock that was given up. If it would only be
-//! unsure of its head, one peer whose log is at least as good as its own could have been is enough
-//! (rule 14).
+//! If the second case would make the replica count as empty, it also waits until its peers could
+//! form a view without it (rule 3). So the cluster never depends on a superblock that was given up.
+//! If the replica would only be unsure of its head, it waits for just one peer, whose log must rank
+//! at least as high as the longest log that this replica could have had (rule 14).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -30,13 +30,13 @@ use crate::message::Body;
 use crate::superblock::{Recovered, recover};
 use crate::{Config, Event, Lane, Message, Now, OpenError, StopReason};
 
-/// The state of a start that is waiting for its disk.
+/// The state of a replica that is waiting at startup for its disk to become readable.
 pub(super) struct Unreadable {
     config: Config,
     disk: Arc<dyn Disk>,
     /// Why the last attempt failed.
     cause: String,
-    /// For how long the files have opened while some of their sectors were unreadable.
+    /// How long sectors have stayed unreadable while the files themselves could be opened.
     bad_for: Duration,
     /// When the last attempt ended.
     attempted_at: Instant,
@@ -56,7 +56,8 @@ struct Peer {
 /// The result of one more attempt to read the disk.
 pub(crate) struct Attempt {
     found: Result<Recovered, OpenError>,
-    /// Whether the timeout had passed, and the disk accepted a write just before it was read.
+    /// Whether `UNREADABLE_TIMEOUT` had passed, and the disk accepted a write just before this
+    /// attempt. If so, sectors that still fail are taken to be permanently bad.
     is_final: bool,
 }
 
@@ -105,7 +106,7 @@ impl Unreadable {
         }
     }
 
-    /// The explanation for the status.
+    /// The text for the status's `trouble` field.
     pub fn trouble(&self) -> String {
         format!(
             "this replica is waiting to read its own disk, and has changed nothing: {}; check the files' owner and \
@@ -114,9 +115,9 @@ impl Unreadable {
         )
     }
 
-    /// Whether a replica that started with this hard state would still count, or its peers could
-    /// form a view without it. The state is soon written to the superblock, and stays even if the
-    /// disk later becomes readable.
+    /// Whether it is safe to start with `hard_state`: either the replica would still count in
+    /// quorums, or its peers could form a view without it. The choice is final, since that state is
+    /// soon written to the superblock, even if the disk later becomes readable.
     fn is_safe_to_start(&self, cx: &Context, hard_state: HardState) -> bool {
         let reachable = self
             .peers
@@ -168,8 +169,9 @@ impl Unreadable {
 }
 
 impl Replica {
-    /// Takes the result of an attempt, and replaces the idle replica with a real one if it
-    /// succeeded. No other job can be running, since nothing else has been polled.
+    /// Takes the result of an attempt to read the disk. If it succeeded, the idle placeholder
+    /// replica is replaced with a real one. No other job can be running, since nothing else has
+    /// been polled.
     pub(super) fn on_recovered(&mut self, now: Now, attempt: Attempt) {
         let Some(unreadable) = &mut self.unreadable else {
             return;

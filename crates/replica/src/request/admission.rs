@@ -5,7 +5,13 @@
 //! it were all forwarded, it would queue on the links in front of acks and heartbeats, and small
 //! banks would wait behind it.
 //!
-//! The replica keeps about as many transfers in flight as the primary has lately answered for it.
+//! There are two independent [`Pool`]s, one for small requests and one for large ones (see
+//! [`Size`]), so that bulk files cannot use up the room for single payments. In each pool, every
+//! sender has a [`Flow`], which holds its queue and counts its transfers in flight. A sender is
+//! identified by a [`Tenant`], which is a bank or one of the operator's clients. Comments here say
+//! "bank" for either.
+//!
+//! Each pool keeps about as many transfers in flight as the primary has lately answered for it.
 //! Banks share that limit by a dynamic threshold (Choudhury and Hahne, 1998): a bank may add to
 //! what it has in flight while that is less than a multiple of the room that is still free. So
 //! banks with backlogs get equal parts, and some room is always left for one that has none. Each of
@@ -15,8 +21,7 @@
 //! The limit falls when answers slow down, and can then be below what is already in flight. So the
 //! small writes of a *light* bank, one with very little in flight, may go somewhat beyond it.
 //!
-//! There is one rule for refusing: a request that has waited in a queue for
-//! `Tuning::max_queue_delay`.
+//! A request is refused only when it has waited in a queue for `Tuning::max_queue_delay`.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -28,15 +33,17 @@ use super::fair_queue::{PeakDelay, Size, Tenant};
 use crate::message::CallId;
 use crate::{QueueStatus, Tuning};
 
-/// A bank may have this many times the free room in flight. Alone, it gets four fifths of the
-/// limit.
+/// A bank may have in flight up to this many times the unused part of the limit. So a single busy
+/// bank gets four fifths of the limit.
 const FREE_ROOM_MULTIPLE: usize = 4;
 
-/// A bank is light while it has less than the limit divided by this in flight. Its requests go
-/// first at the primary and are soon answered, so that is enough for a bank without a backlog.
+/// A bank counts as *light* while its transfers in flight are fewer than the admission limit
+/// divided by this. A light bank's requests go first at the primary and are soon answered, so that
+/// is enough for a bank without a backlog.
 const LIGHT_BANK_DIVISOR: usize = 16;
 
-/// Light banks may together exceed the limit by the limit divided by this.
+/// Light banks may together exceed the admission limit by this fraction of it:
+/// `limit / HEADROOM_DIVISOR`.
 const HEADROOM_DIVISOR: usize = 2;
 
 /// The writes that are in flight to one view's primary, and those that wait for room.
@@ -46,13 +53,13 @@ pub(super) struct Admission {
     large: Pool,
 }
 
-/// What happened to the writes that were queued.
+/// The queued writes that [`Admission::release`] has admitted or rejected.
 #[derive(Default)]
 pub(super) struct Released {
-    /// These are now in flight. Each must be forwarded, and eventually
+    /// The writes that are now in flight. Each must be forwarded, and eventually
     /// [finished](Admission::finish).
     pub admitted: Vec<Admitted>,
-    /// These have waited too long, and must be rejected.
+    /// The writes that have waited too long, and must be rejected.
     pub shed: Vec<CallId>,
 }
 
@@ -76,11 +83,13 @@ struct Pool {
     answered: RecentTotal,
     /// Whether room has been freed since the queues were last checked.
     has_freed: bool,
-    /// No waiting request arrived before this.
+    /// A lower bound on the arrival time of every waiting request.
     oldest: Instant,
     delay: PeakDelay,
 }
 
+/// One bank's state in one pool: how many transfers it has in flight, and its queued writes with
+/// their arrival times.
 #[derive(Default)]
 struct Flow {
     in_flight: usize,
@@ -104,8 +113,8 @@ impl Admission {
         self.pool(write).offer(now, tuning, write)
     }
 
-    /// Frees the room of a write that is no longer in flight. Only one that was `served` raises the
-    /// limit.
+    /// Releases the share of the limit held by a write that is no longer in flight. If the write
+    /// was `served` by the primary, the limit also rises.
     pub fn finish(&mut self, now: Instant, tuning: &Tuning, write: Admitted, served: bool) {
         self.pool(write).finish(now, tuning, write, served);
     }
@@ -118,7 +127,8 @@ impl Admission {
         released
     }
 
-    /// When a waiting write may next be overdue.
+    /// The earliest time at which a waiting write may have to be rejected, or `None` if none is
+    /// waiting.
     pub fn shed_at(&self, tuning: &Tuning) -> Option<Instant> {
         [&self.small, &self.large]
             .into_iter()
@@ -148,8 +158,8 @@ impl Admission {
 }
 
 impl Pool {
-    /// The most transfers that may be in flight. Each answer raises the limit as well as freeing
-    /// room, so it doubles with each round trip until answers take a whole `admission_horizon`.
+    /// The most transfers that may be in flight. Each answer both frees room and raises the limit,
+    /// so the limit doubles with each round trip until answers take a whole `admission_horizon`.
     fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
         tuning.min_window_transfers + self.answered.get(now, tuning.admission_horizon())
     }
@@ -251,8 +261,8 @@ impl Flow {
     }
 }
 
-/// The sum of what was added during the last `horizon`, estimated from two fixed periods of that
-/// length.
+/// A sliding-window sum of what was added during the last `horizon`, estimated from the current and
+/// previous fixed periods of that length.
 #[derive(Default)]
 struct RecentTotal {
     period: u64,

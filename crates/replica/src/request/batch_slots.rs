@@ -22,8 +22,8 @@ impl BatchSlots {
         self.0.is_empty()
     }
 
-    /// Records a batch. It replaces any announced batches that are not before it, since those were
-    /// from an earlier view.
+    /// Records where this frontend's writes are in the batch that ends at `head`. Any recorded
+    /// batch that ends at or after `head` is dropped, since it must be from an earlier view.
     pub fn add(&mut self, head: Head, slots: SlotList) {
         while self
             .0
@@ -36,8 +36,9 @@ impl BatchSlots {
         self.0.push_back((head, slots));
     }
 
-    /// The answers that an applied batch gives. A request that was a retry is left for the primary
-    /// to look up.
+    /// Returns the answers for this frontend's writes in a batch that has just been applied. A
+    /// request that turned out to be a retry is skipped, since the primary looks up its original
+    /// answer.
     pub fn conclude(&mut self, head: Head, results: &[RequestResult]) -> Vec<(CallId, Receipt)> {
         let mut answers = Vec::new();
         while let Some((placed, slots)) = self

@@ -21,31 +21,32 @@ use crate::Tuning;
 use crate::log::Log;
 use crate::superblock::SuperblockWriter;
 
-/// The padding is averaged over about this many batches, because evenly spaced batches have shorter
-/// waits than uneven ones.
+/// The padding is averaged over about this many batches. Averaging spaces the batches evenly, which
+/// gives shorter waits than uneven spacing.
 const SMOOTHING: usize = 8;
 
-/// The log counts as stalled after this many times its usual write. The margin allows for a batch
-/// that must first wait for a superblock.
+/// The primary's disk counts as stalled once a log write has taken this many times its usual
+/// duration. The margin allows for a batch that must first wait for a superblock write.
 const STALL_FACTOR: u32 = 3;
 
-/// While the replication window is full, at most this many batches that are not full are sealed in
-/// the time of one write to the log.
+/// While the replication window is full, at most this many partly filled batches are sealed during
+/// one log write.
 const SATURATED_BATCHES_PER_WRITE: u32 = 3;
 
 /// How far the primary's own disk has got with the batches that have been sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DiskActivity {
-    /// They are all flushed, and recorded in a flushed superblock.
+    /// Every sealed batch is flushed, and recorded in a flushed superblock.
     Idle,
-    /// Some have yet to be flushed to the log, whose writes have lately taken about this long.
+    /// Some sealed batches have yet to be flushed to the log. The value is how long recent log
+    /// writes took.
     Appending(Duration),
-    /// They are all in the log, but not yet in the superblock.
+    /// Every sealed batch is flushed to the log, but the superblock does not record them all yet.
     Recording,
 }
 
 impl DiskActivity {
-    /// The current activity.
+    /// Derives the activity from the state of the log and of the superblock writer.
     pub fn of(log: &Log, superblock_writer: &SuperblockWriter) -> Self {
         if !log.is_idle() {
             Self::Appending(log.usual_write_time())

@@ -27,8 +27,8 @@ use crate::QueueStatus;
 /// The most items in a small request.
 const SMALL_ITEMS: usize = 256;
 
-/// Looking for overdue requests takes a pass over the banks, so it is done at most this many times
-/// for each `max_delay`.
+/// The most scans for overdue requests in each `max_delay`. It is limited because a scan visits
+/// every bank.
 const SCANS_PER_DELAY: u32 = 32;
 
 /// The party that is given one share of the throughput: a bank, or one of the operator's clients.
@@ -47,7 +47,8 @@ impl Tenant {
         Self::new(request.id().caller, request.id().client)
     }
 
-    /// The sender of a read. Reads have no client ID, so all of the operator's share one turn.
+    /// The tenant that a read is charged to. Reads have no client ID, so all of the operator's
+    /// reads share one tenant.
     pub fn of_reader(caller: Caller) -> Self {
         Self::new(caller, ClientId(0))
     }
@@ -60,8 +61,8 @@ impl Tenant {
     }
 }
 
-/// The two classes of request. Small ones have room of their own in every window, so that a payment
-/// never waits for a file to be finished before it can start.
+/// The two classes of request. Small ones have room of their own in the admission limit and the
+/// replication window, so that a single payment never waits for a bulk request to finish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Size {
     Small,
@@ -69,7 +70,7 @@ pub(crate) enum Size {
 }
 
 impl Size {
-    /// The class of a request with so many items.
+    /// The class of a request that has this many `items`.
     pub fn of(items: usize) -> Self {
         if items <= SMALL_ITEMS {
             Self::Small
@@ -81,16 +82,16 @@ impl Size {
 
 /// A queue of requests that is served fairly between tenants.
 pub(crate) struct FairQueue<T> {
-    /// The newest requests. Usually all that wait are [drained](Self::drain) together, and then
-    /// their order does not matter. So they are only sorted into `flows` when somebody asks which
-    /// is next.
+    /// The newest requests, not yet assigned to flows. Usually all waiting requests are
+    /// [drained](Self::drain) together, and their order does not matter. So they are sorted into
+    /// `flows` only when a caller asks which is next.
     unsorted: Vec<Waiting<T>>,
     flows: BTreeMap<Tenant, Flow<T>>,
-    /// The tag of each flow's next request.
+    /// Each flow, ordered by the tag (virtual finish time) of its next request.
     turns: BTreeSet<(u64, Tenant)>,
     clock: VirtualClock,
     items: usize,
-    /// No request in the queue arrived before this.
+    /// A lower bound on the arrival time of every request in the queue.
     oldest: Instant,
     scanned_at: Instant,
     delay: PeakDelay,
@@ -99,7 +100,7 @@ pub(crate) struct FairQueue<T> {
 struct Waiting<T> {
     request: T,
     tenant: Tenant,
-    /// At least 1.
+    /// The request's size in items. It is at least 1.
     items: usize,
     since: Instant,
 }
@@ -110,7 +111,7 @@ struct Flow<T> {
     large: VecDeque<Waiting<T>>,
     /// The virtual time at which the next request starts.
     start: u64,
-    /// The items that have overtaken the first large request.
+    /// How many items of small requests have been served ahead of the first large request.
     overtaken: usize,
 }
 
@@ -135,7 +136,7 @@ impl<T> FairQueue<T> {
         self.items == 0
     }
 
-    /// The items of all the requests that are waiting.
+    /// The total number of items in the waiting requests.
     pub fn items(&self) -> usize {
         self.items
     }
@@ -148,7 +149,7 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Adds a tenant's request of so many `items`.
+    /// Adds a tenant's `request`, whose size is `items`.
     pub fn push(&mut self, now: Instant, tenant: Tenant, items: usize, request: T) {
         if self.is_empty() {
             self.oldest = now;
@@ -198,7 +199,7 @@ impl<T> FairQueue<T> {
         all.into_iter().map(|waiting| waiting.request)
     }
 
-    /// When [`shed`](Self::shed) may next find something.
+    /// The earliest time at which [`shed`](Self::shed) may find an overdue request.
     pub fn shed_at(&self, max_delay: Duration) -> Option<Instant> {
         let at = (self.oldest + max_delay).max(self.scanned_at + max_delay / SCANS_PER_DELAY);
         (!self.is_empty()).then_some(at)
@@ -323,15 +324,19 @@ impl<T> Flow<T> {
     }
 }
 
-/// The ideal server, which serves all busy tenants at once.
+/// The ideal server of fair queueing, which serves all busy tenants at once and at equal rates. Its
+/// progress defines the virtual time.
 #[derive(Default)]
 struct VirtualClock {
     now: u64,
-    /// Items that have been served, but were too few to give every busy tenant one more.
+    /// Items that have been served but not yet added to the virtual time, because they are fewer
+    /// than the number of busy tenants.
     remainder: u64,
-    /// The tenants whose requests the ideal server has yet to finish, and when it will have.
+    /// The tenants whose requests the ideal server has yet to finish, each with the virtual time at
+    /// which it will finish them.
     busy: BTreeMap<Tenant, u64>,
-    /// Each busy tenant once, with a time before which it will not become idle.
+    /// A heap with one entry for each busy tenant, keyed by a lower bound on the virtual time at
+    /// which it becomes idle.
     idle_order: BinaryHeap<Reverse<(u64, Tenant)>>,
 }
 
@@ -351,7 +356,7 @@ impl VirtualClock {
         start
     }
 
-    /// Divides served items among the busy tenants.
+    /// Advances the virtual time by dividing `items` served items among the busy tenants.
     fn advance(&mut self, items: usize) {
         self.remainder += items as u64;
         while let Some(&Reverse((at, tenant))) = self.idle_order.peek() {
@@ -379,7 +384,8 @@ impl VirtualClock {
         }
     }
 
-    /// With nothing waiting, no tenant is ahead of another.
+    /// Forgets all tenants. Call it when the queue is empty, since no tenant is then ahead of
+    /// another.
     fn reset(&mut self) {
         self.busy.clear();
         self.idle_order.clear();
@@ -390,7 +396,8 @@ impl VirtualClock {
 /// The longest wait in a queue during the last second or two.
 #[derive(Default)]
 pub struct PeakDelay {
-    /// The longest in the second of this number, and in the one before.
+    /// The number of the second, on the monotonic clock, that `longest[0]` covers. `longest[1]`
+    /// covers the second before.
     second: u64,
     longest: [Duration; 2],
 }
@@ -429,7 +436,7 @@ mod tests {
     const START: Instant = Instant(0);
     const MAX_DELAY: Duration = Duration::from_secs(1);
 
-    /// Each request is its bank and its size.
+    /// A queue in which each request is a pair of its bank and its size.
     type Queue = FairQueue<(u64, usize)>;
 
     fn push(queue: &mut Queue, bank: u64, items: usize) {
@@ -440,8 +447,8 @@ mod tests {
         queue.pop_if(START, |_| true).unwrap()
     }
 
-    /// Serves a million items, replacing each request as it leaves. Gives the percentage by bank
-    /// and size.
+    /// Serves a million items, replacing each request as it leaves. Returns the percentage served
+    /// for each bank and request size.
     fn shares(queue: &mut Queue) -> BTreeMap<(u64, usize), usize> {
         let mut served = BTreeMap::<_, usize>::new();
         let mut total = 0;

@@ -23,13 +23,13 @@ use crate::{CallToken, Effect, Overload, QueueStatus, Rejection, Reply, Unavaila
 /// The open calls at this replica.
 #[derive(Default)]
 pub(crate) struct Frontend {
-    /// The calls from number `first` on, which is also the order of their deadlines. An answered
-    /// call leaves a `None`.
+    /// The calls numbered `first` and later, in order of number and therefore of deadline. An
+    /// answered call leaves a `None`.
     calls: VecDeque<Option<Open>>,
     first: u64,
     admission: Admission,
     batch_slots: BatchSlots,
-    /// Writes from this number on have not been offered to `admission` yet.
+    /// The number of the first call that has not been offered to `admission` yet.
     unoffered: u64,
     /// The view whose primary the writes in flight were sent to.
     sent_in: Option<View>,
@@ -37,7 +37,8 @@ pub(crate) struct Frontend {
     resend_at: Instant,
     /// Reads that are waiting for a read index (rule 12).
     ungranted: VecDeque<(ReadId, CallId, Lookup)>,
-    /// Reads that have one, and are waiting for it to be applied.
+    /// Reads that have a read index, and are waiting for the state machine to apply the log that
+    /// far.
     unapplied: VecDeque<(Head, CallId, Lookup)>,
 }
 
@@ -52,8 +53,8 @@ struct Open {
 /// A write that must be forwarded to the primary.
 struct Write {
     request: Request,
-    /// Once it has been admitted in the current view: its share of the admission limit, and when it
-    /// was last sent.
+    /// Once the write has been admitted in the current view: its share of the admission limit, and
+    /// when it was last sent.
     in_flight: Option<(Admitted, Instant)>,
 }
 
@@ -108,8 +109,8 @@ impl Frontend {
             .push_back((node.begin_read(), call, Lookup::Query(call, caller, query)));
     }
 
-    /// Marks calls whose callers have gone. They are not answered yet, because a call is charged to
-    /// its bank until its reply, and a queued read still holds its memory.
+    /// Marks calls whose callers have disconnected. They are not answered yet: the server charges a
+    /// call's memory to its bank until the reply, and a queued read still holds that memory.
     pub fn cancel(&mut self, tokens: &BTreeSet<CallToken>) {
         for open in self.calls.iter_mut().flatten() {
             open.is_cancelled |= tokens.contains(&open.token);
@@ -151,13 +152,13 @@ impl Frontend {
         self.batch_slots.add(head, slots);
     }
 
-    /// Whether it needs the results of the batches that are applied here, to answer writes before
-    /// the primary does.
+    /// Whether the frontend needs the results of locally applied batches, so that it can answer
+    /// writes before the primary does.
     pub fn expects_results(&self) -> bool {
         !self.batch_slots.is_empty()
     }
 
-    /// Answers the writes whose places in these batches are known.
+    /// Answers this frontend's writes that the primary has said are in these applied batches.
     pub fn on_applied(&mut self, cx: &mut Context, applied: &[Applied]) {
         for (head, results) in applied {
             for (call, receipt) in self.batch_slots.conclude(*head, results) {
@@ -167,8 +168,8 @@ impl Frontend {
         }
     }
 
-    /// Rejects the calls that have reached their deadline. The reason is the `halt`, if that is
-    /// what held them up, and otherwise `cause`.
+    /// Rejects the calls that have reached their deadline. A call that was held up by the halt of
+    /// writes is rejected with `halt`, and any other with `cause`.
     ///
     /// If this replica is cut off or `has_stopped`, it rejects all calls at once, so that their
     /// callers can try another replica.
@@ -269,9 +270,9 @@ impl Frontend {
         CallId(self.end() - 1)
     }
 
-    /// Sends every write through admission again, for a new primary. It has none of them and its
-    /// rate is unknown, so it should not get every replica's backlog at once while it is starting
-    /// its view.
+    /// Puts every open write through admission again, for a new primary. That primary has none of
+    /// these writes and its throughput is unknown, so it should not get every replica's backlog at
+    /// once while it is starting its view.
     fn restart_admission(&mut self) {
         self.admission = Admission::default();
         self.unoffered = self.first;

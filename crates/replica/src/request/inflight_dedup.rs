@@ -27,7 +27,8 @@ impl InflightDedup {
         }
     }
 
-    /// Makes a copy of a tracked request wait for it. Returns false if the request is not tracked.
+    /// If `request` duplicates a tracked request, makes its call wait for the original's answer and
+    /// returns true.
     pub fn absorb(&mut self, origin: Origin, request: &Request) -> bool {
         let Some(origins) = self.of(request) else {
             return false;

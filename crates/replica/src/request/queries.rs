@@ -23,13 +23,13 @@ use crate::job::{Finished, Generation, Payload};
 use crate::repair::{Repairer, StepId};
 use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
-/// The rejection for a read of pruned history that the archive cannot serve. A retry that gets it
-/// has not run again.
+/// The rejection for a look-up of pruned history that the archive cannot serve. If the look-up was
+/// for a retried write, the write has not been run again.
 const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
 
-/// What look-ups may use at present.
+/// The resources that look-ups may use at present.
 pub(crate) struct Capacity {
-    /// The budget's limit on scans.
+    /// How many scan jobs the background budget allows at once.
     pub scan_jobs: usize,
     /// A store that reads through to the archive. `None` if there is no archive, or none of its
     /// buckets is answering.
@@ -59,9 +59,10 @@ enum Finding {
 
 struct Waiting {
     lookup: Lookup,
-    /// The look-up's deadline, by which its caller will have been rejected.
+    /// The look-up's deadline. After it the frontend will have rejected the call, so the look-up
+    /// can be dropped.
     until: Instant,
-    /// Whether it has been found to need pruned history.
+    /// Whether the look-up has been found to need pruned history.
     is_old: bool,
 }
 
@@ -77,8 +78,9 @@ pub(crate) struct QueryScheduler {
 #[derive(Default)]
 struct Queue {
     waiting: FairQueue<Waiting>,
-    /// How many jobs of small reads, and of large ones, are running.
+    /// How many jobs of small reads are running.
     small_jobs: usize,
+    /// How many jobs of large reads are running.
     large_jobs: usize,
 }
 
@@ -97,8 +99,8 @@ impl Lookup {
         }
     }
 
-    /// Even a short statement counts as a scan, since each of its lines may take a disk read that
-    /// depends on the one before. So does each step of a search by time.
+    /// The queue that this look-up starts in. Even a short statement counts as a scan, since each
+    /// of its lines may take a disk read that depends on the one before.
     fn kind(&self) -> Kind {
         let is_serial = matches!(
             self,
@@ -154,8 +156,8 @@ impl Lookup {
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::OtherContents))) => {
                 answers.add(origin, Err(Rejection::NumberUsed))
             }
-            // The state machine has been restarted from a checkpoint, and has not reached the
-            // original request again.
+            // The state machine has been reloaded from a checkpoint, and its replay has not reached
+            // the original request yet.
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => answers.add(
                 origin,
                 Err(Rejection::Unavailable(Unavailability::Reloading)),
@@ -196,8 +198,8 @@ impl QueryScheduler {
         self.scans.small_jobs + self.scans.large_jobs
     }
 
-    /// Rejects every waiting look-up, because the state machine is being restarted and will at
-    /// first be too old to answer them.
+    /// Rejects every waiting look-up, because the state machine is being reloaded from a checkpoint
+    /// and will at first be too old to answer them.
     pub fn abandon(&mut self, cx: &mut Context, frontend: &mut Frontend) {
         let blocked = self.blocked.drain(..).map(|(_, waiting)| waiting);
         let queued = self
@@ -404,8 +406,8 @@ impl Queue {
         }
     }
 
-    /// Takes the reads for another job, if one may start. A large read can run for seconds, so
-    /// small reads count only other small jobs against the limit.
+    /// Takes the reads for another job, if `limit` allows one to start. A large read can run for
+    /// seconds, so for small reads only other small jobs count against the limit.
     fn next_job(
         &mut self,
         now: Instant,
@@ -422,7 +424,7 @@ impl Queue {
         if running >= limit {
             return None;
         }
-        // Spread what is waiting over the jobs that can start now.
+        // Spread the waiting reads evenly over the jobs that can start now.
         let wanted = self
             .waiting
             .items()

@@ -13,21 +13,23 @@ use mendlog_state::StateMachine;
 
 use crate::Rejection;
 
-/// The periods of the two rates. A bucket holds one period's worth, which a bank may use at once.
+/// The period of the limit on transfers. A token bucket holds one period's allowance, which a bank
+/// may use in a burst.
 const TRANSFERS_PERIOD: Duration = Duration::from_secs(1);
+/// The period of the limit on new client IDs.
 const NEW_CLIENTS_PERIOD: Duration = Duration::from_secs(3600);
-/// A bank's most recent client IDs are remembered in two generations of this size: about 60 KB a
-/// bank at most.
+/// How many client IDs each of the two sets in [`RecentClients`] holds. Together they take at most
+/// about 60 KB for each bank.
 const RECENT_CLIENTS: usize = 1024;
 
-/// The buckets of every bank that has sent a request in this view.
+/// The token buckets of every bank that has sent a request in this view.
 #[derive(Default)]
 pub(super) struct RateLimits(BTreeMap<BankId, BankRates>);
 
 /// Why a request may not be logged now.
 pub(super) struct OverLimit {
     pub rejection: Rejection,
-    /// Whether it may be a retry of a request that has run. A retry adds nothing to the log and
+    /// Whether the request may be a retry of one that has run. A retry adds nothing to the log and
     /// must get its original answer whatever the limits are, so it has to be looked up before it is
     /// rejected.
     pub may_have_run: bool,
@@ -41,10 +43,11 @@ struct BankRates {
 }
 
 impl RateLimits {
-    /// Charges a request to its bank, or charges nothing and says which limit it would exceed.
+    /// Charges a request to its bank's token buckets, or charges nothing and says which limit it
+    /// would exceed.
     ///
-    /// Without `state_machine` the limits are unknown. Nothing can be sealed then either, so the
-    /// request may wait uncharged.
+    /// Without `state_machine` the limits are unknown, and the request is let through uncharged. No
+    /// batch can be sealed in that state either.
     pub fn charge(
         &mut self,
         now: Instant,
@@ -116,8 +119,8 @@ impl RecentClients {
 mod tests {
     use super::*;
 
-    /// Offers `count` tokens every millisecond for so many seconds from `start`, and gives how many
-    /// were taken.
+    /// Tries to take `count` tokens every millisecond, for `seconds` seconds from second `start`.
+    /// Returns how many tokens were taken.
     fn taken(
         bucket: &mut TokenBucket<Instant>,
         start: u64,

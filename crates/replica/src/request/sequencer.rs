@@ -41,16 +41,17 @@ pub(crate) struct Sequencer {
     rate_limits: RateLimits,
     timer: BatchTimer,
     expiries: Expiries,
-    /// Expired holds are looked for only once this many blocks have been applied. A state machine
-    /// that is further behind may not know that a hold has already closed.
+    /// The log length, in blocks, that must be applied before expired holds are looked for. A state
+    /// machine that is further behind may not know that a hold has already closed.
     seek_from: u64,
-    /// The end of the last batch with one of the cluster's own controls.
+    /// The log length, in blocks, at the end of the last batch that holds a control entry written
+    /// by the cluster itself.
     control_end: u64,
     /// The timestamp for the next batch. It never goes back, so no expiry is stamped earlier than
     /// the time at which it was found due.
     time: Timestamp,
-    /// Set while the clocks disagree, with when that was last seen. A disagreement that comes and
-    /// goes counts as one.
+    /// Set while the replicas' clocks disagree, with the time at which the disagreement was last
+    /// seen. Disagreements in quick succession count as one.
     doubt: Option<(Doubt, Instant)>,
     worst_latency: Duration,
 }
@@ -63,10 +64,10 @@ pub(crate) struct PrimaryState<'a> {
     pub applied: Head,
     pub time: Time,
     pub disk: DiskActivity,
-    /// A control that the cluster should log by itself, judging by the state as it has been
-    /// applied.
+    /// A control entry, such as `Archived`, that the cluster should log by itself according to the
+    /// applied state.
     pub control: Option<Control>,
-    /// If set, only controls may be logged, and other writes are refused for this reason.
+    /// If set, only control entries may be logged, and other writes are refused for this reason.
     pub controls_only: Option<Rejection>,
     /// The ID window that this replica was formatted with.
     pub id_window: Option<IdWindow>,
@@ -85,10 +86,11 @@ struct InflightBatch {
 /// What to do with holds while the clocks disagree, since none can be given a timestamp then.
 #[derive(Clone, Copy)]
 enum Doubt {
-    /// Until this time, a clock may simply not have been heard yet. Holds are dropped, and their
-    /// frontends will send them again.
+    /// Until this time, the disagreement may only mean that a peer's clock has not been heard yet.
+    /// Requests with holds are dropped, and their frontends will send them again.
     Until(Instant),
-    /// The disagreement has lasted. Holds are rejected, so that they do not fill the frontends.
+    /// The disagreement has lasted too long. Requests with holds are rejected, so that they do not
+    /// pile up in the frontends.
     Lasting,
 }
 
@@ -121,7 +123,7 @@ impl Sequencer {
         }
     }
 
-    /// The view that it serves.
+    /// The view that this sequencer belongs to.
     pub fn view(&self) -> View {
         self.view
     }
@@ -207,9 +209,9 @@ impl Sequencer {
         self.dismiss(cx, waiting, Some(rejection));
     }
 
-    /// Removes the requests that have waited too long. They are rejected as overloaded if the
-    /// primary `is_sealing`. Otherwise overload is not the cause, so they are only dropped, and
-    /// their frontends will send them again.
+    /// Removes the requests that have waited too long. If the primary is able to seal batches
+    /// (`is_sealing`), they are rejected as overloaded. Otherwise overload is not the cause, so
+    /// they are only dropped, and their frontends will send them again.
     pub fn shed(&mut self, cx: &mut Context, is_sealing: bool) {
         let overdue = self.queue.shed(cx.now, cx.tuning.max_queue_delay);
         self.dismiss(
@@ -304,9 +306,9 @@ impl Sequencer {
         Some(batch)
     }
 
-    /// Gives the cluster's own control a batch to itself. None is logged until the last one and the
-    /// view's starting log have been applied, since the state that calls for it may not show their
-    /// effect yet.
+    /// Seals a batch with only a control entry of the cluster's own, if one is due. None is logged
+    /// until the previous one and the view's starting log have been applied, since until then the
+    /// state may call for a control that is already in the log.
     fn seal_control(&mut self, cx: &mut Context, primary: &PrimaryState) -> Option<Batch> {
         let is_current = primary.applied.blocks >= self.control_end.max(primary.start.blocks);
         if !is_current {
@@ -334,7 +336,8 @@ impl Sequencer {
         Some(batch)
     }
 
-    /// The entry that would next change the ID window's size or move its horizon.
+    /// The control entry to log next for the ID window, if any: one that changes its size, or one
+    /// that moves its start (the horizon) forward.
     fn id_window_control(&self, primary: &PrimaryState) -> Option<Control> {
         let position = primary.head.position + 1;
         let window = primary.state_machine.stats().window;
@@ -417,9 +420,9 @@ impl Sequencer {
         answers.send(cx);
     }
 
-    /// Frees the room of batches that will never be reported as applied, because a state transfer
-    /// has skipped them. If they filled the window, no further batch would be sealed to reveal
-    /// that.
+    /// Frees the window room of batches that will never be reported as applied, because a state
+    /// transfer has skipped them. `on_applied` would also free it, but only when a later batch is
+    /// applied, and none can be sealed while the window is full.
     fn forget_skipped(&mut self, cx: &mut Context, applied: Head) {
         while let Some(inflight_batch) = self
             .inflight
@@ -480,7 +483,8 @@ impl Sequencer {
         self.doubt = Some((doubt, cx.now));
     }
 
-    /// Refuses everything but the operator's controls, one of which may end the refusals.
+    /// Refuses every request except the operator's control entries, since one of those may end the
+    /// condition that causes the refusals.
     fn only_controls(
         &mut self,
         cx: &mut Context,
@@ -499,8 +503,9 @@ impl Sequencer {
         controls.into_iter().unzip()
     }
 
-    /// Leaves out what depends on the time: holds, and transfers whose dates only seem to be far in
-    /// the future. Refusing one of those would be final.
+    /// Removes the requests that cannot be decided while the time is in doubt: holds, and transfers
+    /// whose `created_at` appears to be far in the future. Logging such a transfer would refuse it
+    /// permanently, though only the clock may be wrong.
     fn without_holds(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
         let latest_date = self.time + MAX_DATE_LEAD;
         let needs_time = |it: Operation| {
@@ -531,7 +536,8 @@ impl Sequencer {
         kept
     }
 
-    /// Whether there is something that may be sealed, and it is not worth waiting for more.
+    /// Whether a batch should be sealed now: some request or expiry can go in it, and either it
+    /// would be full or its timer is due.
     fn is_batch_due(&mut self, cx: &mut Context, primary: &PrimaryState) -> bool {
         let limits = self.window.limits(&cx.tuning);
         let next = if self.all_fit(limits) {
@@ -541,8 +547,8 @@ impl Sequencer {
         };
         let is_blocked = next.is_some_and(|(_, next)| !self.window.has_room(limits, next));
         self.is_saturated |= is_blocked;
-        // Requests that have no room in the window do not make the batch full, or each small amount
-        // of freed room would get its own batch.
+        // Count only requests that have room in the window toward a full batch. Otherwise each
+        // small amount of freed room would get its own batch.
         let room = if self.is_saturated {
             0
         } else {
@@ -560,7 +566,7 @@ impl Sequencer {
             )
     }
 
-    /// Whether everything that waits can go in one batch, as it usually can.
+    /// Whether all the queued requests fit in one batch and in the window, as they usually do.
     fn all_fit(&self, limits: Limits) -> bool {
         self.queue.items() <= MAX_BATCH_TRANSFERS
             && self.window.has_room_for_all(limits, self.queue.items())

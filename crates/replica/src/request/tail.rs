@@ -1,9 +1,9 @@
-//! Reads the newest applied entries for the clients that follow a feed on this replica. They share
-//! the result through a [`Tail`](mendlog_state::feed::Tail).
+//! Reads the newest applied entries for the clients that follow a feed on this replica. Those
+//! clients share the result through a [`Tail`](mendlog_state::feed::Tail).
 //!
-//! The server makes one such call at a time, however many clients follow. So it gets its own job,
-//! and never queues behind clients' reads. It needs no read index either, since a feed may lag and
-//! everything applied is committed.
+//! The server makes one such call at a time, however many clients follow. So the call gets its own
+//! job, and never queues behind clients' reads. It needs no read index either, since a feed may lag
+//! and everything applied is committed.
 
 use mendlog_base::{Head, Instant, Position};
 use mendlog_state::StateMachine;
@@ -68,9 +68,9 @@ impl TailReader {
         });
     }
 
-    /// Answers a call, if it is still waiting. `read` is `None` if the state machine has been
-    /// restarted since. After a rejection the feeds read history instead, which waits for repairs
-    /// and reports a loss.
+    /// Answers a call with the result of its job, if the call is still waiting. `read` is `None` if
+    /// the state machine has been reloaded since the job began. After a rejection the feeds fall
+    /// back to ordinary reads of history, which wait for repairs and report any loss.
     pub fn on_read(
         &mut self,
         cx: &mut Context,

@@ -24,37 +24,41 @@ use mendlog_ledger::Request;
 use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
 
-/// The span of the whole window. A relayed batch commits in one and a half round trips, and twice
-/// that leaves room to catch up after a stall.
+/// The time span that sizes the whole window. A relayed batch commits in one and a half round
+/// trips, and twice that leaves room to catch up after a stall.
 const WHOLE: Span = Span {
     round_trips: 3,
     processing: Duration::from_millis(25),
 };
-/// The span for one bank's large requests, which is just enough for its rate to grow.
+/// The time span that sizes one bank's allowance for large requests. It is just long enough to let
+/// the bank's throughput grow.
 const ONE_BANK: Span = Span {
     round_trips: 2,
     processing: Duration::from_millis(10),
 };
-/// The rate is measured over at least this long. Batches are applied in bursts, so a shorter time
-/// would overestimate it, and the larger window would then make the bursts larger still.
+/// The shortest interval over which throughput is measured. Batches are applied in bursts, so a
+/// shorter interval would overestimate it, and the larger window would then make the bursts larger
+/// still.
 const RATE_PERIOD: Duration = Duration::from_millis(100);
-/// How long the highest rate is remembered, at least. It must outlast a stall of the disk.
+/// The minimum time for which the highest measured throughput is remembered. It must outlast a
+/// stall of the disk.
 const RATE_MEMORY: Duration = Duration::from_millis(500);
-/// How long the lowest round trip is remembered, at least. It must outlast a burst that fills the
-/// links.
+/// The minimum time for which the lowest measured round trip is remembered. It must outlast a burst
+/// that fills the links.
 const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(10);
 
 /// The transfers in flight in one view, and the measurements that limit them.
 #[derive(Default)]
 pub(super) struct ReplicationWindow {
     in_flight: usize,
-    /// How much of that is in small requests, and how much in each bank's large ones.
+    /// How many of the transfers in flight are in small requests.
     small: usize,
+    /// How many transfers each bank has in flight in large requests.
     large: BTreeMap<Tenant, usize>,
-    /// The transfers that have been applied since the present measurement of the rate began.
+    /// How many transfers have been applied since `measuring_since`.
     delivered: usize,
     measuring_since: Instant,
-    /// In transfers a second.
+    /// The highest recent throughput, in transfers a second.
     rate: Extreme<u64>,
     round_trip: Extreme<Duration>,
 }
@@ -63,7 +67,7 @@ pub(super) struct ReplicationWindow {
 /// rate.
 struct Span {
     round_trips: u32,
-    /// The allowance for writing and applying.
+    /// The time allowed for writing and applying a batch, in addition to the round trips.
     processing: Duration,
 }
 
@@ -71,10 +75,10 @@ struct Span {
 #[derive(Clone, Copy)]
 pub(super) struct Limits {
     pub all: usize,
-    /// For one bank's large requests.
+    /// The most transfers that one bank may have in flight in large requests.
     pub one_bank: usize,
-    /// Small requests may always have this much in flight, even if large ones have filled the
-    /// window.
+    /// Small requests may always have this many transfers in flight, even if large ones have filled
+    /// the window.
     pub small_reserve: usize,
 }
 
@@ -112,8 +116,9 @@ impl ReplicationWindow {
             Size::Small => self.in_flight < limits.all || self.small < limits.small_reserve,
             Size::Large => {
                 let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
-                // Counting half of it keeps the window full on average, and not overfull. A request
-                // that is larger than the whole window must still be able to go alone.
+                // Count only half of this request, so that the window is full on average and not
+                // overfull. If no large request is in flight, count none of it, so that one larger
+                // than the whole window can still be sealed.
                 let overshoot = if self.large.is_empty() {
                     0
                 } else {
@@ -124,8 +129,7 @@ impl ReplicationWindow {
         }
     }
 
-    /// Whether requests of so many transfers in all would have room, whatever their sizes and
-    /// banks.
+    /// Whether requests that total `transfers` would all have room, whatever their sizes and banks.
     pub fn has_room_for_all(&self, limits: Limits, transfers: usize) -> bool {
         let most_of_one_bank = self.large.values().copied().max().unwrap_or(0);
         self.in_flight + transfers <= limits.all && most_of_one_bank + transfers <= limits.one_bank
@@ -174,7 +178,8 @@ impl ReplicationWindow {
     }
 }
 
-/// The highest or lowest sample of the present period and of the last one that had any.
+/// A windowed maximum or minimum: the best sample of the current period and of the last period that
+/// had any.
 #[derive(Default)]
 struct Extreme<T> {
     began: Instant,

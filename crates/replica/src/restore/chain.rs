@@ -28,7 +28,7 @@ pub enum Target {
 }
 
 impl Target {
-    /// Whether all of a log with this head is to be kept.
+    /// Whether the whole log up to `head` is within the target.
     pub(super) fn keeps(self, head: Head) -> bool {
         match self {
             Self::End => true,
@@ -38,8 +38,9 @@ impl Target {
     }
 }
 
-/// A stretch of the log, as the hash at the end of each of its parts. Any part can then be fetched
-/// and verified without the others.
+/// A stretch of the log, recorded as the head at the end of each of its parts. (A part is the
+/// aligned range of blocks that one archive object can hold.) Any part can then be fetched and
+/// verified without the others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Chain {
     start: Head,
@@ -55,12 +56,12 @@ pub(super) struct Run {
 }
 
 impl Run {
-    /// How many blocks it has.
+    /// How many blocks the run has.
     pub fn blocks(&self) -> u64 {
         self.end.blocks - self.first
     }
 
-    /// Reads and verifies its blocks.
+    /// Reads and verifies the run's blocks.
     pub fn read(&self, source: &Source) -> Result<Vec<Block>, RestoreError> {
         source.log_run(self.first, self.end)
     }
@@ -110,7 +111,7 @@ impl Chain {
         self.start
     }
 
-    /// The head at its last block, which need not end a batch.
+    /// The head at the chain's last block, which need not end a batch.
     pub fn end(&self) -> Head {
         self.waypoints.last().copied().unwrap_or(self.start)
     }
@@ -136,8 +137,9 @@ impl Chain {
     }
 
     /// Follows the archive's log from `start` until it ends, has a hole, or passes the target. It
-    /// looks no further than the part that holds block `limit`. It also gives the end of the last
-    /// object that the stores list, which is beyond the chain's if there is a hole.
+    /// looks no further than the part that holds block `limit`. Returns the chain, and the block
+    /// index at which the last listed object ends. That index is beyond the chain's end if there is
+    /// a hole.
     pub fn follow(
         source: &Source,
         host: &dyn Host,
@@ -178,8 +180,8 @@ impl Chain {
     }
 
     /// Shortens the chain to its last whole batch that the target keeps. If the target is a
-    /// position inside the next batch, this also gives that batch's requests up to there, sealed as
-    /// a batch of their own. They keep their positions and their time, and so their outcomes.
+    /// position inside the next batch, this also returns that batch's requests up to the position,
+    /// sealed as a new batch. They keep their positions and their timestamp, and so their outcomes.
     pub fn cut(&mut self, source: &Source, target: Target) -> Result<Option<Batch>, RestoreError> {
         let kept = self.waypoints.partition_point(|&end| target.keeps(end));
         self.waypoints.truncate(kept + 1);

@@ -45,12 +45,12 @@ impl Extent {
         parts(indexes, source.part_blocks()).map(move |indexes| Self { owner, indexes })
     }
 
-    /// How many blocks it has.
+    /// How many blocks the extent has.
     pub fn blocks(&self) -> u64 {
         self.indexes.end - self.indexes.start
     }
 
-    /// The address of its first block.
+    /// The address of the extent's first block.
     pub fn start(&self) -> Address {
         match self.owner {
             Owner::Table(table) => Address::Table(table.name, self.indexes.start),
@@ -58,7 +58,8 @@ impl Extent {
         }
     }
 
-    /// The names of its blocks, which takes reading the blocks that hold their hashes.
+    /// The addresses and expected hashes of the extent's blocks. This reads the index blocks that
+    /// hold the hashes.
     pub fn names(&self, source: &Source) -> Result<Vec<BlockRef>, RestoreError> {
         let names: Result<_, Damage> = match self.owner {
             Owner::Table(table) => table.names(source.store(), self.indexes.clone()),
@@ -67,7 +68,7 @@ impl Extent {
         names.map_err(|damage| source.explain(damage))
     }
 
-    /// Reads all its blocks.
+    /// Reads and verifies all the extent's blocks.
     pub fn read(&self, source: &Source) -> Result<Vec<Block>, RestoreError> {
         source
             .store()
@@ -76,7 +77,7 @@ impl Extent {
     }
 }
 
-/// Divides some blocks at the multiples of `part_blocks`.
+/// Splits a range of block indexes at every multiple of `part_blocks`.
 pub(super) fn parts(indexes: Range<u64>, part_blocks: u64) -> impl Iterator<Item = Range<u64>> {
     let numbers = indexes.start / part_blocks..indexes.end.div_ceil(part_blocks);
     let part = move |number: u64| {
@@ -87,14 +88,16 @@ pub(super) fn parts(indexes: Range<u64>, part_blocks: u64) -> impl Iterator<Item
 
 /// What a disk must hold to start from a checkpoint, with its history from some epoch on.
 pub(super) struct Needed {
-    /// The checkpoint's own tables, and the indexes of that history.
+    /// The checkpoint's own tables, and the epoch tables and segment indexes of the history to be
+    /// copied.
     pub tables: Vec<Table>,
-    /// The segments of that history.
+    /// The segments whose log blocks are to be copied.
     pub segments: Vec<SegmentIndex>,
 }
 
 impl Needed {
-    /// `manifest` must have been read with [`Manifest::read_listing`].
+    /// Lists the tables of `manifest`, and its history from epoch `from_epoch` on. `manifest` must
+    /// have been read with [`Manifest::read_listing`].
     pub fn of(
         source: &Source,
         manifest: &Manifest,

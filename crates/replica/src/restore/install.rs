@@ -25,9 +25,11 @@ use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
 use crate::founding::Membership;
 use crate::superblock::{State, Superblock, read_own_superblock};
 
-/// The first bytes of a marker. They are also the contents of its flag block.
+/// The first bytes of a marker's plan. The same bytes are written to [`FLAG_BLOCK`] when the
+/// restore is finished.
 const MAGIC: &[u8] = b"mendlog restore\n";
-/// The marker's block that says that the restore is finished. The plan follows it.
+/// The index of the block in the marker file that says that the restore is finished. The plan is in
+/// the blocks after it.
 const FLAG_BLOCK: u64 = 0;
 /// The most blocks that are read from a marker, which is more than any plan needs.
 const MAX_MARKER_BLOCKS: usize = 2048;
@@ -35,9 +37,10 @@ const MAX_MARKER_BLOCKS: usize = 2048;
 /// A disk to restore to.
 #[derive(Clone)]
 pub struct Destination {
-    /// It must be empty, or hold this same restore for this same replica.
+    /// The disk. It must be empty, or hold a partial or finished run of this same restore for this
+    /// same replica.
     pub disk: Arc<dyn Disk>,
-    /// The replica that will run on it.
+    /// The replica that will run on the disk.
     pub replica: ReplicaId,
     /// Fresh randomness, which gives the directory its ID.
     pub seed: u64,
@@ -102,10 +105,10 @@ fn write_padded(disk: &dyn Disk, file: FileName, first_block: u64, bytes: &[u8])
 /// How far a restore has got on one disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
-    /// It is empty, apart perhaps from a torn marker.
+    /// The disk is empty, apart perhaps from a torn marker.
     Empty,
     Begun,
-    /// It has been finished, or a replica has run on it.
+    /// The restore has finished on this disk, or a replica has already run on it.
     Finished,
 }
 
@@ -134,8 +137,8 @@ impl Plan {
                 unclaimed.push(destination);
             }
         }
-        // Refuse a new disk once the restored cluster has run. Like an old disk, it would deny
-        // whatever its replica has acknowledged since.
+        // Refuse to restore onto a new disk once the restored cluster has run. Like an old copy of
+        // a disk, it would not show what its replica has acknowledged since.
         if !unclaimed.is_empty() && self.has_run(sources)? {
             return Err(RestoreError::HasRun);
         }
@@ -222,8 +225,8 @@ impl Plan {
         Ok(installed)
     }
 
-    /// The marker has the name of a recovery's file, so that a disk which later loses its
-    /// superblock can still rejoin.
+    /// The marker's file name. It is the name that `mendlog recover` uses for its backup file, so
+    /// that a disk which later loses its superblock can still show its incarnation and rejoin.
     fn marker_file(&self) -> FileName {
         FileName::Recovery(self.founding.incarnation)
     }
@@ -243,7 +246,8 @@ impl Plan {
             .is_ok_and(|flag| flag.starts_with(MAGIC));
         let reading = read_own_superblock(&**disk, Some((&self.cluster, *replica)))?;
         let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading) else {
-            // A finished disk that has lost its superblock may have acknowledged anything since.
+            // Never restore over a finished disk that has lost its superblock. Its replica may have
+            // acknowledged entries since the restore.
             return if is_flagged {
                 Err(RestoreError::NotEmpty(*replica))
             } else {

@@ -42,8 +42,8 @@ pub use verify::{ArchiveCheck, Checked, MissingBlocks};
 use crate::recovery::RecoveryError;
 use mendlog_state::Manifest;
 
-/// How many parts of the log or of tables are in flight at once. That is 64 MiB, and enough to
-/// hide the latency of a distant store.
+/// How many parts (archive objects) of the log or of tables are in flight at once. They total 64
+/// MiB, which is enough to hide the latency of a distant bucket.
 const PARTS_AT_ONCE: usize = 16;
 
 /// What a restore needs from its caller besides disks and buckets: threads, and a display of
@@ -66,9 +66,9 @@ impl Host for Sequential {}
 /// A long-running part of a restore or a check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// Reading a base checkpoint, to see that it is whole.
+    /// Reading a base checkpoint, to check that it is complete.
     CheckingCheckpoint,
-    /// Following the log forward from that checkpoint.
+    /// Following the log forward from the base checkpoint.
     FollowingLog,
     /// Following the log back from its end on the surviving disks.
     Salvaging,
@@ -78,7 +78,7 @@ pub enum Stage {
     CopyingCheckpoint,
     /// Copying the log after the checkpoint.
     CopyingLog,
-    /// Reading back all that a store holds.
+    /// Reading back and verifying all that a bucket holds.
     Verifying,
     /// Applying the log again.
     Replaying,
@@ -87,13 +87,13 @@ pub enum Stage {
 /// Why a restore or a check could not go on.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
-    /// A store gave no answer. That is never taken to mean that it lacks something.
+    /// A bucket gave no answer. That is never taken to mean that it lacks an object.
     #[error("cannot use the archive: {0}")]
     Unavailable(#[from] Outage),
-    /// No store has an identity object.
+    /// No bucket has an identity object, so the archive holds no ledger.
     #[error("the archive holds no ledger")]
     EmptyArchive,
-    /// The stores, or the stores and the disks, are of different ledgers.
+    /// The buckets, or the buckets and the disks, belong to different ledgers.
     #[error("the stores and disks that were given do not all hold the same ledger")]
     MixedLedgers,
     /// Several incarnations are equally new, and the operator has not said which to restore.
@@ -105,8 +105,8 @@ pub enum RestoreError {
     /// The surviving disks are from before a later restore or recovery.
     #[error("the salvaged disks are not of incarnation {0}, which is the one being restored")]
     StaleDisks(u64),
-    /// A surviving disk could not be surveyed, or the disks disagree. The index is that of the
-    /// disk, if one alone is to blame.
+    /// A surviving disk could not be surveyed, or the disks disagree. The first field is the index
+    /// of the disk at fault, if it is a single one.
     #[error("{1}")]
     Salvage(Option<usize>, RecoveryError),
     /// Two different logs are both committed, so a copy of the cluster must have run.
@@ -124,10 +124,11 @@ pub enum RestoreError {
     /// A directory is neither empty nor part of this restore.
     #[error("it holds something other than this restore for replica {0}")]
     NotEmpty(ReplicaId),
-    /// A new directory would be an old copy of a cluster that has moved on.
+    /// The restored cluster has already logged new entries, so a directory restored now would be
+    /// out of date.
     #[error("the restored cluster has already logged new entries")]
     HasRun,
-    /// The log has an entry that only a newer version can apply.
+    /// The log has an entry, at this position, that only a newer version of mendlog can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
     /// Replaying the log gave other outcomes, or another checkpoint, than the archive has.
@@ -183,9 +184,10 @@ fn map_in_waves<T: Sync, R: Send>(
 /// How much of the history before the base checkpoint is copied to the disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum History {
-    /// Only what a running replica could not yet have deleted. The rest is read from the archive.
+    /// Only the epochs that the log has not declared archived, which a running replica could not
+    /// yet have deleted. The rest is read from the archive when needed.
     Recent,
-    /// All of it.
+    /// The whole history, from the start of the log.
     All,
 }
 

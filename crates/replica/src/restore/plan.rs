@@ -15,8 +15,8 @@ use super::{History, Host, RestoreError, Stage, map_in_waves};
 use crate::recovery::Report;
 use crate::{Cluster, Founding};
 
-/// The high half of the client ID under which a `Restored` entry is logged. The low half is the new
-/// incarnation, so the request has never run before.
+/// The high 64 bits of the client ID under which a `Restored` entry is logged. The low 64 bits are
+/// the new incarnation number, so the request's ID has never been used before.
 const RESTORE_CLIENT: u64 = u64::from_be_bytes(*b"restored");
 
 /// What the operator asks of a restore.
@@ -28,7 +28,7 @@ pub struct Settings {
     pub from: Option<u64>,
     /// The new cluster's name, if not the old one's.
     pub name: Option<String>,
-    /// How many replicas it has, if not as many as the old one.
+    /// How many replicas the new cluster has, if not as many as the old one.
     pub replicas: Option<u8>,
     /// Makes a copy for a drill. Nothing is written to the archive, and the real cluster goes on.
     pub is_rehearsal: bool,
@@ -41,29 +41,30 @@ pub struct Plan {
     pub cluster: Cluster,
     /// The same ledger, in a new incarnation. The incarnation also names the plan.
     pub founding: Founding,
-    /// The incarnation that is restored.
+    /// The incarnation that is being restored from.
     pub parent: u64,
     /// How much of the log the operator asked to keep.
     pub target: Target,
     /// Whether this is only a rehearsal.
     pub is_rehearsal: bool,
-    /// Whether it was planned with an archive. Otherwise it depends on the salvaged disks alone.
+    /// Whether the plan was made with an archive. Otherwise it depends on the salvaged disks alone.
     pub has_archive: bool,
     /// The checkpoint that the replicas will load. `None` if they replay the log from its start.
     pub base: Option<Checkpoint>,
     /// The position and time of the last entry that is kept.
     pub kept: Head,
-    /// How much of the kept log the parent incarnation has in the archive. The rest is uploaded for
-    /// the new one.
+    /// How much of the kept log is already archived under the parent incarnation. The rest is
+    /// uploaded under the new incarnation.
     pub fork: Head,
     /// How many blocks the sources have beyond a hole in the log. They cannot be restored.
     pub stranded_blocks: u64,
-    /// `None` if no disks were given, or the archive alone reaches the target.
+    /// What the surviving disks added. `None` if no disks were given, or the archive alone reaches
+    /// the target.
     pub salvage: Option<SalvageReport>,
-    /// The parent's whole batches after the base.
+    /// The parent incarnation's whole batches after the base checkpoint.
     chain: Chain,
-    /// The batches after those: perhaps the first requests of one more batch, and then the
-    /// `Restored` entry.
+    /// The batches that follow `chain`: possibly the first requests of a batch that the target cuts
+    /// through, and then the `Restored` entry.
     new_batches: Vec<Batch>,
 }
 
@@ -103,7 +104,8 @@ impl Plan {
         };
         let (earlier, later) =
             checkpoints.split_at(checkpoints.partition_point(|it| target.keeps(it.head)));
-        // Other machines have only the archive, so that is where the checkpoint must be whole.
+        // Require the base checkpoint to be complete in the archive alone, since the other machines
+        // that carry out the plan do not have the salvaged disks.
         let shared = match has_archive {
             true => Source::new(
                 &Sources {
@@ -188,7 +190,8 @@ impl Plan {
         self.new_batches.iter().flat_map(Batch::blocks)
     }
 
-    /// The parent's log from block `from`, or from the base if that is later.
+    /// The parent incarnation's log, split by part, from block `from` or from the base checkpoint,
+    /// whichever is later.
     pub(super) fn runs(&self, from: u64) -> Vec<Run> {
         self.chain.runs(from.max(self.chain.start().blocks))
     }
@@ -260,7 +263,8 @@ impl Parent {
                 ..disks
             })
         } else if wanted.is_none() && disks.founding.generation() > founding.generation() {
-            // The cluster was recovered, and had yet to reach the archive.
+            // The disks are newer than the archive: the cluster was recovered, and had not uploaded
+            // anything under its new incarnation.
             Ok(Self {
                 next_generation,
                 ..disks
@@ -283,8 +287,8 @@ impl Parent {
     }
 }
 
-/// The newest of these checkpoints whose tables can be read. Those are all derived from the log, so
-/// an older checkpoint, or none, costs only a longer replay.
+/// The newest of these checkpoints whose tables can all be read. Tables are derived from the log,
+/// so using an older checkpoint, or none, costs only a longer replay.
 fn newest_usable(
     source: &Source,
     host: &dyn Host,
@@ -323,7 +327,8 @@ fn check_tables(
     Ok(())
 }
 
-/// The hash of the parent's own version of the block in which `kept` ends.
+/// The hash of the parent incarnation's block in which the kept log ends. It differs from
+/// `kept.hash` if the restore cut a batch short and sealed it again.
 fn parent_block(source: &Source, chain: &Chain, kept: Head) -> Result<Hash, RestoreError> {
     if kept.blocks == chain.start().blocks {
         return Ok(kept.hash);

@@ -1,8 +1,8 @@
-//! Putting a plan in the archive, and finding it there again.
+//! Publishes a restore plan in the archive, and reads it back from there.
 //!
-//! The new incarnation's origin is written last, since that is what makes it exist. By then the
-//! store has all that another machine needs to carry the plan out, and the old cluster has been
-//! told to stop.
+//! The new incarnation's origin object is written last, since an incarnation exists only once it
+//! has one. By then the bucket has all that another machine needs to carry the plan out, and the
+//! old cluster has been told to stop.
 
 use mendlog_archive::{Archive, BucketId, Fork, Identity, MetadataError, Origin};
 use mendlog_base::Hash;
@@ -63,8 +63,8 @@ impl Plan {
         Ok(false)
     }
 
-    /// Makes the new incarnation the ledger's newest in every store, and tells the earlier ones to
-    /// stop. For a rehearsal, or without an archive, it does nothing.
+    /// Makes the new incarnation the ledger's newest in every bucket, and tells the earlier
+    /// incarnations to stop. For a rehearsal, or without an archive, it does nothing.
     pub fn publish(&self, sources: &Sources, host: &dyn Host) -> Result<(), RestoreError> {
         if self.is_rehearsal || !self.has_archive {
             return Ok(());
@@ -94,12 +94,13 @@ impl Plan {
         for archive in &unpublished {
             archive.put_origin(Origin { parent: Some(fork) })?;
         }
-        // Of two restores that are published at once, at least one sees the other here.
+        // Check again. If two restores are published at once, at least one of them sees the other
+        // here.
         self.check_rivals(sources).map(drop)
     }
 
-    /// Fails if the archive has an incarnation that is as new as this one. Otherwise it gives those
-    /// that must be told to stop.
+    /// Fails if the archive has another incarnation that is at least as new as this one. Otherwise
+    /// returns the earlier incarnations, which must be told to stop.
     fn check_rivals(&self, sources: &Sources) -> Result<Vec<u64>, RestoreError> {
         let contents = Contents::read(&sources.buckets)?;
         if contents.identity.ledger != self.founding.ledger {
@@ -118,7 +119,8 @@ impl Plan {
         Ok(earlier)
     }
 
-    /// Uploads the log from the fork on, and then the plan.
+    /// Uploads the blocks that the parent incarnation's archive lacks (from `self.fork` on), and
+    /// then the plan.
     fn upload(
         &self,
         sources: &Sources,
@@ -155,7 +157,8 @@ impl Plan {
             .collect()
     }
 
-    /// The identity that a store gets if it has none, such as one that replaces a lost store.
+    /// The identity object to write to a bucket that has none, such as one that replaces a lost
+    /// bucket.
     fn identity(&self, archive: &Archive) -> Identity {
         let unique = format!("{} {}", self.founding, archive.bucket().name());
         Identity {

@@ -18,7 +18,7 @@ use super::{ArchiveCheck, Host, PARTS_AT_ONCE, RestoreError, Stage, map_all, map
 /// A replay that has reached the end of some epoch.
 pub struct Replay<'a> {
     check: &'a ArchiveCheck,
-    /// On the scratch disk, reading through to the archive.
+    /// A block store on the scratch disk, which reads any block that it lacks from the archive.
     store: Store,
     state: StateMachine,
     applied: Head,
@@ -33,13 +33,13 @@ pub struct Replay<'a> {
 pub struct Replayed {
     /// The last entry that was applied.
     pub position: Position,
-    /// The state hash there, as a replica would give it.
+    /// The state hash at that position, which a replica at the same position would also report.
     pub state_hash: Hash,
 }
 
 impl<'a> Replay<'a> {
     /// Loads the state at the start of epoch `first`. `scratch` must be empty, and needs room for a
-    /// checkpoint or two. `seed` keys the tables in memory, and has no effect on any result.
+    /// checkpoint or two. `seed` seeds the in-memory hash tables, and has no effect on any result.
     pub fn start(
         check: &'a ArchiveCheck,
         first: usize,
@@ -171,7 +171,8 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Keeps the scratch disk from growing with the log. Applying never reads a segment index.
+    /// Deletes the tables that the replay no longer needs, so that the scratch disk does not grow
+    /// with the log. That includes every segment index, since applying never reads one.
     fn remove_unneeded(&self) -> Result<(), RestoreError> {
         for file in self.store.disk().list()? {
             if let FileName::Table(name) = file

@@ -22,14 +22,16 @@ use crate::superblock::checkpoints_on_disk;
 /// What the surviving disks added to a plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SalvageReport {
-    /// How many disks show that they acknowledged nothing beyond the log that was found.
+    /// How many disks are *witnesses*: their superblocks show that they acknowledged nothing beyond
+    /// the log that was found.
     pub witnesses: u8,
-    /// How many it takes for one of them to be in every majority.
+    /// How many witnesses it takes for every majority to include one.
     pub witnesses_needed: u8,
-    /// Whether every acknowledged entry is in that log, provided that no witness is an old copy of
-    /// its disk. It is false if the archive shows that they are old.
+    /// Whether every acknowledged entry is in the log that was found, provided that no witness is
+    /// an old copy of its disk. It is false if the archive shows that the disks are out of date.
     pub is_complete: bool,
-    /// How many blocks of that log are cut off by one that has no intact copy.
+    /// How many blocks of the disks' log cannot be restored, because they come at or after a block
+    /// that has no intact copy.
     pub(super) stranded_blocks: u64,
 }
 
@@ -93,8 +95,8 @@ pub(super) fn checkpoints(
     Ok(found)
 }
 
-/// Extends the chain to the end of the disks' log, if that continues it, or else as far as the
-/// first block that has no intact copy.
+/// Extends the chain to the end of the disks' log, if that log continues the chain. If some block
+/// has no intact copy, the chain is extended only up to that block.
 pub(super) fn extend(
     chain: &mut Chain,
     source: &Source,
@@ -154,8 +156,9 @@ fn extend_to_end(
     Ok(continues)
 }
 
-/// Extends the chain forward for as long as the disks have exactly one block that continues it. It
-/// cannot be verified backward from the end, since a lost block hides the hashes before it.
+/// Extends the chain forward, up to block `lost`, for as long as the disks have exactly one block
+/// that continues it. These blocks cannot be verified backward from the end, since the lost block
+/// hides their hashes.
 fn extend_to_hole(chain: &mut Chain, source: &Source, lost: u64) {
     for part in parts(chain.end().blocks..lost, source.part_blocks()) {
         let read =

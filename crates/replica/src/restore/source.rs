@@ -1,4 +1,4 @@
-//! Where a restore gets its blocks: the archive's stores, and the disks of stopped replicas.
+//! Where a restore gets its blocks: the archive's buckets, and the disks of stopped replicas.
 //!
 //! None of them is trusted. A block is taken from whichever has it with the expected hash.
 
@@ -20,12 +20,12 @@ use parking_lot::Mutex;
 use super::RestoreError;
 use crate::Founding;
 
-/// How many times a store is asked for something before it is taken to lack it, since one read or
-/// listing may be wrong.
+/// How many times a bucket is asked for an object or listing before the object counts as absent,
+/// since a single read or listing may be wrong.
 pub(super) const ATTEMPTS: usize = 3;
 
-/// The size of the block cache, which is enough for the Merkle trees and directories of the tables
-/// being read.
+/// The size of the block cache, in blocks. It is enough for the Merkle trees and directories of the
+/// tables being read.
 const CACHE_BLOCKS: usize = 6 * 1024;
 
 /// How many damaged blocks before a wanted one are spliced with it, in case their headers are gone.
@@ -34,15 +34,15 @@ const SPLICE_REACH: u64 = 24;
 /// What the operator has given a restore to read from.
 #[derive(Clone, Default)]
 pub struct Sources {
-    /// The stores of the archive.
+    /// The archive's buckets.
     pub buckets: Vec<Arc<dyn Bucket>>,
     /// The disks of stopped replicas of the old cluster. They are never written to.
     pub disks: Vec<Arc<dyn Disk>>,
 }
 
 impl Sources {
-    /// Leaves out any store that holds nothing. A [`Reader`] takes such a store to be unmounted,
-    /// and so would never say that a block is missing.
+    /// Leaves out any bucket that holds nothing. A [`Reader`] treats such a bucket as unavailable,
+    /// in case it is an unmounted directory, and so would never report a block as missing.
     pub fn without_unused_stores(&self) -> Result<Self, RestoreError> {
         let mut buckets = Vec::new();
         for bucket in &self.buckets {
@@ -61,12 +61,13 @@ impl Sources {
 /// The ledger in the archive, and its incarnations.
 pub(super) struct Contents {
     pub identity: Identity,
-    /// Oldest first.
+    /// The ledger's incarnations, oldest first.
     pub incarnations: Vec<Incarnation>,
 }
 
 impl Contents {
-    /// Reads the stores' identities. One of two stores may be unused.
+    /// Reads the buckets' identity objects and lists their incarnations. One of two buckets may be
+    /// unused.
     pub fn read(buckets: &[Arc<dyn Bucket>]) -> Result<Self, RestoreError> {
         let mut identities = Vec::new();
         let mut listed = BTreeMap::<_, Incarnation>::new();
@@ -144,7 +145,7 @@ impl Contents {
     }
 }
 
-/// Reads one ledger's blocks from disks and stores.
+/// Reads one ledger's blocks from disks and buckets.
 #[derive(Clone)]
 pub(super) struct Source {
     fetcher: Arc<Fetcher>,
@@ -152,18 +153,20 @@ pub(super) struct Source {
     store: Store,
 }
 
-/// For each name, its block or why there is none.
+/// For each requested block, either the block or the reason why it could not be fetched.
 type Fetched = Vec<Result<Block, Flaw>>;
 
 struct Fetcher {
     disks: Vec<Store>,
     reader: Reader,
-    /// A `Store` passes on only the kind of a failure, so its explanation is kept here.
+    /// The last failure of a bucket. A `Store` reports only that a block was unreachable, so the
+    /// details are kept here for the error message.
     last_outage: Mutex<Option<Outage>>,
 }
 
 impl Source {
-    /// A source that asks the disks, and then each of these incarnations in each store.
+    /// Creates a source that looks for a block on the disks first, and then under each of these
+    /// incarnations in each bucket.
     pub fn new(
         sources: &Sources,
         ledger: LedgerId,
@@ -209,17 +212,18 @@ impl Source {
         local.read_through(self.fetcher.clone(), CACHE_BLOCKS)
     }
 
-    /// The archives that it reads from.
+    /// The archives that this source reads from, one for each incarnation in each bucket.
     pub fn archives(&self) -> &[Archive] {
         self.fetcher.reader.archives()
     }
 
-    /// The surviving disks that it reads from.
+    /// The surviving disks that this source reads from.
     pub fn disks(&self) -> &[Store] {
         &self.fetcher.disks
     }
 
-    /// How many blocks a part has.
+    /// How many blocks one part has. A part is the aligned range of blocks that one archive object
+    /// can hold.
     pub fn part_blocks(&self) -> u64 {
         part_blocks(self.store.geometry())
     }

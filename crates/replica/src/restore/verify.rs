@@ -17,7 +17,7 @@ use super::source::{Contents, Source, Sources};
 use super::{Host, RestoreError, Stage, map_in_waves};
 use crate::Founding;
 
-/// One incarnation's history in some stores, ready to be checked.
+/// One incarnation's history in some buckets, ready to be checked.
 pub struct ArchiveCheck {
     pub(super) source: Source,
     founding: Founding,
@@ -29,16 +29,16 @@ pub struct ArchiveCheck {
 pub struct Checked {
     /// How many blocks were read and had the right hashes.
     pub intact_blocks: u64,
-    /// Those that are absent or damaged.
+    /// The ranges of blocks that are absent or damaged.
     pub missing: Vec<MissingBlocks>,
 }
 
-/// Consecutive blocks of which the stores have no intact copy.
+/// Consecutive blocks of which the buckets have no intact copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MissingBlocks {
     /// The address of the first missing block.
     pub first: Address,
-    /// How many there are.
+    /// How many consecutive blocks are missing.
     pub count: u64,
 }
 
@@ -64,7 +64,7 @@ impl Checked {
 
 impl ArchiveCheck {
     /// Finds an incarnation, by default the newest, and its epochs. A block counts as intact if any
-    /// of the stores has it, so to judge one store, give it alone.
+    /// of the buckets has it. So to check one bucket, pass only that one.
     pub fn open(
         buckets: &[Arc<dyn Bucket>],
         incarnation: Option<u64>,
@@ -109,8 +109,8 @@ impl ArchiveCheck {
         Ok(checked)
     }
 
-    /// Reads the newest base checkpoint and the log after it, which are what a restore to the end
-    /// starts from. It also gives where that log ends.
+    /// Verifies the newest base checkpoint and the log after it, which a restore to the end of the
+    /// log would use. Also returns where that log ends.
     pub fn check_newest(&self, host: &dyn Host) -> Result<(Checked, Head), RestoreError> {
         let source = &self.source;
         let mut checked = Checked::default();

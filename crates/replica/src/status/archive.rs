@@ -10,50 +10,51 @@ use crate::ArchiveLoss;
 /// The state of the archive, as one replica sees it.
 #[derive(Clone, Debug, Default)]
 pub struct ArchiveStatus {
-    /// How long the oldest committed entry that some bucket lacks has been waiting. Zero if none
-    /// is.
+    /// How long the oldest committed entry that some bucket lacks has been waiting for upload. It
+    /// is zero if no entry is waiting.
     pub lag: Duration,
-    /// Every bucket has the log up to here.
+    /// The position up to which every bucket has the log.
     pub uploaded: Position,
     /// How many epochs had ended at this replica's newest checkpoint.
     pub ended_epochs: u32,
     /// How many epochs the log's last `Archived` entry covers. Only those may be deleted locally.
     pub archived_epochs: u32,
-    /// Archived entries of which no copy is left, unless the operator has accepted that. Writes are
-    /// refused meanwhile.
+    /// Archived entries of which no copy is left, unless the operator has accepted their loss.
+    /// Writes are refused while this is set.
     pub loss: Option<ArchiveLoss>,
-    /// One for each configured bucket, in order.
+    /// The state of each configured bucket, in order.
     pub buckets: Vec<BucketStatus>,
 }
 
 /// The state of one bucket.
 #[derive(Clone, Debug, Default)]
 pub struct BucketStatus {
-    /// Its URL, without credentials.
+    /// The bucket's URL, without credentials.
     pub name: String,
-    /// Whether this replica's calls to it succeed.
+    /// Whether this replica's calls to the bucket succeed.
     pub health: BucketHealth,
-    /// How long the oldest committed entry that it lacks has been waiting. Zero if none is.
+    /// How long the oldest committed entry that the bucket lacks has been waiting for upload. It is
+    /// zero if no entry is waiting.
     pub lag: Duration,
-    /// It has the log up to here, and perhaps a little further.
+    /// The position up to which the bucket has the log. It may have a little more.
     pub uploaded: Position,
-    /// How many epochs its newest base checkpoint covers.
+    /// How many epochs the bucket's newest base checkpoint covers.
     pub sealed_epochs: u32,
-    /// How many of those have been read back.
+    /// How many of the sealed epochs have been read back and verified.
     pub verified_epochs: u32,
-    /// What this replica has done with it since the process started.
+    /// This replica's totals for the bucket since the process started.
     pub counters: BucketCounters,
 }
 
 /// Whether a bucket can be used.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum BucketHealth {
-    /// It has not answered yet, or the replica has not joined a ledger.
+    /// The bucket has not answered yet, or the replica has not joined a ledger.
     #[default]
     Unknown,
-    /// It is this ledger's, and answers.
+    /// The bucket belongs to this ledger, and answers calls.
     Healthy,
-    /// Calls to it fail, or have been waiting for too long.
+    /// Calls to the bucket fail, or have been waiting for too long.
     Failing(Outage),
 }
 
@@ -71,12 +72,12 @@ impl BucketHealth {
 /// Totals for one bucket.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct BucketCounters {
-    /// Blocks of the log and of tables that were put there.
+    /// Blocks of the log and of tables that were uploaded to the bucket.
     pub uploaded_blocks: u64,
     /// Blocks that were read back or scrubbed.
     pub checked_blocks: u64,
-    /// Blocks that were found missing or damaged there, and put there again.
+    /// Blocks that were found missing or damaged in the bucket, and uploaded again.
     pub repaired_blocks: u64,
-    /// Jobs that ended in an outage.
+    /// Jobs that failed because the bucket could not be used.
     pub failures: u64,
 }

@@ -16,47 +16,47 @@ use crate::{DurationHistogram, Founding, ReasonCounts, StopReason};
 /// A replica's role, as operators see it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Role {
-    /// It leads the current view.
+    /// The replica leads the current view.
     Primary,
-    /// It follows the current view's primary.
+    /// The replica follows the current view's primary.
     Backup,
-    /// It has no primary at present.
+    /// The replica has no primary at present.
     ChangingView,
-    /// It has yet to be confirmed or to open its state machine, or it has stopped.
+    /// The replica is still suspect after a restart, is loading its state machine, or has stopped.
     Recovering,
 }
 
 /// A snapshot of a replica's condition.
 #[derive(Clone, Debug)]
 pub struct Status {
-    /// The highest view that it has promised or followed.
+    /// The highest view that the replica has promised or followed.
     pub view: View,
-    /// Its role.
+    /// The replica's role.
     pub role: Role,
-    /// The last entry in its log that is flushed and recorded in the superblock.
+    /// The last entry in the replica's log that is flushed and recorded in the superblock.
     pub durable: Position,
-    /// The last entry that it holds and knows to be committed.
+    /// The last entry that the replica holds and knows to be committed.
     pub commit: Position,
-    /// The last entry that its state machine has applied.
+    /// The last entry that the state machine has applied.
     pub applied: Position,
-    /// The last entry in its newest checkpoint.
+    /// The last entry that the newest checkpoint covers.
     pub checkpoint: Position,
-    /// Entries up to here are only in the archive.
+    /// The last entry that has been pruned. It and all earlier entries are only in the archive.
     pub pruned: Position,
     /// How many epochs have been pruned.
     pub pruned_epochs: u32,
-    /// The size of the ID window that the log has set, and where it begins.
+    /// The size of the ID window that the log has set, and where the window begins.
     pub id_window: WindowState,
     /// The number of accounts. It is zero while the state machine is being opened.
     pub accounts: u64,
-    /// The number of open holds. It is also zero then.
+    /// The number of open holds. It is zero while the state machine is being opened.
     pub open_holds: u64,
     /// The number of open holds of each bank that has any. It may be slightly older than the other
     /// fields.
     pub holds_by_bank: HoldCounts,
     /// The blocks that are known to be damaged and have not been repaired yet.
     pub damaged_blocks: u64,
-    /// The blocks that it has yet to fetch to catch up.
+    /// How many blocks the replica has yet to fetch to catch up.
     pub missing_blocks: u64,
     /// Why writes are being refused and what would end that, or empty if all is well.
     pub trouble: String,
@@ -66,9 +66,9 @@ pub struct Status {
     pub catch_up: Option<StateTransferProgress>,
     /// How far the background scrubber is through its current pass, from 0 to 1.
     pub scrub_progress: f64,
-    /// The size of its log and of its checkpoint's tables.
+    /// The size of the replica's log and of its checkpoint's tables, in bytes.
     pub stored_bytes: u64,
-    /// The free space on its disk.
+    /// The free space on the replica's disk, in bytes.
     pub free_bytes: u64,
     /// Totals since the process started.
     pub counters: Counters,
@@ -86,7 +86,8 @@ pub struct Status {
     pub peers: Vec<PeerStatus>,
     /// The founding that this replica belongs to, once it has joined one.
     pub founding: Option<Founding>,
-    /// The incarnation that the last restore began, or 0. Feeds' cursors name it.
+    /// The incarnation that the last restore began, or 0 if there has been none. Feed cursors
+    /// include it, so that a cursor from before a restore can be recognized.
     pub incarnation: u64,
     /// The position of the last `Restored` entry.
     pub restored_at: Option<Position>,
@@ -96,7 +97,7 @@ pub struct Status {
     pub foreign_peers: ReplicaSet,
     /// The peers that are ignored, because their committed log differs from this replica's.
     pub diverged_peers: ReplicaSet,
-    /// Why it has stopped for good, if it has.
+    /// Why the replica has stopped permanently, if it has.
     pub stopped: Option<StopReason>,
 }
 
@@ -107,12 +108,11 @@ pub struct FlowStatus {
     pub admission: QueueStatus,
     /// The most transfers that this replica may have in flight to the primary.
     pub admission_limit: u64,
-    /// Writes that wait at the primary to be put in a batch. This and the next two fields are zero
-    /// on a backup.
+    /// Writes that wait at the primary to be put in a batch. It is zero on a backup.
     pub sequencer: QueueStatus,
-    /// The transfers that are in batches which have not been applied yet.
+    /// How many transfers are in batches that have not been applied yet. It is zero on a backup.
     pub window_used: u64,
-    /// The size of the replication window, in transfers.
+    /// The size of the replication window, in transfers. It is zero on a backup.
     pub window_limit: u64,
     /// Look-ups of a few accounts or transfers that wait for a job.
     pub point_reads: QueueStatus,
@@ -129,13 +129,13 @@ pub struct FlowStatus {
 /// state machine is being opened.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MemoryStatus {
-    /// The accounts.
+    /// The bytes used by the accounts.
     pub accounts: u64,
-    /// The open holds. Their table never shrinks from its largest size.
+    /// The bytes used by the open holds. Their table never shrinks from its largest size.
     pub holds: u64,
-    /// The filters and fence pointers of the ID index.
+    /// The bytes used by the filters and fence pointers of the ID index.
     pub id_index: u64,
-    /// The caches of log and table blocks.
+    /// The bytes used by the caches of log and table blocks.
     pub block_caches: u64,
 }
 
@@ -157,7 +157,7 @@ pub struct PeerClockStatus {
     pub replica: ReplicaId,
     /// The round trip on the link that commits use, including the queues at both ends.
     pub round_trip: Duration,
-    /// How many seconds its clock is ahead of this replica's, to within half the round trip.
+    /// How many seconds the peer's clock is ahead of this replica's, to within half the round trip.
     pub offset: f64,
 }
 
@@ -175,7 +175,7 @@ pub struct QueueStatus {
 pub struct StateTransferProgress {
     /// The fraction of the blocks that have been fetched, from 0 to 1.
     pub progress: f64,
-    /// An estimate from the speed so far.
+    /// The time to completion, estimated from the speed so far.
     pub time_left: Option<Duration>,
 }
 
@@ -200,11 +200,11 @@ pub struct Counters {
     pub old_reads: u64,
     /// Views that this replica has led or followed.
     pub views: u64,
-    /// Views that this replica has stopped leading.
+    /// Views that this replica has stopped leading, counted by reason.
     pub resignations: ReasonCounts,
-    /// View changes that this replica started and abandoned.
+    /// View changes that this replica started and abandoned, counted by reason.
     pub abandoned_candidacies: ReasonCounts,
-    /// Batches that it sealed as the primary.
+    /// Batches that this replica sealed as the primary.
     pub batches: u64,
     /// Writes that this backup answered from its own state machine, before the primary's answer
     /// arrived.
@@ -223,18 +223,18 @@ pub struct Counters {
 pub struct PeerStatus {
     /// The peer.
     pub replica: ReplicaId,
-    /// The time since its last message of any kind.
+    /// The time since the peer's last message of any kind.
     pub silent_for: Duration,
-    /// Its view.
+    /// The highest view that the peer has promised or followed.
     pub view: View,
-    /// Its role.
+    /// The peer's role.
     pub role: Role,
-    /// The last entry that it has applied.
+    /// The last entry that the peer has applied.
     pub applied: Position,
-    /// Its damaged blocks.
+    /// How many of the peer's blocks are damaged and not yet repaired.
     pub damaged_blocks: u64,
-    /// The blocks that it has yet to fetch.
+    /// How many blocks the peer has yet to fetch to catch up.
     pub missing_blocks: u64,
-    /// Whether its disk is full.
+    /// Whether the peer's disk is full.
     pub full: bool,
 }

@@ -1,9 +1,10 @@
 //! The superblock: the small record from which a replica starts. It holds the view, the head of the
 //! log, the checkpoint, and which cluster the disk belongs to.
 //!
-//! This module defines its contents. `writer` keeps it up to date, and `recovery` reads it at a
-//! start. `mendlog_store::superblock` stores it in six slots, four in a main file and two in a
-//! spare file, so that it survives damage and torn writes.
+//! This module defines its contents. `writer` keeps it up to date, and `recovery` reads it at
+//! startup. [`mendlog_store::superblock`] stores it in six slots, four in a main file and two in a
+//! spare file, so that it survives damage and torn writes. That module defines the terms *slot*,
+//! *copy*, *pair* and *version*.
 //!
 //! Log blocks are flushed first, then a superblock with the new head, and only then is anything
 //! acked (rule 13). That tells a torn write from corruption, as in Protocol-Aware Recovery. A bad
@@ -49,42 +50,53 @@ pub(crate) struct State {
     pub hints: Hints,
 }
 
-/// The fields that could not be worked out again from the log. Whenever one changes, the superblock
-/// is written to the spare file too.
+/// The fields that could not be recovered from the log if the superblock were lost. Whenever one
+/// changes, the superblock is written to the spare file too ([`Change::Critical`]).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Critical {
+    /// The protocol's promises: the view, the log view, and whether the replica counts as empty.
     pub hard_state: HardState,
-    /// How many times the head has moved other than by appending.
+    /// How many times the log's head has been truncated, or moved forward by a state transfer. The
+    /// log is not written again until the superblock has the new count.
     pub truncations: u64,
+    /// The newest checkpoint, or `None` if the state machine starts from the empty log.
     pub checkpoint: Option<Checkpoint>,
+    /// The checkpoint before the newest. It is kept for peers that are fetching it, and for
+    /// recomputing lost tables.
     pub previous: Option<Checkpoint>,
+    /// What state transfer has yet to fetch, if one is under way.
     pub gap: Option<Gap>,
-    /// History before this has been pruned, or is about to be.
+    /// The prune floor. History before it has been deleted from this disk, or is about to be.
     pub floor: PruneFloor,
+    /// A committed log block that no replica could supply. Writes are halted while it is set.
     pub loss: Option<Loss>,
+    /// Which founding of the cluster this disk belongs to.
     pub membership: Membership,
-    /// The ID window that `format` was given. Only the one in the log decides anything.
+    /// The ID window that was given to `mendlog format`. The replica proposes it when it leads, but
+    /// only the window recorded in the log takes effect.
     pub id_window: Option<IdWindow>,
 }
 
-/// What a replica has yet to fetch after adopting a peer's checkpoint in a state transfer. These
-/// blocks are neither reported as damaged nor treated as never written.
+/// What state transfer has yet to fetch, after the replica has moved its head to a peer's
+/// checkpoint. Blocks in the gap are neither reported as damaged nor treated as never written.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Gap {
     /// Whether the checkpoint's own tables are incomplete: its manifest, snapshot, index runs and
     /// account tables.
     pub checkpoint: bool,
-    /// The segments `from..until` are missing, both their indexes and their log.
+    /// The first segment that is missing. Segments `from..until` lack both their indexes and their
+    /// log blocks.
     pub from: u32,
+    /// The segment after the last one that is missing.
     pub until: u32,
-    /// The log is also missing from the checkpoint up to this block. That happens if the replica
-    /// went back to a checkpoint before the gap, to recompute a table.
+    /// If nonzero, the log is also missing from the checkpoint up to this block index. That happens
+    /// if the replica went back to a checkpoint before the missing segments, to recompute a table.
     pub tail: u64,
 }
 
 impl Gap {
-    /// The gap of a replica that may lack any part of a checkpoint and of its history above the
-    /// floor.
+    /// The gap of a replica that may lack any part of `checkpoint`, and any of its history above
+    /// the prune floor.
     pub fn all_of(checkpoint: Checkpoint, floor: PruneFloor) -> Self {
         Self {
             checkpoint: true,
@@ -94,7 +106,7 @@ impl Gap {
         }
     }
 
-    /// Leaves out the history that is pruned.
+    /// Removes from the gap the history that is below the prune floor.
     pub fn above(self, floor: PruneFloor) -> Self {
         Self {
             from: self.from.max(floor.segments).min(self.until),
@@ -122,7 +134,8 @@ pub(crate) struct Hints {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Loss {
     pub block: BlockRef,
-    /// Whether other blocks are lost too. A scrub after the restart finds them again.
+    /// Whether other blocks are lost too. They are not recorded, so after a restart a scrub finds
+    /// them again.
     pub more: bool,
 }
 
@@ -212,7 +225,8 @@ impl Superblock {
         Ok((superblock.ok_or(OpenError::NoSuperblock)?, copy.sequence))
     }
 
-    /// Whether the fields are consistent. A start treats any other superblock as missing.
+    /// Whether the fields are consistent with each other. At startup, an inconsistent superblock is
+    /// treated as missing.
     fn is_sane(&self) -> bool {
         let State {
             critical,

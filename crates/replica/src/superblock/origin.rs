@@ -15,16 +15,17 @@ use mendlog_store::{
 
 use crate::Founding;
 
-/// How many log files, and how many blocks of each, are sampled to learn whose log a disk holds.
-/// One block would not be enough, as it could be from a misdirected write.
+/// How many log files are sampled to learn which ledger a disk's log belongs to. Several blocks of
+/// each are read, since a single block could be from a misdirected write.
 const SAMPLED_FILES: usize = 8;
+/// How many blocks at the start of each sampled log file are read.
 const SAMPLED_BLOCKS: u64 = 8;
 
-/// Log blocks in one read, which is a megabyte.
+/// How many log blocks one read covers (1 MiB).
 const STRIDE: usize = 256;
 
-/// How many of the last log files with any intact block are read. The very last may hold only
-/// blocks that a later view abandoned.
+/// How many of the newest log files with an intact block are read to find the log's highest view.
+/// The very last file may hold only blocks that a later view abandoned.
 const NEWEST_FILES: usize = 2;
 
 /// What the files of a disk without a superblock show about its founding.
@@ -110,7 +111,7 @@ impl LogOrigin {
             .unwrap_or(LedgerId::NONE)
     }
 
-    /// The highest view that ordered a block at the end of the log.
+    /// The highest view among the blocks at the end of the log.
     pub fn newest_view(&self) -> View {
         self.newest_view
     }
@@ -120,8 +121,8 @@ impl LogOrigin {
         self.marked_generation
     }
 
-    /// Whether joining this founding could overwrite entries that are not its own: the log is of
-    /// another ledger, or was left out of the recovery that began this incarnation.
+    /// Whether joining `founding` could overwrite entries that do not belong to it: the log is of
+    /// another ledger, or was left out of the recovery that began that incarnation.
     pub fn excludes(&self, founding: Founding) -> bool {
         let logged_generation = Founding::generation_of(self.newest_view);
         let was_left_out = self.marked_generation.max(logged_generation) < founding.generation();

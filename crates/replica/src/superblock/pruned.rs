@@ -1,9 +1,9 @@
-//! Finding out from the files that history was pruned, when the superblock does not say so.
+//! Infers from the files that history was pruned, when the superblock does not say so.
 //!
-//! The floor is recorded before any file is removed, so this matters only if the superblock has
-//! been lost or put back to an older copy. Without it the missing files would look like damage, and
-//! the log would seem to end where the old superblock says, because the blocks that lead on from
-//! there are gone.
+//! The prune floor is recorded before any file is removed, so this matters only if the superblock
+//! has been lost or put back to an older copy. Without it the missing files would look like damage,
+//! and the log would seem to end where the old superblock says, because the blocks that lead on
+//! from there are gone.
 
 use std::io;
 
@@ -12,8 +12,8 @@ use mendlog_store::{FileName, PruneFloor, Store, TableName};
 
 use super::{Gap, State, checkpoints_on_disk};
 
-/// The end of the last epoch that a checkpoint calls archived, and whose files are gone. `files` is
-/// in order.
+/// The prune floor that the disk's files imply: the end of the last epoch that `checkpoint` records
+/// as archived, and whose files are gone. `files` must be sorted.
 pub(crate) fn floor_on_disk(
     store: &Store,
     files: &[FileName],
@@ -23,7 +23,8 @@ pub(crate) fn floor_on_disk(
         return PruneFloor::default();
     };
     let is_absent = |name| files.binary_search(&FileName::Table(name)).is_err();
-    // A power cut can bring back some of the files that were removed just before it.
+    // An epoch counts as pruned even if some of its segment indexes remain, since a power cut can
+    // bring back files that were removed just before it.
     let is_gone = |epoch: &&Epoch| {
         is_absent(epoch.table.name) && epoch.span().map(SegmentIndex::table_name).any(is_absent)
     };
@@ -36,10 +37,10 @@ pub(crate) fn floor_on_disk(
         .map_or(PruneFloor::default(), Epoch::floor_after)
 }
 
-/// Raises the floor of a recorded state to where the files show it to be. If the recorded
-/// checkpoint has gone too, the state moves on to the newest checkpoint on the disk, as it would to
-/// a peer's. A replica with all its history can replay that instead, so nothing is changed for one
-/// that has never pruned.
+/// Raises the prune floor in `state` to where the files show it to be. If the recorded checkpoint
+/// has been deleted too, the state moves on to the newest checkpoint on the disk, as in a state
+/// transfer. Nothing is changed for a replica that has never pruned, since it can replay its whole
+/// history instead.
 pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Result<()> {
     let critical = &mut state.critical;
     let files = store.disk().list()?;
@@ -64,7 +65,8 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
     if floor == PruneFloor::default() {
         return Ok(());
     }
-    // The tables of a checkpoint that was being fetched may simply not have arrived.
+    // Do not rely on a checkpoint that state transfer was still fetching. Its tables may be missing
+    // because they never arrived.
     let is_whole = critical.gap.is_none_or(|gap| !gap.checkpoint);
     if is_whole && critical.checkpoint.is_some_and(|it| is_usable(&it, floor)) {
         critical.floor = floor;

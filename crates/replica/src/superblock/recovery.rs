@@ -23,33 +23,34 @@ use crate::config::{FLUSH_ATTEMPTS, MAX_WRITE_BLOCKS};
 use crate::walk::last_block;
 use crate::{Cluster, Founding};
 
-/// The most blocks that a crash can leave beyond the newest superblock's head, which is one write
-/// of the largest size.
+/// The most blocks that a crash can leave beyond the newest superblock's head. It is the size of
+/// the largest single log write.
 const UNRECORDED_BLOCKS: u64 = (MAX_WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
 /// How many blocks are read at a time.
 const STRIDE: u64 = 256;
-/// If the newest superblock may be lost, the disk is read until two passes agree, up to this many
-/// times.
+/// The most times that the disk is read at startup. If the newest superblock may be lost, the disk
+/// is read again until two passes agree.
 const PASSES: u32 = 6;
 
-/// What a start has found on its disk.
+/// What a starting replica has found on its disk.
 pub(crate) struct Recovered {
-    /// Whether it has a superblock at all.
+    /// Whether the disk has a superblock at all.
     pub has_superblock: bool,
     pub state: State,
     pub reading: Reading,
     /// Between the head and this index, the log's files may hold what an interrupted write left.
     pub debris_end: u64,
-    /// Where the log came from, on a disk that has no superblock.
+    /// Which ledger and founding the log's blocks belong to. It is filled in only for a disk that
+    /// has no superblock.
     pub logged: LogOrigin,
-    /// A read that failed, if `state` might have been better had it succeeded, or might belong to
-    /// another replica.
+    /// The error from a failed read that matters: had it succeeded, it might have given a newer
+    /// `state`, or shown that the disk is another replica's. The replica waits while this is set.
     pub obstacle: Option<String>,
 }
 
 impl Recovered {
-    /// A placeholder for a disk that cannot be read yet. Nothing is ever written or promised on the
-    /// strength of it.
+    /// A placeholder for a disk that cannot be read yet. Nothing is ever written or promised based
+    /// on it.
     pub fn unknown() -> Self {
         let mut state = State::default();
         state.critical.hard_state.empty = true;
@@ -70,7 +71,7 @@ impl Recovered {
     }
 }
 
-/// Reads a replica's own disk at a start, and flushes what a killed process may have left
+/// Reads a replica's own disk at startup, and flushes what a killed process may have left
 /// unflushed.
 ///
 /// [`OpenError::Io`] means that a file cannot be opened or listed, and is worth another try. Any
@@ -113,8 +114,8 @@ fn recover_once(
         return Err(io::Error::other(cause).into());
     }
     match decoded {
-        // No log is written before the superblock names a founding, so this superblock must have
-        // been copied in beside the log.
+        // A replica writes no log until its superblock names a founding. This one names none but
+        // has a log beside it, so it must have been copied in from elsewhere. Ignore it.
         Ok(superblock)
             if superblock.state.critical.membership.founding().is_none() && has_log(&**disk)? =>
         {
@@ -166,9 +167,9 @@ pub(crate) fn read_own_superblock(
     Ok(without_another_foundings_superblock(disk, &reading)?.unwrap_or(reading))
 }
 
-/// Detects that the apparent superblock was copied in from another founding than the log's, and if
-/// so reads the slots again without it. That requires it to fill only one slot, or the log's own
-/// superblock to fill a whole file beside it.
+/// Detects that the apparent superblock belongs to another founding than the log does, and if so
+/// returns a reading of the slots without it. It is discarded only if it fills just one slot, or if
+/// a superblock of the log's own ledger fills at least two.
 fn without_another_foundings_superblock(
     disk: &dyn Disk,
     reading: &Reading,
@@ -199,8 +200,8 @@ fn without_another_foundings_superblock(
         return Ok(None);
     }
     let rest = superblock::read_without(disk, owner.directory);
-    // Slots that could not be read at first may be the owner's, and the second reading has now
-    // discarded them.
+    // Fail if the second reading has discarded slots that were unreadable in the first. They may
+    // hold the true owner's superblock.
     if let Some(cause) =
         first_error(reading).filter(|_| rest.unreadable.len() < reading.unreadable.len())
     {
@@ -275,6 +276,7 @@ pub(crate) fn first_error(reading: &Reading) -> Option<String> {
 pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
     account_for_pruning(store, &mut state)?;
     let hard_state = state.critical.hard_state;
+    // The lost superblock could have acked more only if the replica had installed its current view.
     // A replica acks only in a view that it has installed, and stops once it has promised a later
     // one.
     let may_have_acked_more =
@@ -319,9 +321,10 @@ fn is_installed(hard_state: HardState) -> bool {
     hard_state.view == hard_state.log_view && hard_state.log_view != View(0)
 }
 
-/// The head of the newest checkpoint on the disk that lies in the log between these heads, and so
-/// is committed. It serves as the commit point, because a candidate holds its whole log beyond that
-/// in memory, which could be too much with an old superblock.
+/// The head of the newest checkpoint on the disk that lies in the log between `recorded` and
+/// `head`. Checkpoints are committed, so it can serve as the commit point. That matters because a
+/// candidate holds all its log beyond the commit point in memory, which could be too much if an old
+/// superblock's commit point were used.
 fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Option<Head>> {
     let files = store.disk().list()?;
     let mut heads = checkpoints_on_disk(store, &files).map(|checkpoint| checkpoint.head);
@@ -360,7 +363,8 @@ fn log_files(store: &Store, within: Range<u64>) -> io::Result<Vec<Range<u64>>> {
         .collect())
 }
 
-/// Up to a stride of the log from `first`, within one file. It fails if that file cannot be opened.
+/// Reads up to [`STRIDE`] log blocks from `first`, within one file. It fails if that file cannot be
+/// opened.
 fn survey(store: &Store, first: u64, file: &Range<u64>) -> io::Result<Vec<Result<Block, Flaw>>> {
     let found = store.survey(Address::Log(first), STRIDE.min(file.end - first) as usize);
     if found
@@ -374,7 +378,7 @@ fn survey(store: &Store, first: u64, file: &Range<u64>) -> io::Result<Vec<Result
     Ok(found)
 }
 
-/// The index after the last block of any log file that is not blank, or `from` if that is more.
+/// The index after the last non-blank block in any log file, or `from` if that is greater.
 fn log_end(store: &Store, from: u64) -> io::Result<u64> {
     for file in log_files(store, from..u64::MAX)?.iter().rev() {
         for first in (0..(file.end - file.start).div_ceil(STRIDE))
@@ -393,11 +397,11 @@ fn log_end(store: &Store, from: u64) -> io::Result<u64> {
     Ok(from)
 }
 
-/// Whether a replica may move its head to the end of a batch of this view, which it has found
-/// beyond its superblock's.
+/// Whether a starting replica may move its head to the end of a batch that it has found beyond its
+/// superblock's head, given the batch's `view`.
 fn may_adopt(hard_state: HardState, view: View) -> bool {
-    // An empty replica's ceiling is valid only for its log view. The views after a recovery belong
-    // to another incarnation.
+    // Never raise the log view of an empty replica, since its ceiling is valid only for the current
+    // one. Nor raise it to a view after a recovery, which belongs to another incarnation.
     let is_same_incarnation =
         Founding::generation_of(view) == Founding::generation_of(hard_state.log_view);
     view == hard_state.log_view && is_installed(hard_state)
@@ -424,8 +428,8 @@ impl Tail {
     /// If the superblock is known to be the newest, only batches that follow the head without a
     /// break are taken. After a crash this replica never acked them, but they may be the only proof
     /// that a peer which is unsure of its own head has lost nothing. If the superblock was restored
-    /// from a backup it did ack them, and there may be any number. A primary orders blocks only
-    /// after its view's starting log, so a batch of a later view raises the log view too.
+    /// from a backup, this replica did ack them, and there may be any number. A primary adds blocks
+    /// only after its view's starting log, so a batch of a later view raises the log view too.
     ///
     /// If a newer superblock may have been lost (`in_doubt`), every file is read to its end. Since
     /// the log view was raised, the log has grown only by that view's blocks, and a view has only
@@ -483,8 +487,8 @@ impl Tail {
 
     /// Whether the log may once have gone further, with nothing left on the disk to show it.
     fn may_be_cut_short(&self, store: &Store, recorded: &State, reading: &Reading) -> bool {
-        // The main superblock file is lost, so a log file may be too. That would leave a log that
-        // ends exactly at the end of a file.
+        // If the main superblock file is lost, a log file may have been lost with it. That would
+        // leave a log that ends exactly at the end of a file.
         let fills_last_file = self
             .used_end
             .is_multiple_of(store.geometry().log_file_blocks.into());

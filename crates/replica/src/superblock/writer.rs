@@ -36,14 +36,16 @@ pub(crate) struct SuperblockWriter {
     writing_since: Instant,
     not_before: Instant,
     hints_at: Instant,
-    /// How many more writes to make even if nothing changes. Two in a row rewrite every slot.
+    /// How many more writes to make even if nothing changes, in order to refresh damaged or stale
+    /// slots. Two writes in a row rewrite every slot.
     renewals: u8,
-    /// Whether this process has written a superblock. The one read at the start may never have been
-    /// flushed, so nothing is promised on the strength of it.
+    /// Whether this process has flushed a superblock. The one read at startup may never have been
+    /// flushed, so no promise is based on it.
     booted: bool,
     check_at: Instant,
     checking: bool,
-    /// The totals of all checks whose damage has been repaired.
+    /// The totals from all finished checks of the superblock. A check finishes once any damage that
+    /// it found is repaired.
     pub checked: ScrubReport,
     found_damaged: Option<u64>,
 }
@@ -74,7 +76,7 @@ impl SuperblockWriter {
         self.booted
     }
 
-    /// The state in the last superblock that was flushed, or that was read at the start.
+    /// The state in the last superblock that was flushed, or that was read at startup.
     pub fn state(&self) -> &State {
         &self.durable.state
     }
@@ -90,7 +92,8 @@ impl SuperblockWriter {
         self.check_at == Instant(0) || self.checking || self.found_damaged.is_some()
     }
 
-    /// What the protocol may rely on.
+    /// The flushed hard state and head, which are what the protocol may rely on for promises and
+    /// acks.
     pub fn durable(&self) -> Durable {
         Durable {
             hard_state: self.state().critical.hard_state,
@@ -110,9 +113,10 @@ impl SuperblockWriter {
 
     /// Starts a write or a check, if one is due.
     ///
-    /// If a power cut destroys a superblock in flight, the next start takes the head from the log.
-    /// That is exact only if the log ends cleanly. So no superblock is written while the log is,
-    /// and one with debris beyond its head is written to the spare file too.
+    /// If a power cut destroys a superblock in flight, the restarted replica takes the head from
+    /// the log. That is exact only if the log ends cleanly. So no superblock is written during a
+    /// log write. And if leftover or damaged blocks (debris) lie beyond the head, the superblock is
+    /// written to the spare file too.
     pub fn poll(&mut self, cx: &mut Context, wanted: State, log: LogActivity) {
         if self.busy || !cx.due(self.not_before) {
             return;
