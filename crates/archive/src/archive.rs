@@ -1,5 +1,5 @@
-//! One incarnation's view of one bucket: writing blocks and seals under its own prefix, and reading
-//! them from its own and its ancestors'.
+//! Reads and writes one incarnation's objects in one bucket. Blocks and seals are written under the
+//! incarnation's own key prefix, and read from that prefix and those of its ancestors.
 //!
 //! Replicas upload without coordination, so objects may overlap. A reader tries each object that
 //! covers a block until one gives the expected hash.
@@ -20,33 +20,33 @@ use crate::{
     Bucket, BucketError, Identity, Object, Origin, Outage, OutageCause, PutMode, Seal, Task,
 };
 
-/// The most keys in cached listings, which is about 10 MB. The cache is emptied when it has more.
+/// The most keys in cached listings, which take about 10 MB. The cache is emptied when it has more.
 const CACHED_KEYS: usize = 50_000;
 
-/// How many round trips one read may have under way at once.
+/// How many requests to the bucket one read may have in flight at once.
 const CONCURRENT_READS: usize = 32;
 
 /// Why a block could not be read from the archive.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Miss {
-    /// The bucket is the right one and is answering, and it has no intact copy.
+    /// The bucket is answering and belongs to this ledger, and it has no intact copy of the block.
     #[error("the archive has no intact copy")]
     Missing,
-    /// It is not known whether there is a copy.
+    /// The bucket could not be used, so it is not known whether it has a copy.
     #[error(transparent)]
     Unavailable(#[from] Outage),
 }
 
-/// A seal, as a listing shows it.
+/// A [`Seal`], as described by its key and the keys of its read-back statements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SealedEpoch {
-    /// The incarnation that wrote it.
+    /// The incarnation that wrote the seal.
     pub incarnation: u64,
-    /// How many segments its checkpoint covers.
+    /// How many segments the sealed checkpoint covers.
     pub segments: u32,
     /// The root hash of the checkpoint's manifest.
     pub root: Hash,
-    /// The replicas that have read it back from this bucket.
+    /// The replicas that have read the sealed history back from this bucket.
     pub readers: ReplicaSet,
 }
 
@@ -61,24 +61,25 @@ pub struct Archive {
 
 #[derive(Default)]
 struct Cache {
-    /// By directory.
+    /// The objects in each directory that has been listed, by directory.
     listings: BTreeMap<String, Arc<[Object]>>,
     keys: usize,
-    /// Set once every origin on the way has been read.
+    /// This incarnation and its ancestors, newest first. It is set once all their origin objects
+    /// have been read.
     ancestry: Option<Vec<Ancestor>>,
     /// The other incarnations in the bucket, newest first, as of the last listing.
     others: Vec<Prefix>,
 }
 
-/// An incarnation whose log is the same as ours up to some block. Our own is the first, and has no
-/// limit.
+/// An incarnation whose log is the same as this incarnation's for the first `shared_blocks` blocks.
+/// This incarnation itself heads the list of ancestors, with no limit.
 #[derive(Clone, Copy)]
 struct Ancestor {
     prefix: Prefix,
     shared_blocks: u64,
 }
 
-/// Whether a cached listing will do.
+/// Whether a cached listing may be used, or the bucket must be listed again.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Listing {
     Cached,
@@ -114,12 +115,13 @@ impl Archive {
         )
     }
 
-    /// The bucket that it reads and writes.
+    /// The bucket that this handle reads and writes.
     pub fn bucket(&self) -> &dyn Bucket {
         &*self.bucket
     }
 
-    /// The size of a part, in blocks. No object crosses a multiple of it.
+    /// The size of a *part*, in blocks. Parts are aligned ranges of blocks, and no object spans two
+    /// of them.
     pub fn part_blocks(&self) -> u64 {
         crate::part_blocks(self.geometry)
     }
@@ -129,8 +131,8 @@ impl Archive {
         *self.cache.lock() = Cache::default();
     }
 
-    /// Records where this incarnation comes from, unless that is recorded already. Returns what the
-    /// bucket then says.
+    /// Records where this incarnation comes from, unless that is recorded already. Returns the
+    /// origin that the bucket then holds.
     pub fn put_origin(&self, origin: Origin) -> Result<Origin, Outage> {
         metadata::write(self.bucket(), &self.prefix.origin(), &origin)
     }
@@ -165,8 +167,8 @@ impl Archive {
     }
 
     /// Uploads consecutive blocks of one part as one object. It then reads the last block back, so
-    /// that a put that was acknowledged and dropped does not leave a hole. An object that is
-    /// already there is left alone.
+    /// that a put which the bucket acknowledged but dropped does not leave a hole. An object that
+    /// is already there is left alone.
     pub fn put_blocks(&self, blocks: &[Block]) -> Result<(), Outage> {
         let object = self.put(blocks, PutMode::Create)?;
         let last = &blocks[blocks.len() - 1..];
@@ -177,8 +179,8 @@ impl Archive {
         }
     }
 
-    /// Like [`put_blocks`](Self::put_blocks), but it reads every block back. If a damaged object
-    /// has their key, it is overwritten.
+    /// Like [`put_blocks`](Self::put_blocks), but reads every block back. If a damaged object
+    /// already has the same key, it is overwritten.
     pub fn put_and_verify(&self, blocks: &[Block]) -> Result<(), Outage> {
         for mode in [PutMode::Create, PutMode::Overwrite] {
             let object = self.put(blocks, mode)?;
@@ -211,7 +213,7 @@ impl Archive {
         }
     }
 
-    /// Whether an object has exactly these consecutive blocks in their places.
+    /// Whether `object` contains exactly these consecutive blocks, at the right offsets.
     fn holds(&self, object: &Object, blocks: &[Block]) -> Result<bool, Outage> {
         let first = blocks[0].address().index();
         let found = self.get_blocks(object, first..first + blocks.len() as u64)?;
@@ -221,14 +223,16 @@ impl Archive {
             .eq(blocks.iter().map(Block::name)))
     }
 
-    /// Reads blocks by address and hash, from whichever incarnation uploaded them. A run of
-    /// neighbors costs one ranged get for each object, and one listing unless that is cached.
+    /// Reads blocks by address and hash, from whichever incarnation uploaded them. Consecutive
+    /// blocks cost one ranged get for each object that holds them, and one listing unless that is
+    /// cached.
     pub fn read(&self, names: &[BlockRef]) -> Vec<Result<Block, Miss>> {
         let mut results = Vec::with_capacity(names.len());
         let mut outage = None;
         for run in names.chunk_by(|a, b| self.are_neighbors(a.address, b.address)) {
             let mut found = vec![None; run.len()];
-            // Each further call to a bucket that is down could cost another timeout.
+            // After one outage, make no more calls. Each further call to a bucket that is down
+            // could cost another timeout.
             if outage.is_none() {
                 outage = self.search(run, &mut found).err();
             }
@@ -242,8 +246,9 @@ impl Archive {
         results
     }
 
-    /// Reads whatever sound blocks this incarnation has at these addresses, or else one of the
-    /// others. It gives up quietly, since the caller will then [`read`](Self::read) them.
+    /// Reads whatever self-consistent blocks are stored at these addresses, under this incarnation
+    /// or else another, without comparing them with expected hashes. It is for prefetching, so
+    /// errors are ignored: the caller will later [`read`](Self::read) the blocks by hash.
     pub fn read_unverified(&self, addresses: &[Address]) -> Vec<Block> {
         let mut found = Vec::new();
         let others = self.cache.lock().others.clone();
@@ -269,8 +274,8 @@ impl Archive {
         found
     }
 
-    /// Divides some sorted items between up to [`CONCURRENT_READS`] tasks without parting
-    /// neighbors, and joins their results in order.
+    /// Divides sorted `items` between up to [`CONCURRENT_READS`] concurrent calls of `read`,
+    /// keeping consecutive blocks together. Returns the results in order.
     pub(crate) fn concurrently<T: Sync, R: Send>(
         &self,
         items: &[T],
@@ -298,7 +303,8 @@ impl Archive {
         results.into_iter().flatten().collect()
     }
 
-    /// Fills in `found`. If it returns `Ok`, the blocks that it did not find are not in the bucket.
+    /// Searches every incarnation for the blocks in `run`, and stores them in `found`. If it
+    /// returns `Ok`, the blocks that it did not find are not in the bucket.
     fn search(&self, run: &[BlockRef], found: &mut [Option<Block>]) -> Result<(), Outage> {
         for listing in [Listing::Cached, Listing::Fresh] {
             if listing == Listing::Fresh {
@@ -312,7 +318,8 @@ impl Archive {
                 }
             }
         }
-        // An unmounted directory or a misrouted request also says "not found".
+        // Before reporting blocks as missing, check that this is really the ledger's bucket. An
+        // unmounted directory or a misrouted request also says "not found".
         self.check_identity()
     }
 
@@ -360,8 +367,8 @@ impl Archive {
         Ok(())
     }
 
-    /// Those of these blocks of an object that are sound, of this ledger, and have the index of
-    /// their place.
+    /// Downloads the blocks at `indexes` from an object. Returns only those that match their own
+    /// checksum, belong to this ledger, and have the expected index.
     fn get_blocks(&self, object: &Object, indexes: Range<u64>) -> Result<Vec<Block>, Outage> {
         let offset = |index: u64| (index - object.blocks.start) * BLOCK_SIZE as u64;
         let bytes = match self.bucket.get(
@@ -383,14 +390,15 @@ impl Archive {
         Ok(sound.collect())
     }
 
-    /// For each of some consecutive blocks of one part, whether this incarnation or an ancestor has
-    /// uploaded it. This goes by the keys in a fresh listing, and reads no object.
+    /// For each block in `run`, whether this incarnation or an ancestor has uploaded it. The blocks
+    /// must be consecutive and in one part. This uses only the keys in a fresh listing, and reads
+    /// no object.
     pub fn listed(&self, run: &[BlockRef]) -> Result<Vec<bool>, Outage> {
         let start = run[0].address.index();
         let mut listed = vec![false; run.len()];
         for object in self.inherited_objects(run[0].address)? {
-            // An object that ends in the run shows its hash. Any other is left for a read-back to
-            // check.
+            // A key has the hash of its object's last block, so check that if the block is in
+            // `run`. Accept any other object for now. The read-back will verify it.
             let last = (object.blocks.end - 1)
                 .checked_sub(start)
                 .and_then(|nth| run.get(nth as usize));
@@ -403,16 +411,17 @@ impl Archive {
         Ok(listed)
     }
 
-    /// For each of some consecutive blocks of one part, whether this incarnation or an ancestor has
-    /// an intact copy. This downloads and checks them.
+    /// For each block in `run`, whether this incarnation or an ancestor has an intact copy. The
+    /// blocks must be consecutive and in one part. This downloads and verifies them.
     pub fn intact(&self, run: &[BlockRef]) -> Result<Vec<bool>, Outage> {
         let mut found = vec![None; run.len()];
         self.read_from(&self.inherited_objects(run[0].address)?, run, &mut found)?;
         Ok(found.iter().map(Option::is_some).collect())
     }
 
-    /// The sound blocks of this incarnation's log in one part, in order, with no duplicates.
-    /// Nothing has vouched for them: the caller must check that each follows the one before.
+    /// The self-consistent blocks of this incarnation's log in one part, in order, with no
+    /// duplicates. They have not been compared with trusted hashes, so the caller must check that
+    /// each follows the one before.
     pub fn log_part(&self, part: u64) -> Result<Vec<Block>, Outage> {
         let mut blocks = Vec::new();
         for object in
@@ -440,8 +449,8 @@ impl Archive {
         Ok(end)
     }
 
-    /// Where the last log object ends that begins before `blocks.end`, whether or not there are
-    /// holes before it. It gives `blocks.start` if no object reaches beyond that.
+    /// The end index of the last log object that begins before `blocks.end`, whether or not there
+    /// are holes before it. Returns `blocks.start` if no object reaches beyond that.
     pub fn last_listed(&self, blocks: Range<u64>) -> Result<u64, Outage> {
         let mut end = blocks.start;
         for Ancestor {
@@ -506,8 +515,8 @@ impl Archive {
         metadata::write(self.bucket(), &self.epoch_key(seal, None), &seal).map(drop)
     }
 
-    /// Records that a replica has read back all that a seal covers and that no earlier verified
-    /// seal does.
+    /// Writes a read-back statement. It records that `reader` has downloaded and verified
+    /// everything that `seal` covers, apart from what an earlier verified seal covers.
     pub fn put_read_back(&self, seal: Seal, reader: ReplicaId) -> Result<(), Outage> {
         metadata::write(self.bucket(), &self.epoch_key(seal, Some(reader)), &seal).map(drop)
     }
@@ -520,8 +529,8 @@ impl Archive {
         })
     }
 
-    /// The seals that cover `from` segments or more, oldest first: this incarnation's own, and its
-    /// ancestors' from before each fork.
+    /// The seals that cover at least `from` segments, oldest first. They include this incarnation's
+    /// own, and those that its ancestors wrote before their logs forked from this one.
     pub fn seals(&self, from: u32) -> Result<Vec<SealedEpoch>, Outage> {
         let mut seals: Vec<SealedEpoch> = Vec::new();
         for ancestor in self.ancestry()? {
@@ -550,7 +559,8 @@ impl Archive {
             reader,
         } in keys.iter().filter_map(|key| EpochKey::parse(key))
         {
-            // A seal sorts just before the statements about it.
+            // A seal's key sorts just before the keys of its read-back statements, so a statement
+            // belongs to the last seal seen.
             let seal = seals
                 .last_mut()
                 .filter(|seal| (seal.segments, seal.root) == (segments, root));
@@ -571,8 +581,8 @@ impl Archive {
         Ok(seals)
     }
 
-    /// Reads a listed seal. The readers' statements are copies of it, and stand in if it is
-    /// damaged.
+    /// Reads a listed seal. Each read-back statement holds a copy of the seal, which is used if the
+    /// seal itself is damaged.
     pub fn read_seal(&self, listed: &SealedEpoch) -> Result<Seal, MetadataError> {
         let prefix = Prefix {
             incarnation: listed.incarnation,
@@ -632,8 +642,9 @@ impl Archive {
         Ok(ancestry)
     }
 
-    /// A fresh list of the objects in a block's directory, ours and our ancestors'. An ancestor's
-    /// log objects are cut short at the fork, or left out.
+    /// A fresh listing of the objects in a block's directory, for this incarnation and its
+    /// ancestors. An ancestor's log objects are cut short at the point where its log forked, or
+    /// left out if they come after it.
     fn inherited_objects(&self, address: Address) -> Result<Vec<Object>, Outage> {
         let mut objects = Vec::new();
         for ancestor in self.ancestry()? {

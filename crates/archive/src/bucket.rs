@@ -9,10 +9,11 @@ use bytes::Bytes;
 /// The most keys asked for in one call. S3 returns no more.
 pub(crate) const LIST_PAGE: usize = 1000;
 
-/// Some calls to a bucket, for [`Bucket::run_concurrently`].
+/// A closure that makes calls to a bucket, for [`Bucket::run_concurrently`].
 pub type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
 
-/// A flat set of objects, named by keys. Any call may fail, and any may lie.
+/// An object store: a flat set of objects, named by keys. Any call may fail, or may report success
+/// and return wrong data.
 ///
 /// Calls block, and must give up by themselves after a bounded time. They need not retry, since
 /// callers do. There is no way to delete an object, so the credentials need no such permission.
@@ -20,9 +21,9 @@ pub trait Bucket: Send + Sync {
     /// The bucket's URL, for logs and the status. It must not contain credentials.
     fn name(&self) -> &str;
 
-    /// Runs tasks that call this bucket, at the same time if that would be quicker, and returns
-    /// when all have ended. The core has no threads of its own, so this is how one read overlaps
-    /// its round trips.
+    /// Runs tasks that call this bucket, concurrently if that would be quicker, and returns when
+    /// all have ended. The deterministic core has no threads of its own, so this is how one read
+    /// overlaps its round trips.
     fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
         tasks.into_iter().for_each(|task| task());
     }
@@ -46,7 +47,7 @@ impl fmt::Debug for dyn Bucket {
     }
 }
 
-/// What a put does if the key is taken.
+/// What a put does if an object with its key already exists.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PutMode {
     /// Fails with [`BucketError::AlreadyExists`].
@@ -58,8 +59,8 @@ pub enum PutMode {
 /// Why a call to a bucket failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BucketError {
-    /// The bucket answered, and has no such object. A bucket that is itself missing is an outage
-    /// instead.
+    /// The bucket answered, and has no such object. If the bucket itself does not exist, that is
+    /// reported as an outage instead.
     #[error("no such object")]
     NotFound,
     /// A create-only put found the key taken.
@@ -71,7 +72,8 @@ pub enum BucketError {
 }
 
 impl BucketError {
-    /// For a call to which "not found" and "already exists" are not sensible answers.
+    /// Converts any error to an outage. It is for calls such as listing, to which "not found" and
+    /// "already exists" are not valid answers.
     pub fn into_outage(self) -> Outage {
         match self {
             Self::Unavailable(outage) => outage,
@@ -142,7 +144,8 @@ pub(crate) fn list_all(
         let page = bucket
             .list(prefix, after, LIST_PAGE)
             .map_err(BucketError::into_outage)?;
-        // A page that does not advance would otherwise be asked for again without end.
+        // Stop if a page does not advance past `after`. A faulty bucket could otherwise be asked
+        // for the same page forever.
         let is_last =
             page.len() < LIST_PAGE || page.last().is_some_and(|last| last.as_str() <= after);
         keys.extend(page);

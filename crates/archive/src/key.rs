@@ -20,23 +20,26 @@ use std::ops::Range;
 use mendlog_base::{Hash, ReplicaId};
 use mendlog_store::{Address, Block, FileName, Geometry, LedgerId};
 
+/// The key of the bucket's identity object.
 pub(crate) const IDENTITY: &str = "mendlog-identity";
+/// The key prefix of the objects that describe incarnations.
 pub(crate) const INCARNATIONS: &str = "incarnations/";
 const SUPERSEDED: &str = "-superseded";
 const READ_BY: &str = "-read-by-";
 
-/// The most blocks in an object: 4 MiB. That is large enough for requests to cost little beside
-/// their bytes, and small enough for a few to be in flight without much memory.
+/// The most blocks in an object (4 MiB). That is large enough that the per-request overhead is
+/// small, and small enough for a few to be in flight without much memory.
 const MAX_PART_BLOCKS: u32 = 1024;
-/// Subdirectories in one group.
+/// How many subdirectories one GROUP directory in a key has.
 const GROUP_SIZE: u64 = 1000;
 
-/// The size of a part, in blocks. No object crosses a multiple of it.
+/// The size of a *part*, in blocks. Parts are aligned ranges of blocks, and no object spans two of
+/// them.
 pub fn part_blocks(geometry: Geometry) -> u64 {
     geometry.log_file_blocks.min(MAX_PART_BLOCKS).into()
 }
 
-/// The common beginning of one incarnation's keys.
+/// The key prefix of one incarnation's objects: `L-I` in the table above.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Prefix {
     pub ledger: LedgerId,
@@ -48,14 +51,17 @@ impl Prefix {
         format!("{}-{:016x}", self.ledger, self.incarnation)
     }
 
+    /// The key of the object that says where this incarnation came from.
     pub fn origin(self) -> String {
         format!("{INCARNATIONS}{}", self.name())
     }
 
+    /// The key of the plan of the restore that made this incarnation.
     pub fn plan(self) -> String {
         self.origin() + "-plan"
     }
 
+    /// The key of the object that says that a restore has replaced this incarnation.
     pub fn superseded(self) -> String {
         self.origin() + SUPERSEDED
     }
@@ -76,6 +82,7 @@ impl Prefix {
         ))
     }
 
+    /// The key prefix of this incarnation's log objects.
     pub fn log(self) -> String {
         format!("{}/log/", self.name())
     }
@@ -101,11 +108,13 @@ impl Prefix {
         }
     }
 
+    /// The key prefix of this incarnation's seals and read-back statements.
     pub fn epochs(self) -> String {
         format!("{}/epochs/", self.name())
     }
 
-    /// A key that sorts before the seals with `count` or more segments, and after all others.
+    /// A key to start a listing from. It sorts before the seals that cover `count` or more
+    /// segments, and after all other seals.
     pub fn epochs_from(self, count: u32) -> String {
         format!("{}{count:010}", self.epochs())
     }
@@ -125,13 +134,14 @@ impl Prefix {
 pub(crate) struct EpochKey {
     /// How many segments the checkpoint covers.
     pub count: u32,
-    /// The root hash of its manifest.
+    /// The root hash of the checkpoint's manifest.
     pub root: Hash,
-    /// `None` for the seal itself.
+    /// For a read-back statement, the replica that wrote it. `None` for the seal itself.
     pub reader: Option<ReplicaId>,
 }
 
 impl EpochKey {
+    /// Parses the key of a seal or read-back statement. Returns `None` for any other key.
     pub fn parse(key: &str) -> Option<Self> {
         let name = key.rsplit('/').next()?;
         let (seal, reader) = match name.split_once(READ_BY) {
@@ -154,12 +164,12 @@ impl EpochKey {
 /// end.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
-    /// Its whole key.
+    /// The object's full key.
     pub key: String,
-    /// The indexes of its blocks. There is at least one.
+    /// The indexes of the object's blocks. There is at least one.
     pub blocks: Range<u64>,
-    /// The hash of its last block. Each block holds the hash of the one before, so this vouches for
-    /// all of them.
+    /// The hash of the object's last block. Each block holds the hash of the one before, so this
+    /// verifies all of them.
     pub root: Hash,
 }
 
@@ -176,7 +186,8 @@ impl Object {
         }
     }
 
-    /// `None` for a key that mendlog would not have written.
+    /// Parses the key of a data object. Returns `None` for a key that mendlog would not have
+    /// written.
     pub(crate) fn parse(key: String) -> Option<Self> {
         let mut fields = key.rsplit('/').next()?.split('-');
         let first: u64 = fields.next()?.parse().ok()?;

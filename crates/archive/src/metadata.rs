@@ -1,7 +1,8 @@
-//! The archive's small objects, which say whose bucket it is, how incarnations descend from one
-//! another, and which checkpoints a restore can start from.
+//! The archive's small metadata objects, which say which ledger a bucket belongs to, how
+//! incarnations descend from one another, and which checkpoints a restore can start from.
 //!
-//! Each is a hash of the rest, the word `mendlog`, the format version, and a value in Borsh.
+//! Each object consists of a hash of the remaining bytes, the word `mendlog`, the format version,
+//! and a Borsh-encoded value.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use crate::key::{self, Prefix};
 use crate::{Bucket, BucketError, Outage, OutageCause, PutMode};
 
 const MAGIC: &[u8] = b"mendlog";
-/// How many reads must agree before a small object is taken to be absent or damaged.
+/// How many reads must agree before a metadata object is taken to be absent or damaged.
 const READS_TO_CONFIRM: usize = 4;
 
 /// A random number that a bucket gets with its identity. Replicas use it to agree on which bucket
@@ -25,13 +26,13 @@ pub struct BucketId(pub u64);
 /// a bucket whose identity names another ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Identity {
-    /// The ledger, in all its incarnations.
+    /// The ID of the ledger, which is the same in all its incarnations.
     pub ledger: LedgerId,
-    /// This bucket.
+    /// The random ID of this bucket.
     pub bucket: BucketId,
-    /// The name of the cluster that first wrote here.
+    /// The name of the cluster that first wrote to this bucket.
     pub cluster: String,
-    /// The number of replicas that it had.
+    /// The number of replicas in the cluster that first wrote to this bucket.
     pub replicas: u8,
     /// The ledger's geometry, which a restore must keep.
     pub geometry: Geometry,
@@ -48,9 +49,9 @@ impl Identity {
         }
     }
 
-    /// Returns the bucket's identity, first making it `self` if the bucket is unused or its
-    /// identity is damaged. Fails with [`OutageCause::Foreign`], having written nothing, if the
-    /// bucket shows any sign of another ledger.
+    /// Returns the bucket's identity, after writing `self` as the identity if the bucket is unused
+    /// or its identity is damaged. Fails with [`OutageCause::Foreign`], having written nothing, if
+    /// the bucket shows any sign of another ledger.
     pub fn claim(&self, bucket: &dyn Bucket) -> Result<Self, Outage> {
         let found = match Self::read(bucket) {
             Err(error @ (MetadataError::Absent | MetadataError::Damaged)) => {
@@ -74,8 +75,8 @@ impl Identity {
         Ok(self)
     }
 
-    /// Writes this identity in place of one that is absent or damaged. The other keys then say
-    /// whose bucket it is.
+    /// Writes this identity in place of one that is absent or damaged. It first checks the keys of
+    /// the bucket's incarnations, and fails if they belong to another ledger.
     fn replace(&self, bucket: &dyn Bucket, error: &MetadataError) -> Result<(), Outage> {
         let known = incarnations(bucket)?;
         if let Some(other) = known.iter().find(|it| it.ledger != self.ledger) {
@@ -98,36 +99,38 @@ impl Identity {
 /// Where an incarnation's history comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Origin {
-    /// `None` if the whole history is under the incarnation's own prefix.
+    /// The incarnation that this one continues, or `None` if the whole history is under this
+    /// incarnation's own prefix.
     pub parent: Option<Fork>,
 }
 
-/// The point at which a restore or a recovery left an earlier incarnation's log.
+/// The point at which a restore or a recovery branched off an earlier incarnation's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Fork {
     /// The earlier incarnation.
     pub incarnation: u64,
-    /// The two logs are the same up to here.
+    /// The head up to which the two incarnations' logs are the same.
     pub head: Head,
 }
 
-/// Says that a base checkpoint and all the history before it have been uploaded to this bucket.
+/// An object which says that a base checkpoint and all the history before it have been uploaded to
+/// this bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     /// The end of the log that the checkpoint covers.
     pub head: Head,
-    /// The checkpoint's manifest, which vouches for everything else.
+    /// The checkpoint's manifest, whose root hash verifies everything else that the seal covers.
     pub manifest: Table,
 }
 
 /// An incarnation that has written to a bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incarnation {
-    /// Its ledger.
+    /// The ledger that the incarnation belongs to.
     pub ledger: LedgerId,
-    /// Its number.
+    /// The incarnation's number.
     pub incarnation: u64,
-    /// Whether a restore has replaced it, so that its cluster must stop.
+    /// Whether a restore has replaced this incarnation, so that its cluster must stop.
     pub is_superseded: bool,
 }
 
@@ -157,16 +160,16 @@ pub fn incarnations(bucket: &dyn Bucket) -> Result<Vec<Incarnation>, Outage> {
     Ok(found)
 }
 
-/// Why a small object could not be read.
+/// Why a metadata object could not be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum MetadataError {
     /// The bucket has no such object.
     #[error("an object is missing")]
     Absent,
-    /// Its bytes do not match their hash.
+    /// The object's bytes do not match their hash.
     #[error("an object is damaged")]
     Damaged,
-    /// It is intact, and of another format version.
+    /// The object is intact, but was written in this other format version.
     #[error("it was written in format version {0}, and this is version {FORMAT_VERSION}")]
     Version(u8),
     /// The bucket gave no answer.
@@ -184,7 +187,7 @@ impl From<MetadataError> for Outage {
     }
 }
 
-/// Reads a small object. It is reported as absent or damaged only if several reads give the same
+/// Reads a metadata object. It is reported as absent or damaged only if several reads give the same
 /// answer, since a damaged object gets overwritten, and the fault may have been in the read.
 pub(crate) fn read<T: BorshDeserialize>(
     bucket: &dyn Bucket,
@@ -213,8 +216,8 @@ pub(crate) fn read<T: BorshDeserialize>(
     })
 }
 
-/// Writes a small object unless an intact one is there, and returns the value that the bucket then
-/// holds.
+/// Writes a metadata object unless an intact one is there, and returns the value that the bucket
+/// then holds.
 pub(crate) fn write<T>(bucket: &dyn Bucket, key: &str, value: &T) -> Result<T, Outage>
 where
     T: BorshSerialize + BorshDeserialize,

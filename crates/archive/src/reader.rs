@@ -10,8 +10,8 @@ use crate::{Archive, Miss};
 /// archived history.
 pub struct Reader {
     archives: Vec<Archive>,
-    /// The bucket to ask first. It changes after an outage, so that one hung bucket does not delay
-    /// every read.
+    /// The index of the bucket to ask first. It changes after an outage, so that one hung bucket
+    /// does not delay every read.
     preferred: AtomicUsize,
 }
 
@@ -24,12 +24,12 @@ impl Reader {
         }
     }
 
-    /// Its buckets, in the order in which they were given.
+    /// The reader's buckets, in the order in which they were given.
     pub fn archives(&self) -> &[Archive] {
         &self.archives
     }
 
-    /// Makes later reads ask this bucket first.
+    /// Makes later reads ask the bucket at index `nth` first.
     pub fn prefer(&self, nth: usize) {
         self.preferred.store(nth, Ordering::Relaxed);
     }

@@ -97,7 +97,7 @@ impl fmt::Debug for Hash {
 /// hash-chained, two logs with equal heads have equal contents.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Head {
-    /// How many blocks the log has, which is also the index of the next.
+    /// How many blocks the log has, which is also the index of the next block.
     pub blocks: u64,
     /// The last entry's position.
     pub position: Position,
@@ -116,9 +116,9 @@ impl Head {
         hash: Hash::ZERO,
     };
 
-    /// Upper limits on a head: four pebibytes of log, and seven years of entries at 150,000 a
-    /// second.
+    /// The most blocks that a head may have: four pebibytes of log.
     const MOST_BLOCKS: u64 = 1 << 40;
+    /// The highest position that a head may have: seven years of entries at 150,000 a second.
     const LAST_POSITION: Position = Position(1 << 45);
 
     /// Returns the longer of two heads. Both must be prefixes of the same log.

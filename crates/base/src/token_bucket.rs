@@ -32,7 +32,8 @@ impl Rate {
 ///
 /// The [`Rate`] is passed at each use, so a limit can change at any time.
 pub struct TokenBucket<Time> {
-    /// How many tokens the bucket is short of being full. It exceeds the burst while in debt.
+    /// How many tokens the bucket is short of being full. It is greater than `Rate::burst` while
+    /// the bucket is in debt.
     used: f64,
     refilled_at: Option<Time>,
 }

@@ -22,7 +22,7 @@ pub enum TableKind {
     AccountTable = 5,
     /// The list of an epoch's segments.
     Epoch = 6,
-    /// Each client's lowest and highest request number in some epochs.
+    /// Each client's lowest and highest request number in a range of epochs.
     Clients = 8,
 }
 
@@ -52,15 +52,15 @@ impl TableKind {
 }
 
 /// Identifies a table. A table's contents are determined by the log, so its kind and the range of
-/// segments that it covers are enough. For an account table, the range numbers account tables
-/// instead of segments.
+/// segments that it covers are enough. For an account table, `first` and `end` are account table
+/// numbers, and not segment numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct TableName {
     /// What the table holds.
     pub kind: TableKind,
-    /// The first segment that it covers.
+    /// The first segment that the table covers.
     pub first: u32,
-    /// One past the last segment that it covers.
+    /// One past the last segment that the table covers.
     pub end: u32,
 }
 

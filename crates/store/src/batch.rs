@@ -109,7 +109,8 @@ impl BorshDeserialize for Batch {
 pub struct BatchWriter {
     ledger: LedgerId,
     sealed: Vec<LogBlock>,
-    /// The log index of the block being filled. The next five fields also describe that block.
+    /// The log index of the block being filled. `parent`, `stamp`, `body`, `count` and `chain`
+    /// describe the same block.
     index: u64,
     parent: Hash,
     stamp: Stamp,

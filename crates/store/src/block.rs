@@ -27,7 +27,7 @@ pub(crate) struct Header {
     pub(crate) parent: Hash,
     ledger: u64,
     version: u8,
-    /// 0 for the log, or else a `TableKind`.
+    /// What the block belongs to: 0 for the log, or else the number of a `TableKind`.
     kind: u8,
     used: u16,
     reserved: u32,
@@ -249,8 +249,8 @@ pub enum Flaw {
     /// A valid block with the right address and another hash is there, as after a lost write.
     #[error("an older block is in its place")]
     Stale,
-    /// The block is not on this disk, and the archive did not answer. This is an outage, not a
-    /// loss. Only a [read-through](crate::Store::read_through) store reports it.
+    /// The block is not on this disk, and the archive did not answer, so the block may still exist
+    /// there. Only a [read-through](crate::Store::read_through) store reports this.
     #[error("it is not on this disk, and the archive cannot be reached")]
     Unreachable,
 }
@@ -270,7 +270,7 @@ pub struct Damage {
 /// retried.
 #[derive(Debug, thiserror::Error)]
 pub enum Fault {
-    /// A block that it had to read is damaged.
+    /// A block that the operation had to read is damaged.
     #[error(transparent)]
     Damage(#[from] Damage),
     /// A write or a flush failed.

@@ -30,8 +30,8 @@ impl Hasher for AlreadyHashed {
     }
 }
 
-/// One lock's share of the cache, with two generations that approximate LRU. When `young` fills, it
-/// replaces `old`. A hit in `old` moves the block back to `young`.
+/// The part of the cache that is under one lock. It has two generations, which approximate LRU.
+/// When `young` fills, it replaces `old`. A hit in `old` moves the block back to `young`.
 #[derive(Default)]
 struct Shard {
     young: Blocks,

@@ -14,9 +14,9 @@ use crate::block::Header;
 use crate::splice::{bodies, intact_through, splice};
 use crate::{Address, BLOCK_SIZE, Block, BlockRef, LedgerId, LogBlock};
 
-/// Bounds on the search: the most distinct copies kept for one block, and the most parent hashes
-/// tried for one body.
+/// The most distinct damaged copies that are kept for one block. It bounds the cost of the search.
 const COPIES: usize = 16;
+/// The most parent hashes that are tried for one block body. It bounds the cost of the search.
 const GUESSES: usize = 16;
 
 /// Collects the damaged copies that replicas hold of a wanted log block and of the blocks before
@@ -131,9 +131,9 @@ impl ChainSplicer {
         blocks.filter(is_in_place).map(|block| block.hash())
     }
 
-    /// Finds the block at which splicing can start: the nearest earlier one for which blocks before
-    /// it would add no information. Either it is intact and no copy holds another view's block, or
-    /// none of its entries survives.
+    /// Finds the block at which splicing can start: the nearest earlier block whose own
+    /// predecessors would add no information. That is one which is intact in some copy and has no
+    /// rival from another view, or one of which no entry survives.
     fn anchor(&self) -> Option<u64> {
         let mut earlier = self.copies.range(..self.wanted.address.index()).rev();
         let settled =

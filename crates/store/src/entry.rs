@@ -22,7 +22,7 @@ const ENDS_BATCH: u16 = 1 << 15;
 pub struct Stamp {
     /// The position of the block's first entry.
     pub first: Position,
-    /// The view whose primary ordered them.
+    /// The view whose primary added the block's entries to the log.
     pub view: View,
     /// The time that the primary assigned to the batch.
     pub time: Timestamp,

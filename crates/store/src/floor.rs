@@ -1,4 +1,4 @@
-//! Where a replica's own copy of the history begins.
+//! The prune floor: where a replica's local copy of the history begins.
 //!
 //! Once an epoch is safe in the archive, a replica may delete its copy. A block below the floor is
 //! then neither damaged nor waiting to be fetched: it is *pruned*, and whoever wants it reads it
@@ -13,14 +13,14 @@ use crate::{Address, FileName, Geometry, TableKind, TableName};
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub struct PruneFloor {
-    /// How many segments are below it. Always a whole number of epochs.
+    /// How many segments have been pruned. It is always a whole number of epochs.
     pub segments: u32,
-    /// How many log blocks are below it.
+    /// How many log blocks have been pruned.
     pub blocks: u64,
 }
 
 impl PruneFloor {
-    /// How many epochs are below it.
+    /// How many epochs have been pruned.
     pub fn epochs(self, geometry: Geometry) -> u32 {
         self.segments / geometry.epoch_segments()
     }
@@ -33,8 +33,8 @@ impl PruneFloor {
         }
     }
 
-    /// Whether a table is pruned. Only those that describe the log are: what a checkpoint is loaded
-    /// from stays.
+    /// Whether a table is pruned. Only segment indexes and epoch tables are ever pruned. The tables
+    /// that a checkpoint is loaded from are kept.
     pub fn covers_table(self, name: TableName) -> bool {
         matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch) && name.end <= self.segments
     }

@@ -15,11 +15,11 @@ pub const FORMAT_VERSION: u8 = 4;
 /// clusters use the default. Tests use smaller sizes, so that a few entries cross every boundary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Geometry {
-    /// Log blocks in one file.
+    /// How many log blocks one log file holds.
     pub log_file_blocks: u32,
     /// The number of log blocks after which a segment ends, at the next batch boundary.
     pub segment_blocks: u32,
-    /// How many index runs of one size are merged into one of the next.
+    /// How many index runs of one size are merged into one run of the next size.
     pub merge_width: u8,
     /// How many times an index run is merged before it covers a whole epoch. See
     /// [`Self::epoch_segments`].
@@ -31,7 +31,7 @@ pub struct Geometry {
     pub clients: u32,
     /// The most ranges of request numbers that are kept in memory for one client.
     pub client_ranges: u16,
-    /// Accounts in one account table.
+    /// How many accounts one account table holds.
     pub account_table_accounts: u32,
 }
 
@@ -42,7 +42,7 @@ impl Default for Geometry {
 }
 
 impl Geometry {
-    /// For production. An epoch has about 290 million entries, and takes 36 GB.
+    /// The geometry for production. An epoch has about 290 million entries, and takes 36 GB.
     pub const STANDARD: Self = Self {
         log_file_blocks: 16_384,
         segment_blocks: 12_288,
@@ -53,7 +53,7 @@ impl Geometry {
         client_ranges: 1024,
         account_table_accounts: 1 << 18,
     };
-    /// An epoch lasts a few seconds at 150,000 transfers a second.
+    /// A geometry for tests, in which an epoch lasts a few seconds at 150,000 transfers a second.
     pub const SMALL: Self = Self {
         log_file_blocks: 2048,
         segment_blocks: 512,
@@ -61,7 +61,8 @@ impl Geometry {
         epoch_tiers: 2,
         ..Self::STANDARD
     };
-    /// An epoch lasts a few seconds at 5,000 transfers a second.
+    /// A geometry for tests and demos, in which an epoch lasts a few seconds at 5,000 transfers a
+    /// second.
     pub const TINY: Self = Self {
         log_file_blocks: 256,
         segment_blocks: 128,
@@ -70,11 +71,13 @@ impl Geometry {
         ..Self::STANDARD
     };
 
-    /// Keeps the list of an epoch's segments small enough to be read whole.
+    /// The most segments in an epoch. It keeps the list of an epoch's segments small enough to be
+    /// read whole.
     const MAX_EPOCH_SEGMENTS: u32 = 4096;
 
-    /// How many segments an epoch has. An epoch is the unit of archiving and of local deletion, and
-    /// no index run is longer, which bounds the spare disk and memory that a merge needs.
+    /// How many segments an epoch has. An epoch is the unit of archiving and of local deletion. No
+    /// index run covers more than one epoch, which bounds the spare disk and memory that a merge
+    /// needs.
     pub fn epoch_segments(&self) -> u32 {
         u32::from(self.merge_width).saturating_pow(self.epoch_tiers.into())
     }

@@ -1,8 +1,8 @@
 //! A view of a disk in which interrupted repairs appear to be finished.
 //!
-//! After a power cut, the only intact copy of a log block may be in a repair file. A start copies
-//! it back into the log. The offline tools must not write before an operator has agreed to a plan,
-//! so they read through this view.
+//! After a power cut, the only intact copy of a log block may be in a repair file. A starting
+//! replica copies it back into the log. The offline tools must not write before an operator has
+//! agreed to a plan, so they read through this view.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -12,10 +12,11 @@ use bytes::Bytes;
 
 use crate::{BLOCK_SIZE, Disk, FileName, Geometry, LedgerId, Store};
 
-/// A disk whose reads give a block from a repair file wherever a start would put that block back.
+/// A wrapper around a disk. Wherever a starting replica would restore a block from a repair file,
+/// reads return that saved block.
 pub struct RepairOverlay {
     disk: Arc<dyn Disk>,
-    /// By file, and index within the file.
+    /// The saved blocks, keyed by their file and their index within that file.
     blocks: BTreeMap<(FileName, u64), Bytes>,
 }
 
@@ -55,7 +56,8 @@ impl Disk for RepairOverlay {
                 None => self.disk.read(file, index, 1)?,
             };
             if !block.is_empty() {
-                // The file may end before a saved block's place.
+                // Pad with zeros up to this block's offset, since the file may end before the place
+                // of a saved block.
                 bytes.resize((index - first_block) as usize * BLOCK_SIZE, 0);
                 bytes.extend_from_slice(&block);
             }

@@ -14,7 +14,7 @@ use crate::{Address, BLOCK_SIZE, Block, FileName, Store};
 
 /// The contents of a file in which a repair saved its blocks.
 struct RepairFile {
-    /// Its intact blocks.
+    /// The intact blocks in the repair file.
     saved: Vec<Block>,
     /// The saved blocks whose addresses in the log hold no valid block yet.
     unfinished: Vec<Block>,
@@ -46,8 +46,8 @@ impl Store {
         self.write_unflushed(&to_write)?;
         self.flush_blocks(blocks)?;
         if let Some(file) = saved {
-            // A failure here is harmless: the next start finds the repair finished, and removes the
-            // file.
+            // A failure to remove the file is harmless. After the next restart the repair is found
+            // to be finished, and the file is removed then.
             self.disk().remove(file).ok();
         }
         Ok(())
@@ -75,8 +75,8 @@ impl Store {
                 // starting.
                 Ok(()) if is_readable => _ = self.disk().remove(file),
                 Err(error) if error.kind() != io::ErrorKind::StorageFull => return Err(error),
-                // Keep the file: blocks that could not be read or written now may be needed at the
-                // next start.
+                // Keep the file. Blocks that could not be read or written now may be needed after
+                // the next restart.
                 _ => {}
             }
         }
@@ -157,8 +157,8 @@ impl Store {
         }
     }
 
-    /// The bytes in each block's place, or `None` where they cannot be read. Neighbours are read
-    /// together.
+    /// The bytes now stored at each block's address, or `None` where they cannot be read. Adjacent
+    /// blocks are read together.
     fn read_places(&self, blocks: &[Block]) -> Vec<Option<Bytes>> {
         let mut found = Vec::with_capacity(blocks.len());
         for mut run in blocks.chunk_by(|a, b| is_next(a.address(), b.address())) {

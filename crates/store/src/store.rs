@@ -19,8 +19,8 @@ const STRIDE: usize = 256;
 /// The most scattered blocks that one reader requests at once. More would queue on the device ahead
 /// of the log's flushes.
 const PARALLEL_READS: usize = 8;
-/// Table leaves get `1 / CACHE_PARTS` of the cache, and so do directory blocks. The log gets the
-/// rest.
+/// Divides up the cache. Table leaves get `1 / CACHE_PARTS` of it, and directory blocks (those that
+/// point to other blocks) get the same. The log gets the rest.
 const CACHE_PARTS: usize = 6;
 
 /// Somewhere other than the local disk that blocks can be read from, such as the archive.
@@ -29,8 +29,9 @@ pub trait BlockSource: Send + Sync {
     /// means that the source did not answer, and any other flaw that it has no intact copy.
     fn fetch(&self, names: &[BlockRef]) -> Vec<Result<Block, Flaw>>;
 
-    /// Returns whatever sound blocks it finds at these addresses. Their hashes need not be known
-    /// yet, so a block and the tree above it can be fetched in one round trip.
+    /// Returns whatever self-consistent blocks the source has at these addresses. Their expected
+    /// hashes need not be known yet, so a block and the Merkle tree above it can be fetched in one
+    /// round trip.
     fn fetch_unverified(&self, _addresses: &[Address]) -> Vec<Block> {
         Vec::new()
     }
@@ -40,9 +41,9 @@ pub trait BlockSource: Send + Sync {
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
-/// What makes a store a [read-through](Store::read_through) one.
+/// The extra state of a [read-through](Store::read_through) store.
 struct Fallback {
-    /// Asked for the blocks that the disk does not have intact.
+    /// The source that is asked for blocks which the disk does not have intact.
     source: Arc<dyn BlockSource>,
     /// The ordinary store on the same disk. Its cache has blocks that are not on the disk yet.
     local: Store,
@@ -78,9 +79,9 @@ impl Store {
         Self::with_fallback(disk, None, ledger, geometry, cache_blocks)
     }
 
-    /// A store on the same disk, with caches of its own, that asks `source` for any named block
-    /// that the disk does not have intact. It does not write such blocks back. Its reads may wait
-    /// for the network, so nothing that a payment waits for may use it.
+    /// Creates a store on the same disk, with caches of its own, that asks `source` for any
+    /// requested block that the disk does not have intact. It does not write such blocks to the
+    /// disk. Its reads may wait for the network, so it must not be used on the path of a payment.
     pub fn read_through(&self, source: Arc<dyn BlockSource>, cache_blocks: usize) -> Self {
         let fallback = Fallback {
             source,
@@ -95,7 +96,7 @@ impl Store {
         )
     }
 
-    /// Whether it was made by [`read_through`](Self::read_through).
+    /// Whether this store was made by [`read_through`](Self::read_through).
     pub fn is_read_through(&self) -> bool {
         self.0.fallback.is_some()
     }
@@ -148,7 +149,7 @@ impl Store {
         self.0.geometry
     }
 
-    /// Where this disk's copy of the history begins.
+    /// The prune floor: where this disk's copy of the history begins.
     pub fn floor(&self) -> PruneFloor {
         *self.0.floor.lock()
     }
@@ -231,8 +232,9 @@ impl Store {
     }
 
     /// Starts reading some blocks that will soon be needed, perhaps before their hashes are known.
-    /// A read-through store waits for those that are not on the disk, all at once, and caches them.
-    /// The cache gives a block only to a reader that knows its hash, so a wrong one does no harm.
+    /// A read-through store fetches all those that are not on the disk in one go, waits for them,
+    /// and caches them. The cache gives a block only to a reader that knows its hash, so a wrong
+    /// block does no harm.
     pub fn prefetch_all(&self, mut addresses: Vec<Address>) {
         let Some(Fallback { source, .. }) = &self.0.fallback else {
             return addresses
@@ -390,7 +392,7 @@ impl Store {
         found
     }
 
-    /// [`survey`](Self::survey), within one file.
+    /// Like [`survey`](Self::survey), for blocks that are all in one file.
     fn survey_row(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
         let (file, offset) = self.0.geometry.place(first);
         let bytes = self.0.disk.read(file, offset, count);

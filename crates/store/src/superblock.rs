@@ -3,14 +3,18 @@
 //! blocks that it describes, and in a separate file. This module stores opaque contents; the
 //! replica crate defines them.
 //!
-//! A peer cannot repair the superblock, so it is stored redundantly:
+//! A peer cannot repair the superblock, so it is stored redundantly. The terms are:
 //!
-//! - Each 512-byte sector of a block is a complete copy, so torn writes and flipped bits are
-//!   harmless.
-//! - Each version is written to a *pair* of blocks, a megabyte apart.
-//! - Odd and even versions use different pairs, so a write never endangers the previous version.
-//! - A version that changes more than the head is also written to a third pair, in a spare file,
-//!   before the replica acts on it.
+//! - A *version* is one state of the superblock. Each new version has a higher sequence number.
+//!   (The *format* version is unrelated.)
+//! - A *copy* is one 512-byte sector that holds a whole version, with a checksum.
+//! - A *slot* is one 4 KiB block at a fixed place in a file. It holds eight copies of one version,
+//!   so torn writes and flipped bits are harmless. There are six slots.
+//! - A *pair* is two slots, a megabyte apart, that are written together with the same version.
+//!
+//! The main file has two pairs, one for even versions and one for odd, so a write never endangers
+//! the previous version. The third pair is in a spare file. A version that changes more than the
+//! head ([`Change::Critical`]) is written there too, before the replica acts on it.
 //!
 //! A power cut may destroy the blocks that are being written. So a [`Writer`] writes one pair at a
 //! time, and starts with any pair that is already bad. Power cuts alone can then never destroy more
@@ -28,11 +32,11 @@ const SECTOR_SIZE: usize = 512;
 const SECTORS: usize = BLOCK_SIZE / SECTOR_SIZE;
 const MAGIC: [u8; 7] = *b"mendlog";
 const PREAMBLE_SIZE: usize = Hash::SIZE + MAGIC.len() + 1 + 1 + 8;
-/// The directory ID ends the sector, so that the preamble of an older format still parses and gives
-/// its version.
+/// The size of the directory ID, in bytes. It comes at the end of the sector, so that the preamble
+/// of an older format still parses and gives its format version.
 const TRAILER_SIZE: usize = 8;
 
-/// Shorter contents are padded with zeros.
+/// The most bytes of contents in a superblock. Shorter contents are padded with zeros.
 pub const CONTENTS_SIZE: usize = SECTOR_SIZE - PREAMBLE_SIZE - TRAILER_SIZE;
 
 /// The file and block of each slot: the pair for even versions, the pair for odd versions, and the
@@ -45,8 +49,9 @@ const SLOTS: [(FileName, u64); 6] = [
     (FileName::SpareSuperblock, 0),
     (FileName::SpareSuperblock, 256),
 ];
-/// Pair `n` is slots `2n` and `2n + 1`.
+/// How many pairs of slots there are. Pair `n` is slots `2n` and `2n + 1`.
 const PAIRS: usize = SLOTS.len() / 2;
+/// The number of the pair that is in the spare file.
 const SPARES: usize = 2;
 
 /// A block that no slot uses, for [`probe`].
@@ -125,9 +130,9 @@ impl Writer {
     /// Durably writes the next version. After a failure, the caller must write the same contents
     /// again.
     ///
-    /// The spare pair is written before the version's own pair. A crash during the write then
-    /// leaves no [`Doubt`]: either the own pair still holds an older version, which shows that the
-    /// write never finished, or the spare pair holds the new one.
+    /// The spare pair is written before the version's own pair in the main file. A crash during the
+    /// write then leaves no [`Doubt`]: either the main pair still holds an older version, which
+    /// shows that the write never finished, or the spare pair holds the new one.
     pub fn write(&mut self, disk: &dyn Disk, contents: &[u8], change: Change) -> io::Result<()> {
         let own = pair_for(self.next);
         let other = pair_for(self.next.wrapping_add(1));
@@ -230,11 +235,11 @@ pub fn probe(disk: &dyn Disk) -> io::Result<()> {
 /// One intact copy of the superblock, decoded from a sector.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Copy {
-    /// The format version that it was written in.
+    /// The on-disk format version that the copy was written in.
     pub version: u8,
-    /// The directory that it was written in.
+    /// The ID of the data directory that the copy was written in.
     pub directory: DirectoryId,
-    /// Its sequence number. A higher number is newer.
+    /// The sequence number of the superblock version. A higher number is newer.
     pub sequence: u64,
     /// The replica's metadata, padded with zeros.
     pub contents: Vec<u8>,
@@ -278,11 +283,13 @@ fn decode(slot: usize, sector: &[u8]) -> Option<Copy> {
 /// destroyed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {
-    /// Nothing: the pair that a newer version would use still holds an older one.
+    /// Nothing can have been lost, since the pair that a newer version would use still holds an
+    /// older one.
     None,
-    /// Only growth of the log, because any other change would be in the spare file.
+    /// Only growth of the log can have been lost, because any other change would be in the spare
+    /// file.
     Growth,
-    /// Any change, because the spare file is unreadable too.
+    /// Any change may have been lost, because the spare file is unreadable too.
     Anything,
 }
 
@@ -296,19 +303,20 @@ pub struct Reading {
     pub doubt: Doubt,
     /// The blocks in which any copy is bad, by file and number.
     pub damaged: Vec<(FileName, u64)>,
-    /// The damaged blocks whose reads failed, with the error. They must not be taken for blank,
-    /// because they may be intact.
+    /// For each slot whose read failed, its file and the error. Such slots must not be taken for
+    /// blank, because they may be intact.
     pub unreadable: Vec<(FileName, String)>,
     /// How many slots hold at least one of the owner's copies.
     pub owned_slots: usize,
     /// Whether some sectors carry another directory's ID.
     pub has_strays: bool,
-    /// Whether another directory ID would be the owner if the unreadable sectors carried it.
+    /// Whether the owner is uncertain: another directory ID would have as many sectors if all the
+    /// unreadable ones carried it.
     pub could_be_outvoted: bool,
     /// Whether the two blocks of some pair hold different versions. This can follow a crash or a
     /// lost write, and is harmless.
     pub uneven: bool,
-    /// The number of the newest superblock in the spare file.
+    /// The sequence number of the newest version in the spare file.
     pub spare: Option<u64>,
     /// For each pair, whether it has no intact copy.
     destroyed_pairs: [bool; PAIRS],

@@ -129,8 +129,8 @@ impl Table {
         store.prefetch_all(self.uncached_paths(store, leaves));
     }
 
-    /// The addresses of these leaves and of the tree above them, but for the blocks that are known
-    /// to be cached.
+    /// The addresses of these leaves and of the Merkle tree blocks above them, leaving out any that
+    /// are known to be cached.
     pub fn uncached_paths(&self, store: &Store, leaves: &[u64]) -> Vec<Address> {
         let mut addresses = Vec::new();
         let mut offsets = leaves.to_vec();
@@ -154,8 +154,8 @@ impl Table {
         }
     }
 
-    /// One block, if it and the part of the tree above it are all in the cache. It never calls the
-    /// disk.
+    /// Returns block `index` if it and the Merkle tree blocks above it are all in the cache. It
+    /// never reads the disk.
     pub fn cached_block(&self, store: &Store, index: u64) -> Option<Block> {
         let level = self.levels().find(|level| level.contains(&index))?;
         let hash = if level.end - level.start == 1 {
@@ -194,7 +194,7 @@ pub struct TableWriter {
     name: TableName,
     hashes: Vec<Hash>,
     unwritten: Vec<Block>,
-    /// Set once the tree has been added.
+    /// The finished table. It is set once the Merkle tree has been appended.
     table: Option<Table>,
 }
 

@@ -8,7 +8,8 @@ use std::fmt;
 pub enum Reason {
     /// The primary no longer hears from a majority.
     QuorumLost,
-    /// So many replicas have restarted that only a view change can confirm them.
+    /// So many replicas are suspect after restarting that too few are left to vouch for them. Only
+    /// a view change can make them count again.
     TooFewConfirmed,
     /// The primary hears its backups, but nothing commits.
     NoProgress,
@@ -120,7 +121,7 @@ impl fmt::Display for Reason {
 pub struct ReasonCounts([u64; Reason::ALL.len()]);
 
 impl ReasonCounts {
-    /// Counts one more.
+    /// Adds one to the count for `reason`.
     pub fn add(&mut self, reason: Reason) {
         self.0[reason as usize] += 1;
     }

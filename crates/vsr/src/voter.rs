@@ -6,7 +6,7 @@ use mendlog_base::View;
 use crate::common::Common;
 use crate::{BootId, LogState, Message};
 
-/// A promise to one candidate process.
+/// A voter's promise of one view to one candidate process.
 pub(crate) struct Voter {
     pub view: View,
     candidate: BootId,
@@ -16,8 +16,8 @@ pub(crate) struct Voter {
 
 impl Voter {
     /// Promises a view if it is strictly above this replica's own (rule 5). No view is promised
-    /// twice, even to its owner: that replica's disk may have been rolled back, and it would then
-    /// put different entries at the same positions.
+    /// twice, even to its owner. The owner's disk may have been rolled back, and if it led the view
+    /// a second time it could put different entries at the same positions.
     pub fn promise(common: &mut Common, view: View, candidate: BootId) -> Option<Self> {
         if view <= common.hard_state.view {
             return None;
@@ -30,14 +30,15 @@ impl Voter {
         })
     }
 
-    /// Whether this is the view and the process that were promised. That is kept only in memory, so
-    /// after a restart the replica refuses both a repeated `StartViewChange` and a
-    /// `ConfirmViewChange`.
+    /// Whether this is the view and the candidate process that were promised. The process is
+    /// remembered only in memory, so after a restart the replica refuses both a repeated
+    /// `StartViewChange` and a `ConfirmViewChange`.
     pub fn is_for(&self, view: View, candidate: BootId) -> bool {
         (self.view, self.candidate) == (view, candidate)
     }
 
-    /// Notes a repeated `StartViewChange`, whose answer may have been lost.
+    /// Notes a repeated `StartViewChange`, so that the report is sent again in case the first was
+    /// lost.
     pub fn asked_again(&mut self) {
         self.owes_report = true;
     }

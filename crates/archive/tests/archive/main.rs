@@ -11,7 +11,7 @@ use mendlog_store::{Address, Block, BlockRef, Geometry, LedgerId, Table, TableKi
 
 const LEDGER: LedgerId = LedgerId(0xabc);
 
-/// Parts of four blocks.
+/// A geometry in which a part has four blocks.
 fn geometry() -> Geometry {
     Geometry {
         log_file_blocks: 4,
@@ -41,7 +41,8 @@ fn open(bucket: &Arc<MemoryBucket>, incarnation: u64, parent: Option<Fork>) -> A
     archive
 }
 
-/// A log that begins with `start`, and goes on to `length` blocks whose bodies are `body`.
+/// A log that begins with the blocks in `start`, and is extended to `length` blocks. Each new
+/// block's body is `body`.
 fn log(start: &[Block], length: usize, body: &[u8]) -> Vec<Block> {
     let mut blocks = start.to_vec();
     for index in start.len()..length {

@@ -40,8 +40,8 @@ impl<const N: usize> Hasher<N> {
             .zip(key)
             .map(|(factor, word)| factor.wrapping_mul(word.into()));
         let hash = (products.fold(self.offset, u128::wrapping_add) >> 64) as u64;
-        // Mix the bits. Evenly spaced keys have evenly spaced hashes up to here, and with an
-        // unlucky seed those would crowd into a few buckets.
+        // Mix the bits. Without this step, evenly spaced keys would have evenly spaced hashes, and
+        // with an unlucky seed those would crowd into a few buckets.
         ((hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as Tag
     }
 }

@@ -14,7 +14,8 @@ const BUCKET_SIZE: usize = 7;
 
 /// A multimap from [`Tag`] to [`Slot`]. The caller compares the actual keys.
 pub struct Index {
-    /// Page numbers, indexed by as many low bits of the tag as the deepest page needs.
+    /// The page number for each value of a tag's low bits. It uses as many bits as the page that
+    /// has split most often needs.
     directory: Vec<u32>,
     pages: Slab<Page>,
     loads: Vec<Load>,
@@ -39,7 +40,8 @@ impl Index {
         }
     }
 
-    /// Returns the bytes of memory used by its pages, which are nearly all of it.
+    /// Returns the bytes of memory used by the index's pages, which is nearly all the memory that
+    /// it uses.
     pub fn bytes(&self) -> usize {
         self.pages.bytes()
     }
@@ -120,8 +122,9 @@ impl Index {
     }
 }
 
-/// Returns how many tags a page may hold before it splits: from 60% to 85% of its room. Pages fill
-/// at the same rate, so with one limit for all they would all split at once.
+/// Returns how many tags page number `page` may hold before it splits: from 60% to 85% of its room.
+/// The limit varies because pages fill at the same rate, so with a single limit they would all
+/// split at once.
 fn capacity(page: u32) -> u16 {
     const ROOM: usize = BUCKETS * BUCKET_SIZE;
     (ROOM * 60 / 100 + page as usize * 555 % (ROOM / 4)) as u16

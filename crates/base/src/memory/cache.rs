@@ -59,7 +59,8 @@ fn prefetch_address(address: *const i8) {
         std::arch::x86_64::_mm_prefetch(address, std::arch::x86_64::_MM_HINT_T0);
     }
     #[cfg(target_arch = "aarch64")]
-    // SAFETY: As above, for every AArch64 processor.
+    // SAFETY: Every AArch64 processor has the instruction, and it has no effect that a program can
+    // see.
     unsafe {
         std::arch::asm!("prfm pldl1keep, [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
     }

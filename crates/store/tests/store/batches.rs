@@ -9,7 +9,8 @@ fn heads(blocks: impl IntoIterator<Item = Block>) -> Vec<Head> {
     Batch::split(blocks).iter().map(Batch::head).collect()
 }
 
-/// Batches of two blocks, one, and three.
+/// Builds a log of three batches, which have two, one and three blocks. Returns their heads and all
+/// their blocks.
 fn three_batches() -> ([Head; 3], Vec<Block>) {
     let first = batch(Head::GENESIS, 1, 41);
     let second = batch(first.head(), 1, 40);

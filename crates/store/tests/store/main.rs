@@ -64,7 +64,7 @@ impl TestStore {
         blocks_of(batch)
     }
 
-    /// Each leaf holds its own number.
+    /// Writes a table of `leaves` leaves, each of which holds its own index.
     fn table(&self, name: TableName, leaves: u64) -> Table {
         let mut writer = TableWriter::new(&self.store, name);
         for leaf in 0..leaves {
@@ -77,7 +77,8 @@ impl TestStore {
     }
 }
 
-/// A batch whose entries have 93 bytes of payload and take 100, so that 40 fill a block.
+/// Builds a batch whose entries have 93 bytes of payload and take 100 bytes with framing, so that
+/// 40 fill a block.
 fn batch(parent: Head, view: u64, entries: usize) -> Batch {
     let mut writer = BatchWriter::new(LEDGER, parent, View(view), Timestamp(1000), entries);
     for nth in 0..entries {
@@ -102,7 +103,7 @@ fn flip(bytes: &mut [u8], bit: usize) {
 struct FallibleDisk {
     memory: MemoryDisk,
     faults: Mutex<Faults>,
-    /// What `read_buffered` gives, whatever is on the medium.
+    /// The blocks that `read_buffered` returns, regardless of what is on the device.
     page_cache: Mutex<BTreeMap<(FileName, u64), Bytes>>,
     /// Each prefetch, with the number of blocks that had been read before it.
     prefetches: Mutex<Vec<(u64, usize)>>,
@@ -110,15 +111,15 @@ struct FallibleDisk {
 
 #[derive(Default)]
 struct Faults {
-    /// This many of the next reads fail.
+    /// How many of the next reads fail.
     reads: usize,
     /// Any read that covers this block fails.
     bad_block: Option<(FileName, u64)>,
-    /// This many of the next reads are misdirected to an empty place.
+    /// How many of the next reads are misdirected, and return nothing.
     stray_reads: usize,
-    /// This many of the next flushes fail, and lose the writes that they covered.
+    /// How many of the next flushes fail, and lose the writes that they covered.
     flushes: usize,
-    /// This many flushes succeed before those failures begin.
+    /// How many flushes succeed before the failures in `flushes` begin.
     good_flushes: usize,
     unflushed: Vec<(FileName, u64)>,
 }

@@ -25,7 +25,7 @@ fn without(block: &LogBlock, spans: impl IntoIterator<Item = Range<usize>>) -> B
     bytes.into()
 }
 
-/// Whether the copies give the block back, byte for byte.
+/// Whether splicing the damaged `copies` rebuilds `block`, byte for byte.
 fn mends(block: &LogBlock, copies: &[Bytes], parents: &[Hash]) -> bool {
     let spliced = splice(LEDGER, block.block().name(), copies, parents);
     spliced

@@ -205,7 +205,8 @@ fn a_read_that_fails_once_is_no_damage() {
     assert_eq!(superblock::read(&disk).damaged, []);
 }
 
-/// A failed flush of this disk destroys what it covered, as a power cut may.
+/// A failed flush of the test disk destroys the blocks that it covered, which simulates a power cut
+/// during the write.
 #[test]
 fn no_series_of_destroyed_writes_costs_more_than_one_pair() {
     const CUTS: u32 = 4;

@@ -50,7 +50,8 @@ fn a_node_that_is_too_far_behind_does_not_campaign() {
 #[test]
 fn a_node_asks_for_pre_votes_in_its_turn_and_later_if_it_is_unfit_to_lead() {
     let asks_for_pre_votes = |rig: &mut Rig| !rig.sent("pre-vote").is_empty();
-    // Replicas 3, 4, 5 and 0 come between replica 2 and this one.
+    // In the order of turns to campaign, replicas 3, 4, 5 and 0 come between the primary (replica
+    // 2) and this one.
     assert_eq!(
         Rig::backup().time_until(asks_for_pre_votes),
         TIMEOUT + 4 * HEARTBEAT

@@ -6,8 +6,9 @@ fn has_resigned(rig: &mut Rig) -> bool {
     rig.role_info() == RoleInfo::None
 }
 
-/// How many milliseconds a primary with an uncommitted sixth block lasts, while three backups keep
-/// reporting what `follow` returns.
+/// Runs a primary that has an uncommitted sixth block, and returns how many milliseconds pass until
+/// it resigns, or `None` if it does not. Each millisecond, three backups report the received blocks
+/// and the progress that `follow` returns.
 fn tenure(mut rig: Rig, follow: impl Fn(u64) -> (u64, Progress)) -> Option<u64> {
     rig.hold(OURS, head(rig.log_state.durable.head.blocks.max(6)));
     (1..20 * TIMEOUT).find(|&elapsed| {
@@ -148,8 +149,8 @@ fn a_primary_sends_batches_only_to_backups_that_could_use_them() {
         .acked_by([4], OURS, 3)
         .wait(1);
 
-    // 0 and 5 are silent, but were not behind when last heard. 4 is too far behind to use the next
-    // batch.
+    // Replicas 0 and 5 are silent, but were not behind when last heard. Replica 4 is too far behind
+    // to use the next batch.
     assert_eq!(
         rig.node.backups_with(5),
         [0, 2, 3, 5].map(ReplicaId).into_iter().collect()

@@ -1,6 +1,6 @@
-//! Tests of one node of six, which is given one message at a time. The simulator tests whole
-//! clusters. These cover the checks that it seldom reaches, because another check usually acts
-//! first.
+//! Unit tests of a single node in a cluster of six, which is given one message at a time. The
+//! simulator tests whole clusters. These tests cover the checks that the simulator seldom reaches,
+//! because another check usually acts first.
 
 mod campaigning;
 mod following;
@@ -20,9 +20,10 @@ const GRACE: u64 = 200;
 const REACH: u64 = 100;
 
 const ME: BootId = BootId(1);
-/// The first view that the node campaigns for. It is replica 1, and starts in replica 0's view 6.
+/// The first view that the node under test campaigns for. The node is replica 1, and starts in view
+/// 6, which replica 0 owns.
 const OURS: View = View(7);
-/// The next view, which replica 2 owns.
+/// The view after [`OURS`], which replica 2 owns.
 const THEIRS: View = View(8);
 
 fn head(blocks: u64) -> Head {
