@@ -840,7 +840,7 @@ pub(crate) const RECENT_REPAIRS: usize = 256;
 /// ask for any others again in their next round.
 pub(crate) const MAX_SEARCHES_FOR_PEERS: usize = 16;
 /// How many steps of a state transfer run at once. It is enough to keep every peer busy.
-pub(crate) const MAX_STATE_SYNC_JOBS: usize = 6;
+pub(crate) const MAX_STATE_TRANSFER_JOBS: usize = 6;
 /// How many steps of a requested scrub run at once.
 pub(crate) const MAX_SCRUB_JOBS: usize = 4;
 /// The most blocks that wait to be checked because they are near a damaged one. Any more are left

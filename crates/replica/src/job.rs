@@ -146,7 +146,7 @@ impl Write {
             Purpose::Append(hashes) => Finished::Appended(result.map(|()| hashes)),
             Purpose::Superblock(mut writer) => {
                 if result.is_ok() {
-                    writer.end_growth();
+                    writer.end_append_only();
                 }
                 Finished::SuperblockWritten(writer, result)
             }

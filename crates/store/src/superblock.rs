@@ -151,14 +151,14 @@ impl Writer {
     }
 
     /// Begins a version that is only [`Change::AppendOnly`], and returns its single write. The
-    /// caller performs the write, and calls [`end_growth`](Self::end_growth) if it succeeds.
-    /// Otherwise the same contents must be written again.
-    pub fn begin_growth(&mut self, contents: &[u8]) -> DurableWrite {
+    /// caller performs the write, and calls [`end_append_only`](Self::end_append_only) if it
+    /// succeeds. Otherwise the same contents must be written again.
+    pub fn begin_append_only(&mut self, contents: &[u8]) -> DurableWrite {
         self.begin_pair(pair_for(self.next), contents)
     }
 
-    /// Notes that the write from [`begin_growth`](Self::begin_growth) is durable.
-    pub fn end_growth(&mut self) {
+    /// Notes that the write from [`begin_append_only`](Self::begin_append_only) is durable.
+    pub fn end_append_only(&mut self) {
         self.bad[pair_for(self.next)] = false;
         self.next = self.next.wrapping_add(1);
     }

@@ -141,7 +141,7 @@ pub(crate) struct ReloadActions {
     /// The last lost block that a state transfer was started to get rid of, and the local
     /// checkpoint's segment count at that time. Only one state transfer is tried for each lost
     /// block.
-    adopted_for: Option<(BlockRef, u32)>,
+    transferred_for: Option<(BlockRef, u32)>,
     /// The account table that was last rewritten, and when.
     rewrote: Option<(TableName, Instant)>,
     /// The archived base checkpoints, oldest first, saved when a table is lost. If a replay finds
@@ -297,7 +297,7 @@ impl ReloadActions {
             return self.recompute(checkpoints, block, name, risk);
         }
         let tried = self
-            .adopted_for
+            .transferred_for
             .is_some_and(|(lost, segments)| lost == block && segments < checkpoints.segments());
         // Skip unresponsive peers, which could go on offering newer checkpoints that they never
         // supply.
@@ -315,7 +315,7 @@ impl ReloadActions {
             TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable
         );
         if let Some(newer) = newer.filter(|_| !is_permanent && !tried) {
-            self.adopted_for = Some((block, checkpoints.segments()));
+            self.transferred_for = Some((block, checkpoints.segments()));
             return Some(ReloadAction::StateTransfer(newer));
         }
         let rewrote = self.rewrote.filter(|&(last, _)| last == name);

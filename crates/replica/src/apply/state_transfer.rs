@@ -15,7 +15,7 @@ use mendlog_store::{PruneFloor, Table, TableKind};
 
 use super::{CheckpointSet, ScanRange, Sweep, Swept, tables_of};
 use crate::budget::RateLimit;
-use crate::config::MAX_STATE_SYNC_JOBS;
+use crate::config::MAX_STATE_TRANSFER_JOBS;
 use crate::context::Context;
 use crate::repair::{Repairer, StepId};
 use crate::superblock::Gap;
@@ -86,7 +86,7 @@ impl StateTransfer {
             self.plan(gap, manifest, checkpoints.floor);
         }
         let Some(sweep) = &mut self.sweep else { return };
-        sweep.poll(cx, repairer, checkpoints, MAX_STATE_SYNC_JOBS, pacer);
+        sweep.poll(cx, repairer, checkpoints, MAX_STATE_TRANSFER_JOBS, pacer);
         // Missing log blocks after the checkpoint (`gap.tail`) are fetched by `log_check`. Here it
         // is enough to wait for that to finish.
         if !sweep.is_done() || gap.tail > 0 {

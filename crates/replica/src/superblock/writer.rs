@@ -157,8 +157,9 @@ impl SuperblockWriter {
             "a start would refuse this superblock: {superblock:?}"
         );
         if change == Change::AppendOnly {
-            let data = writer
-                .begin_growth(&borsh::to_vec(&superblock).expect("a superblock can be encoded"));
+            let data = writer.begin_append_only(
+                &borsh::to_vec(&superblock).expect("a superblock can be encoded"),
+            );
             return cx.write(data, Purpose::Superblock(writer));
         }
         // A superblock that also goes to the spare file takes several writes in sequence, so it
