@@ -1,6 +1,6 @@
 //! Taking the end of the log from the disks that survive, since the archive is a moment behind.
 //!
-//! The choice of log and the proof that it is complete are those of [`recovery`](crate::recovery).
+//! The choice of log and the proof that it is complete are those of [`recovery`].
 //! The difference is that the disks are only read, and their blocks go to a new cluster.
 
 use std::collections::BTreeMap;
