@@ -106,7 +106,7 @@ impl Failure {
         let text = root.to_string();
         // Match on the text, because the HTTP/2 library keeps only the text of a socket's error.
         if text.contains("received fatal alert") || text.contains("invalid peer certificate") {
-            Self::Untrusted(text)
+            Self::Untrusted(format!("a certificate was refused: {text}"))
         } else {
             Self::Unreachable(text)
         }

@@ -119,15 +119,17 @@ impl Transfer {
         }
     }
 
-    /// The transfer that settles `amount` of this hold, and releases the rest.
+    /// The transfer that settles `amount` of this hold, and releases the rest. It has the hold's
+    /// reference.
     pub fn post(&self, amount: u64) -> Self {
         Self {
             kind: TransferKind::Post { hold_id: self.id },
+            reference: self.reference.clone(),
             ..Self::new(self.debit, self.credit, amount)
         }
     }
 
-    /// The transfer that releases this hold.
+    /// The transfer that releases this hold. It has the hold's reference.
     pub fn void(&self) -> Self {
         Self {
             kind: TransferKind::Void { hold_id: self.id },

@@ -28,8 +28,6 @@ pub struct Args {
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
     let hold = find_hold(&client, args.hold, &args.sender).await?;
-    let post = hold
-        .post(args.amount.unwrap_or(hold.amount))
-        .with_reference(hold.reference);
+    let post = hold.post(args.amount.unwrap_or(hold.amount));
     args.sending.send(&client, post).await
 }

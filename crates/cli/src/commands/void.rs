@@ -24,7 +24,5 @@ pub struct Args {
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
     let hold = find_hold(&client, args.hold, &args.sender).await?;
-    args.sending
-        .send(&client, hold.void().with_reference(hold.reference))
-        .await
+    args.sending.send(&client, hold.void()).await
 }
