@@ -1,7 +1,17 @@
 """The Python client of mendlog. Start with `Client`."""
 
 from mendlog._client import Client
-from mendlog._controls import open_ledger, set_limit
+from mendlog._controls import (
+    accept_archive_loss,
+    close_account,
+    close_cycle,
+    freeze_account,
+    open_ledger,
+    set_bank_status,
+    set_limit,
+    set_net_debit_cap,
+    set_overdraft_limit,
+)
 from mendlog._errors import (
     Denied,
     Error,
@@ -15,14 +25,17 @@ from mendlog._errors import (
     Unavailable,
 )
 from mendlog._idempotency import Receipt
-from mendlog._route import Tls
-from mendlog._transfers import hold, post, transfer, void
+from mendlog._tls import Tls
+from mendlog._transfers import hold, pay_back, post, transfer, void
 from mendlog.v1.ledger_pb2 import (
     Account,
     AccountState,
     BankLimits,
+    BankStatus,
     Control,
     Entry,
+    Hold,
+    HoldState,
     Limit,
     Outcome,
     Transfer,
@@ -33,11 +46,14 @@ __all__ = [
     "Account",
     "AccountState",
     "BankLimits",
+    "BankStatus",
     "Client",
     "Control",
     "Denied",
     "Entry",
     "Error",
+    "Hold",
+    "HoldState",
     "IdConflict",
     "Invalid",
     "Limit",
@@ -52,10 +68,18 @@ __all__ = [
     "Transfer",
     "TransferKind",
     "Unavailable",
+    "accept_archive_loss",
+    "close_account",
+    "close_cycle",
+    "freeze_account",
     "hold",
     "open_ledger",
+    "pay_back",
     "post",
+    "set_bank_status",
     "set_limit",
+    "set_net_debit_cap",
+    "set_overdraft_limit",
     "transfer",
     "void",
 ]

@@ -19,9 +19,15 @@ from mendlog._errors import (
 )
 from mendlog._feed import read_log
 from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
-from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route, Tls
+from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
+from mendlog._tls import Tls
 from mendlog._transfers import Id, Time, nanoseconds
 from mendlog.v1 import ledger_pb2 as api
+
+
+def _bound(time: Time | None) -> int | None:
+    """One end of a range of time, as the API takes it."""
+    return None if time is None else nanoseconds(time)
 
 
 class Client:
@@ -87,7 +93,7 @@ class Client:
         return self._write(request, sent_before=False)
 
     def create_accounts(self, accounts: Iterable[api.Account]) -> list[Receipt]:
-        """Opens from 1 to 10,000 accounts. Only the operator may."""
+        """Opens from 1 to 10,000 accounts. A bank may open its own, with no overdraft, in a currency that it has."""
         request = api.CreateAccountsRequest(
             client_id=self._id, request_number=self._next(), accounts=accounts
         )
@@ -107,6 +113,44 @@ class Client:
         request = api.GetAccountsRequest(ids=ids)
         attempts = Attempts(self._route, len(request.ids))
         return list(attempts.call("GetAccounts", request, api.GetAccountsResponse).accounts)
+
+    def list_accounts(self, *, bank: int | None = None, after: int = 0, limit: int = 100) -> list[api.AccountState]:
+        """A page of up to 1,000 accounts, in the order in which they were opened. A page that is not full is the last.
+
+        For the next page, pass the last account's ID as `after`. A bank gets its own accounts. The operator gets
+        those of `bank`, or all.
+        """
+        request = api.ListAccountsRequest(bank=bank, after_account=after, limit=limit)
+        return list(Attempts(self._route, limit).call("ListAccounts", request, api.ListAccountsResponse).accounts)
+
+    def holds(self, positions: Iterable[int]) -> list[api.Hold]:
+        """The states of from 1 to 1,000 holds, of any age, by the positions at which they were placed.
+
+        A position is left out unless it has an accepted hold that names an account of yours.
+        """
+        request = api.GetHoldsRequest(positions=positions)
+        attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.positions))
+        return list(attempts.call("GetHolds", request, api.GetHoldsResponse).holds)
+
+    def open_holds(
+        self, *, bank: int | None = None, after: api.Hold | None = None, limit: int = 100
+    ) -> list[api.Hold]:
+        """A page of up to 1,000 open holds that debit a bank, by deadline. A page that is not full is the last.
+
+        For the next page, pass the last hold as `after`. The operator must name a bank.
+        """
+        request = api.ListOpenHoldsRequest(bank=bank, limit=limit)
+        if after is not None:
+            request.after_deadline = after.deadline
+            request.after_position = after.position
+        attempts = Attempts(self._route, ITEMS_PER_ENTRY * limit)
+        return list(attempts.call("ListOpenHolds", request, api.ListOpenHoldsResponse).holds)
+
+    def position_at(self, time: Time) -> int:
+        """The position of the last entry that was logged at or before a time, or 0 if none was."""
+        request = api.GetLogPositionRequest(time=nanoseconds(time))
+        attempts = Attempts(self._route, ITEMS_PER_ENTRY)
+        return attempts.call("GetLogPosition", request, api.GetLogPositionResponse).position_at_time
 
     def transfers(
         self, ids: Iterable[Id], *, sender: int | Literal["own", "operator"] | None = None
@@ -133,19 +177,30 @@ class Client:
         With `since` or `until`, it searches what was logged in that time instead of the window. Older history is
         read from the archive, an epoch at a time, so keep the range short.
         """
-        request = api.GetTransfersRequest(ids=map(str, ids), own_only=sender == "own")
-        if since is not None:
-            request.since = nanoseconds(since)
-        if until is not None:
-            request.until = nanoseconds(until)
+        request = api.GetTransfersRequest(
+            ids=map(str, ids), own_only=sender == "own", since=_bound(since), until=_bound(until)
+        )
         if sender is not None and sender != "own":
             request.sender_bank = 0 if sender == "operator" else sender
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.ids))
         return attempts.call("GetTransfers", request, api.GetTransfersResponse)
 
-    def statement(self, account: int, *, before: int = 0, limit: int = 100) -> api.GetStatementResponse:
-        """The account and its accepted transfers, newest first. For more, pass the last one's position."""
-        request = api.GetStatementRequest(account=account, before_position=before, limit=limit)
+    def statement(
+        self,
+        account: int,
+        *,
+        before: int = 0,
+        limit: int = 100,
+        since: Time | None = None,
+        until: Time | None = None,
+    ) -> api.GetStatementResponse:
+        """The account and its accepted transfers, newest first. For more, pass the last one's position.
+
+        The answer's `balances` has the balance just after each. `since` and `until` are both included.
+        """
+        request = api.GetStatementRequest(
+            account=account, before_position=before, limit=limit, since=_bound(since), until=_bound(until)
+        )
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * limit)
         return attempts.call("GetStatement", request, api.GetStatementResponse)
 
@@ -158,12 +213,34 @@ class Client:
         request = api.GetLimitsRequest(bank=bank)
         return list(Attempts(self._route, 1).call("GetLimits", request, api.GetLimitsResponse).banks)
 
+    def positions(self, bank: int | None = None) -> api.GetPositionsResponse:
+        """A bank's status, and its position in each currency in the open settlement cycle.
+
+        A bank may ask only about itself, which is also what `None` gives it. For the operator, `None` gives every
+        bank. The sums are decimal strings, since they can exceed 64 bits: read them with `int`.
+        """
+        request = api.GetPositionsRequest(bank=bank)
+        return Attempts(self._route, 1).call("GetPositions", request, api.GetPositionsResponse)
+
+    def cycle(self, cycle: int | None = None, *, bank: int | None = None) -> api.GetCycleResponse:
+        """The bounds and totals of a closed settlement cycle, by default the last. `bank` is as for `positions`."""
+        request = api.GetCycleRequest(cycle=cycle, bank=bank)
+        return Attempts(self._route, 1).call("GetCycle", request, api.GetCycleResponse)
+
+    def returnable(self, payment_position: int) -> api.GetReturnableResponse:
+        """What `pay_back` needs in order to return the payment at a position, and how much of it remains."""
+        request = api.GetReturnableRequest(payment_position=payment_position)
+        return Attempts(self._route, ITEMS_PER_ENTRY).call("GetReturnable", request, api.GetReturnableResponse)
+
     def read_log(
         self,
         after: int = 0,
         *,
         follow: bool = False,
         bank: int | None = None,
+        since: Time | None = None,
+        until: Time | None = None,
+        through: int | None = None,
         on_progress: Callable[[int], None] | None = None,
         incarnation: int = 0,
         on_incarnation: Callable[[int], None] | None = None,
@@ -172,6 +249,9 @@ class Client:
 
         With `follow` it waits for new entries, and raises `Unavailable` only once no replica has been
         healthy for the deadline. With `bank`, the operator reads that bank's feed as the bank sees it.
+
+        `since` and `until` select a range of time, and `through` is the last position to read, such as a cycle's.
+        Neither `until` nor `through` can be combined with `follow`.
 
         `on_progress` is called with a position once you have taken every entry up to it and asked for the
         next, and also while there are no entries. Store it, and pass it as `after` when you start again.
@@ -182,7 +262,18 @@ class Client:
         """
         if bank is not None and not 0 < bank < 2**32:
             raise Invalid("banks are numbered from 1")
-        return read_log(self._route, after, incarnation, follow, bank or 0, on_progress, on_incarnation)
+        if through is not None and through < 1:
+            raise Invalid("positions start at 1")
+        request = api.ReadLogRequest(
+            after_position=after,
+            incarnation=incarnation,
+            follow=follow,
+            bank=bank,
+            since=_bound(since),
+            until=_bound(until),
+            last_position=through,
+        )
+        return read_log(self._route, request, on_progress, on_incarnation)
 
     def _next(self) -> int:
         with self._lock:

@@ -14,3 +14,39 @@ def set_limit(limit: api.Limit, value: int | None, *, bank: int | None) -> api.C
 def open_ledger(incarnation: int) -> api.Control:
     """Opens a restored ledger to writes and expiries. `mendlog restore` and `mendlog status` print its incarnation."""
     return api.Control(open=api.Open(incarnation=incarnation))
+
+
+def accept_archive_loss(epochs: int) -> api.Control:
+    """Lets writes resume although some entries of the archive's first `epochs` epochs have no intact copy."""
+    return api.Control(accept_archive_loss=api.AcceptArchiveLoss(epochs=epochs))
+
+
+def freeze_account(account: int, *, debits: bool, credits: bool) -> api.Control:
+    """Stops an account from paying, from being paid, or both. With neither, it unfreezes the account."""
+    return api.Control(freeze_account=api.FreezeAccount(account=account, debits=debits, credits=credits))
+
+
+def close_account(account: int) -> api.Control:
+    """Closes an account permanently. It must have no balance, and no open hold that debits it."""
+    return api.Control(close_account=api.CloseAccount(account=account))
+
+
+def set_overdraft_limit(account: int, overdraft_limit: int) -> api.Control:
+    """Changes an account's overdraft limit. The new one may be below what the account already uses."""
+    change = api.SetOverdraftLimit(account=account, overdraft_limit=overdraft_limit)
+    return api.Control(set_overdraft_limit=change)
+
+
+def set_bank_status(bank: int, status: api.BankStatus) -> api.Control:
+    """Suspends a bank, suspends it and releases its holds, or lets it resume."""
+    return api.Control(set_bank_status=api.SetBankStatus(bank=bank, status=status))
+
+
+def set_net_debit_cap(bank: int, currency: str, cap: int | None) -> api.Control:
+    """Caps what a bank may owe the others in a settlement cycle, counting its open holds. `None` removes the cap."""
+    return api.Control(set_net_debit_cap=api.SetNetDebitCap(bank=bank, currency=currency, cap=cap))
+
+
+def close_cycle(cycle: int | None = None) -> api.Control:
+    """Ends the open settlement cycle. Give its number, and sending this twice cannot close two."""
+    return api.Control(close_cycle=api.CloseCycle(cycle=cycle))

@@ -67,11 +67,11 @@ class Invalid(Error):
 
 
 class Denied(Error):
-    """The caller may not do this. Nothing ran."""
+    """The caller may not do this, or one side did not accept the other's certificate. Nothing ran."""
 
 
 class NotFound(Error):
-    """A statement was asked for an account that does not exist."""
+    """The account, cycle or payment that a read named does not exist, or the caller may not see it."""
 
 
 class StaleCursor(Error):

@@ -10,7 +10,7 @@ from uuid import uuid4
 
 import grpc
 
-from mendlog._route import LEDGER, Attempts, Route
+from mendlog._route import LEDGER, Attempts, Route, Silent, Untrusted, status_of
 from mendlog.v1 import ledger_pb2 as api
 
 QUIET = 0.5
@@ -18,20 +18,22 @@ QUIET = 0.5
 
 def read_log(
     route: Route,
-    after: int,
-    incarnation: int,
-    follow: bool,
-    bank: int,
+    request: api.ReadLogRequest,
     on_progress: Callable[[int], None] | None,
     on_incarnation: Callable[[int], None] | None,
 ) -> Generator[api.Entry, None, None]:
+    """Reads the feed that `request` describes, and keeps the cursor in it up to date."""
     attempts = Attempts(route)
     # gRPC cannot wait for a stream's next message with a timeout, so another thread does the waiting.
     with ThreadPoolExecutor(1) as reader:
         while True:
             link = route.link
+            try:
+                link.check_certificates(attempts.timeout())
+            except (Silent, Untrusted) as error:
+                attempts.failed(link, *status_of(error))
+                continue
             start: grpc.UnaryStreamMultiCallable[bytes, bytes] = link.channel.unary_stream(LEDGER + "ReadLog")
-            request = api.ReadLogRequest(after_position=after, incarnation=incarnation, follow=follow, bank=bank)
             stream = start(request.SerializeToString())
             try:
                 while True:
@@ -48,21 +50,21 @@ def read_log(
                     if (message := reading.result()) is None:
                         break
                     page = api.ReadLogResponse.FromString(message)
-                    if page.incarnation != incarnation:
-                        incarnation = page.incarnation
+                    if page.incarnation != request.incarnation:
+                        request.incarnation = page.incarnation
                         if on_incarnation:
-                            on_incarnation(incarnation)
+                            on_incarnation(page.incarnation)
                     yield from page.entries
-                    if page.through_position > after:
-                        after = page.through_position
+                    if page.through_position > request.after_position:
+                        request.after_position = page.through_position
                         if on_progress:
-                            on_progress(after)
+                            on_progress(page.through_position)
                     attempts.restart()
-                if not follow:
+                if not request.follow:
                     return
                 code, details = grpc.StatusCode.UNAVAILABLE, "it ended the feed"
             except grpc.RpcError as error:
-                code, details = error.code(), error.details() or ""
+                code, details = status_of(error)
             finally:
                 stream.cancel()
             attempts.failed(link, code, details)

@@ -5,14 +5,11 @@ address. A needless switch is safe, because a write that is sent twice runs once
 kept for reuse, so that a struggling cluster is not also flooded with new connections.
 """
 
-import os
 import random
 import threading
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
-from pathlib import Path
 from typing import TypeVar
 
 import grpc
@@ -20,6 +17,7 @@ from google.protobuf.message import Message
 from grpc import StatusCode
 
 from mendlog._errors import Denied, Error, Invalid, NotFound, StaleCursor, Unavailable
+from mendlog._tls import Credentials, Tls
 from mendlog.v1 import ledger_pb2 as api
 
 Answer = TypeVar("Answer", bound=Message)
@@ -47,26 +45,31 @@ FINAL: dict[StatusCode, type[Error]] = {
 }
 
 
-@dataclass(frozen=True)
-class Tls:
-    """PEM files: the cluster's CA, and the caller's certificate and key."""
-
-    ca: str | os.PathLike[str]
-    cert: str | os.PathLike[str]
-    key: str | os.PathLike[str]
+class Untrusted(Exception):
+    """The replica or the client refused the other's certificate."""
 
 
 class Silent(Exception):
-    """A write timed out, and the status of the replica does not suggest that it is merely queued."""
+    """A handshake timed out. Or a write did, and the replica's status does not suggest that it is merely queued."""
+
+
+def status_of(error: grpc.RpcError | Silent | Untrusted) -> tuple[StatusCode, str]:
+    """A failed attempt, as a gRPC status code and its message."""
+    if isinstance(error, Silent):
+        return StatusCode.DEADLINE_EXCEEDED, "it did not answer"
+    if isinstance(error, Untrusted):
+        return StatusCode.UNAUTHENTICATED, str(error)
+    return error.code(), error.details() or ""
 
 
 class Link:
     """One period of using a replica. Its connection closes when no link or call refers to it."""
 
-    def __init__(
-        self, address: str, credentials: grpc.ChannelCredentials | None, kept: grpc.Channel | None = None
-    ) -> None:
+    def __init__(self, address: str, credentials: Credentials | None, kept: grpc.Channel | None = None) -> None:
         self.address = address
+        # The credentials, until the replica is known to accept them.
+        self._unchecked = credentials if kept is None else None
+        self._handshake = threading.Lock()
         self.has_answered = False
         # The problem that the replica reported in its last status, if any.
         self.trouble = ""
@@ -78,7 +81,21 @@ class Link:
         elif credentials is None:
             self.channel = grpc.insecure_channel(address, options)
         else:
-            self.channel = grpc.secure_channel(address, credentials, options)
+            self.channel = grpc.secure_channel(address, credentials.for_grpc, options)
+
+    def check_certificates(self, timeout: float) -> None:
+        """Checks once that each side accepts the other's certificate. Threads take turns, so they share a success."""
+        due = time.monotonic() + timeout
+        if not self._handshake.acquire(timeout=max(timeout, 0)):
+            raise Silent
+        try:
+            if self._unchecked and (refusal := self._unchecked.refusal(self.address, due - time.monotonic())):
+                raise Untrusted(refusal)
+            self._unchecked = None
+        except TimeoutError as error:
+            raise Silent from error
+        finally:
+            self._handshake.release()
 
     def check_status(self, timeout: float) -> None:
         """Checks once that the replica answers. No write is sent before that, so an outage gives "nothing ran"."""
@@ -137,10 +154,7 @@ class Route:
         self.attempt_timeout = attempt_timeout
         # A moving average of how long answers take.
         self.latency = 0.0
-        self._credentials = None
-        if tls is not None:
-            pems = (Path(file).read_bytes() for file in (tls.ca, tls.key, tls.cert))
-            self._credentials = grpc.ssl_channel_credentials(*pems)
+        self._credentials = None if tls is None else Credentials(tls)
         self._lock = threading.Lock()
         self._moves = 0
         self._closed = False
@@ -188,6 +202,7 @@ class Attempts:
         while True:
             link, sent = self.route.link, False
             try:
+                link.check_certificates(self.timeout())
                 link.check_status(self.timeout())
                 sent, began = True, time.monotonic()
                 if answer is api.WriteResponse:
@@ -196,10 +211,8 @@ class Attempts:
                     answered = link.call(LEDGER + method, request, answer, self.timeout())
                 self.route.latency += (time.monotonic() - began - self.route.latency) / 8
                 return answered
-            except grpc.RpcError as error:
-                code, details = error.code(), error.details()
-            except Silent:
-                code, details = StatusCode.DEADLINE_EXCEEDED, "it did not answer"
+            except (grpc.RpcError, Silent, Untrusted) as error:
+                code, details = status_of(error)
             except ValueError as closed:
                 raise Unavailable("the client is closed") from closed
             self.may_have_run |= sent and code not in FINAL and code != StatusCode.UNAUTHENTICATED
@@ -217,7 +230,9 @@ class Attempts:
             pauses, move = self.overloads, time.monotonic() - self.overloaded_since >= MAX_OVERLOADED
             self.reason = f"{link.address}: {details}"
         else:
-            if link.trouble:
+            if code == StatusCode.UNAUTHENTICATED:
+                self.reason = f"{link.address}: {details}"
+            elif link.trouble:
                 self.reason = f"{link.address}: {details}; its status says: {link.trouble}"
             self.failures += 1
             self.silences += code == StatusCode.DEADLINE_EXCEEDED

@@ -1,9 +1,9 @@
-"""Constructors of the four kinds of transfer.
+"""Constructors of the five kinds of transfer.
 
 Each gets a random ID and today's date, unless it is given an ID. If a payment must survive a crash of your own
 process, give it an ID and a `created_at` that you have stored: sent again with the same ID and contents, it runs
 once and gets its first outcome. With no date, it is paid again once its ID has left the ledger's ID window.
-That goes for a post or a void too, which has an ID of its own.
+That goes for a post, a void or a return too, which has an ID of its own.
 """
 
 import time
@@ -73,10 +73,11 @@ def post(
     *,
     id: Id | None = None,
     created_at: Time | None = None,
-    reference: str = "",
+    reference: str | None = None,
     linked: bool = False,
 ) -> api.Transfer:
-    """Settles `amount` of a hold, or all of it, and releases the rest."""
+    """Settles `amount` of a hold, or all of it, and releases the rest. By default it has the hold's reference."""
+    reference = hold.reference if reference is None else reference
     amount = hold.amount if amount is None else amount
     debit, credit = hold.debit_account, hold.credit_account
     made = transfer(debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked)
@@ -89,10 +90,38 @@ def void(
     *,
     id: Id | None = None,
     created_at: Time | None = None,
-    reference: str = "",
+    reference: str | None = None,
+    reason: str = "",
     linked: bool = False,
 ) -> api.Transfer:
-    """Releases a hold, and moves nothing."""
+    """Releases a hold, and moves nothing. By default it has the hold's reference.
+
+    `reason` is up to four capital letters or digits, such as ISO 20022's AC04.
+    """
     made = post(hold, id=id, created_at=created_at, reference=reference, linked=linked)
     made.kind = api.TRANSFER_KIND_VOID
+    made.reason = reason
+    return made
+
+
+def pay_back(
+    payment: api.GetReturnableResponse,
+    amount: int | None = None,
+    *,
+    id: Id | None = None,
+    created_at: Time | None = None,
+    reference: str = "",
+    reason: str = "",
+    linked: bool = False,
+) -> api.Transfer:
+    """Returns `amount` of a payment that `Client.returnable` found, or all that remains. `reason` is as for `void`.
+
+    What remains changes once a return has run. So to send one again under a stored ID, give its amount.
+    """
+    amount = payment.remaining if amount is None else amount
+    debit, credit = payment.debit_account, payment.credit_account
+    made = transfer(debit, credit, amount, id=id, created_at=created_at, reference=reference, linked=linked)
+    made.kind = api.TRANSFER_KIND_RETURN
+    made.original.CopyFrom(payment.original)
+    made.reason = reason
     return made

@@ -1,0 +1,69 @@
+"""Mutual TLS: the client's credentials, and a check that a replica and the client accept each other's certificates.
+
+gRPC reports a refused certificate only as an unavailable server, and logs "Corruption detected" for every attempt. So
+before gRPC connects to a replica, the client makes one handshake of its own, whose errors it can read.
+"""
+
+import os
+import socket
+import ssl
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import grpc
+
+from mendlog._errors import Invalid
+
+# The start of an HTTP/2 connection, with empty settings. A replica answers it with its own.
+HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
+
+
+@dataclass(frozen=True)
+class Tls:
+    """PEM files: the cluster's CA, and the caller's certificate and key."""
+
+    ca: str | os.PathLike[str]
+    cert: str | os.PathLike[str]
+    key: str | os.PathLike[str]
+
+
+class Credentials:
+    """The contents of a `Tls`'s files, which are read once."""
+
+    def __init__(self, tls: Tls) -> None:
+        self._cert = tls.cert
+        self._context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._context.set_alpn_protocols(["h2"])
+        try:
+            pems = [Path(file).read_bytes() for file in (tls.ca, tls.key, tls.cert)]
+            self._context.load_verify_locations(tls.ca)
+            self._context.load_cert_chain(tls.cert, tls.key)
+        except OSError as error:
+            raise Invalid(f"cannot use {tls.ca}, {tls.cert} and {tls.key}: {error}") from None
+        self.for_grpc = grpc.ssl_channel_credentials(*pems)
+
+    def refusal(self, address: str, timeout: float) -> str | None:
+        """Why one side refuses the other's certificate, if it does. Raises `TimeoutError` if the replica is silent."""
+        try:
+            target = urlsplit(f"//{address}")
+            with (
+                socket.create_connection((target.hostname, target.port or 443), max(timeout, 0.001)) as plain,
+                self._context.wrap_socket(plain, server_hostname=target.hostname) as secure,
+            ):
+                # With TLS 1.3, a client learns that its certificate was refused only when it reads. The write
+                # fails if the replica has already closed the connection, but its alert can still be read.
+                with suppress(ConnectionError, ssl.SSLEOFError):
+                    secure.sendall(HTTP2_PREFACE)
+                secure.recv(1)
+        except ssl.SSLCertVerificationError as error:
+            return f"its certificate is not trusted: {error.verify_message}"
+        except TimeoutError:
+            raise
+        except (OSError, ValueError) as error:
+            # Any error but an alert is not about certificates, and is left for gRPC to meet and report.
+            if isinstance(error, ssl.SSLError) and "ALERT" in (error.reason or ""):
+                alert = error.reason.partition("ALERT_")[2].replace("_", " ").lower()
+                return f"it refused the certificate {self._cert}: {alert}"
+        return None
