@@ -8,14 +8,14 @@ export CARGO_INCREMENTAL ?= 0
 export CARGO_PROFILE_DEV_DEBUG ?= false
 export CARGO_PROFILE_DEV_CODEGEN_UNITS ?= 1
 
-.PHONY: build test attacks soak evaluation flow-control planted-bugs patches imports docs reference fmt clippy proto rust python alerts console binary
+.PHONY: build test attacks soak evaluation flow-control planted-bugs patches imports docs reference fmt clippy proto rust python java conformance alerts console binary
 .NOTPARALLEL:
 
 build:
 	cargo build --release --locked
 
 # The quickest checks come first.
-test: fmt patches imports proto alerts clippy rust python console
+test: fmt patches imports proto alerts clippy rust python java conformance console
 
 # Runs every case of the PAR paper's experiments. See docs/design/testing.md.
 evaluation:
@@ -73,6 +73,14 @@ rust:
 python: binary
 	python3 -c "import ensurepip" 2>/dev/null || scripts/need.sh python3-venv
 	scripts/test-python.sh
+
+java: binary
+	scripts/need.sh javac=default-jdk-headless mvn=maven
+	scripts/test-java.sh
+
+# Runs one list of cases with each of the three clients. See clients/conformance/README.md.
+conformance: python java
+	scripts/test-conformance.sh
 
 alerts:
 	scripts/test-alerts.sh

@@ -71,5 +71,6 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
 | [hostile-callers.md](hostile-callers.md) | Counting all that a bank can make a replica hold or do, and handshakes from strangers |
+| [java-client.md](java-client.md) | A Java client, and one list of cases for three clients |
 | [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |
 | [packets.md](packets.md) | Why waits were seconds long on separate machines, and after the loss of a site |

@@ -15,5 +15,5 @@ venv=$PWD/target/python
 
 cd clients/python
 "$venv/bin/mypy" --strict --cache-dir "$venv/mypy" --package mendlog
-"$venv/bin/mypy" --strict --cache-dir "$venv/mypy" tests
+"$venv/bin/mypy" --strict --cache-dir "$venv/mypy" tests ../conformance/run.py
 "$venv/bin/python" -m unittest discover --start-directory tests

@@ -31,14 +31,17 @@ def free_addresses(count: int) -> list[str]:
 
 
 class Cluster:
-    def __init__(self, *, tls: bool = False, restore: list[object] | None = None) -> None:
+    def __init__(
+        self, *, tls: bool = False, restore: list[object] | None = None, replicas: int = REPLICAS
+    ) -> None:
         """Founds a cluster, or makes one with `mendlog restore` and these flags."""
         self._scratch = tempfile.TemporaryDirectory()
         self.home = Path(self._scratch.name)
-        addresses = free_addresses(2 * REPLICAS)
-        self.addresses, peers = addresses[:REPLICAS], ",".join(addresses[REPLICAS:])
+        self._has_tls = tls
+        addresses = free_addresses(2 * replicas)
+        self.addresses, peers = addresses[:replicas], ",".join(addresses[replicas:])
         if tls:
-            names = ["--cluster", "test", "--replicas", REPLICAS, "--hosts", HOST, "--banks", "1,2"]
+            names = ["--cluster", "test", "--replicas", replicas, "--hosts", HOST, "--banks", "1-3"]
             run("certs", "--dir", self.home / "certs", *names)
         if restore is not None:
             run("restore", *restore, "--yes", "--data", *self.directories())
@@ -47,7 +50,7 @@ class Cluster:
         for replica, address in enumerate(self.addresses):
             member = ["--data", self.home / str(replica), "--cluster", "test", "--replica", replica]
             if restore is None:
-                run("format", *member, "--replicas", REPLICAS)
+                run("format", *member, "--replicas", replicas)
             own = self.tls(f"replica-{replica}")
             security = (
                 ["--tls-ca", own.ca, "--tls-cert", own.cert, "--tls-key", own.key] if tls else ["--insecure"]
@@ -77,7 +80,7 @@ class Cluster:
         self._scratch.cleanup()
 
     def directories(self) -> list[Path]:
-        return [self.home / str(replica) for replica in range(REPLICAS)]
+        return [self.home / str(replica) for replica in range(len(self.addresses))]
 
     def tls(self, holder: str) -> Tls:
         certs = self.home / "certs"
@@ -88,9 +91,9 @@ class Cluster:
             self.processes[replica].send_signal(which)
 
     def primary(self) -> int:
-        for _ in range(600):
+        for _ in range(3000):
             for replica, address in enumerate(self.addresses):
-                with grpc.insecure_channel(address, [("grpc.use_local_subchannel_pool", 1)]) as channel:
+                with self._channel(address) as channel:
                     ask: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(GET_STATUS)
                     try:
                         status = ask(b"", timeout=1)
@@ -98,8 +101,16 @@ class Cluster:
                         continue
                 if api.GetStatusResponse.FromString(status).role == api.ROLE_PRIMARY:
                     return replica
-            time.sleep(0.1)
+            time.sleep(0.02)
         raise TimeoutError("no replica became the primary")
+
+    def _channel(self, address: str) -> grpc.Channel:
+        options = [("grpc.use_local_subchannel_pool", 1)]
+        if not self._has_tls:
+            return grpc.insecure_channel(address, options)
+        own = self.tls("operator")
+        pems = (Path(file).read_bytes() for file in (own.ca, own.key, own.cert))
+        return grpc.secure_channel(address, grpc.ssl_channel_credentials(*pems), options)
 
     def addresses_from(self, replica: int) -> list[str]:
         return self.addresses[replica:] + self.addresses[:replica]

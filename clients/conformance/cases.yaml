@@ -1,0 +1,380 @@
+# What every client must do. README.md describes the format.
+
+# These steps begin each case. Bank 1 has accounts 1 and 4, and only account 1 can be overdrawn.
+setup:
+  - create_accounts:
+      - {id: 1, bank: 1, currency: GBP, overdraft_limit: 1000000}
+      - {id: 2, bank: 2, currency: GBP}
+      - {id: 3, bank: 3, currency: GBP}
+      - {id: 4, bank: 1, currency: GBP}
+      - {id: 5, bank: 2, currency: EUR}
+    save: opened
+
+outcomes_without_a_case:
+  unspecified: It marks a placeholder, and is never a write's outcome.
+  return_too_late: It needs a payment that is 30 days old.
+  release_in_progress: It lasts only until the cluster's next batch of expiries.
+  account_closed: The server does not give it yet.
+  account_frozen: The server does not give it yet.
+  bank_suspended: The server does not give it yet.
+  counterparty_unavailable: The server does not give it yet.
+  original_not_found: The server does not give it yet.
+  return_exceeds_original: The server does not give it yet.
+  net_debit_cap_exceeded: The server does not give it yet.
+  too_many_returns: The server does not give it yet.
+  too_many_accounts: The server does not give it yet.
+  account_not_empty: The server does not give it yet.
+
+cases:
+  - name: a payment is made, found and shown on a statement
+    steps:
+      - as: bank-1
+        pay: {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 250, reference: Café 88}
+        save: paid
+      - accounts: [2, 99, 1]
+        expect:
+          - {id: 2, bank: 2, currency: GBP, balance: 250, held: 0}
+          - {id: 1, bank: 1, overdraft_limit: 1000000, balance: -250}
+      - as: bank-2
+        transfers: {ids: [$id-a, $id-unused]}
+        expect:
+          not_in_window: []
+          entries:
+            - &entry
+              position: $paid.position
+              sender_bank: 1
+              outcome: accepted
+              transfer:
+                {id: $id-a, kind: immediate, debit: 1, credit: 2, amount: 250, reference: Café 88, created_at: $now}
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 7}, save: second}
+      - as: bank-2
+        statement: {account: 2, limit: 1}
+        expect: {account: {balance: 257}, entries: [{position: $second.position}]}
+      - as: bank-2
+        statement: {account: 2, before: $second.position}
+        expect: {entries: [*entry]}
+      - {as: bank-3, statement: {account: 2}, expect: {error: not_found}}
+
+  - name: the largest numbers survive
+    steps:
+      - create_accounts:
+          - {id: 18446744073709551615, bank: 4294967295, currency: GBP, overdraft_limit: 9223372036854775807}
+      - pay: {debit: 18446744073709551615, credit: 2, amount: 9223372036854775807}
+      - accounts: [18446744073709551615, 2]
+        expect:
+          - {id: 18446744073709551615, bank: 4294967295, balance: -9223372036854775807}
+          - {balance: 9223372036854775807}
+      - {pay: {debit: 1, credit: 2, amount: 1}, expect: {error: refused, outcome: overflow}}
+
+  - name: a post and a void keep the hold's reference
+    steps:
+      - as: bank-1
+        submit:
+          - &first {id: $id-a, debit: 1, credit: 2, amount: 100, hold_seconds: 600, reference: Invoice 1}
+          - &second {id: $id-b, debit: 1, credit: 2, amount: 20, hold_seconds: 600, reference: Invoice 2}
+          - &third {id: $id-c, debit: 1, credit: 2, amount: 3, hold_seconds: 600, reference: Invoice 3}
+      - {accounts: [1], expect: [{balance: 0, held: 123}]}
+      - as: bank-2
+        submit:
+          - {post: *first, amount: 80}
+          - {void: *second}
+          - {post: *third, amount: 3, reference: Another}
+      - as: bank-2
+        statement: {account: 2, limit: 4}
+        expect:
+          account: {balance: 83}
+          entries:
+            - transfer: {kind: post, hold_id: $id-c, reference: Another}
+            - transfer: {kind: void, hold_id: $id-b, amount: 20, reference: Invoice 2}
+            - transfer: {kind: post, hold_id: $id-a, amount: 80, reference: Invoice 1}
+            - transfer: {kind: hold, id: $id-c, timeout_seconds: 600, created_at: null}
+
+  - name: each refusal has its own outcome
+    steps:
+      - as: bank-2
+        pay: {debit: 2, credit: 1, amount: 1}
+        expect: {error: refused, outcome: insufficient_funds}
+      - {as: bank-1, pay: &hold {id: $id-hold, debit: 1, credit: 2, amount: 10, hold_seconds: 600}}
+      - as: bank-1
+        submit:
+          - {debit: 1, credit: 99, amount: 1}
+          - {debit: 2, credit: 1, amount: 1}
+          - {debit: 1, credit: 5, amount: 1}
+          - {post: *hold, amount: 11}
+          - {void: {id: $id-unused, debit: 1, credit: 2, amount: 1, hold_seconds: 600}}
+          - {debit: 1, credit: 2, amount: 1, linked: true}
+          - {debit: 4, credit: 2, amount: 1}
+          - {debit: 1, credit: 2, amount: 1}
+        expect:
+          - account_not_found
+          - not_permitted
+          - currency_mismatch
+          - hold_mismatch
+          - hold_not_open
+          - chain_failed
+          - insufficient_funds
+          - accepted
+      - {pay: *hold, expect: {error: refused, outcome: hold_id_in_use}}
+      - {create_accounts: [{id: 1, bank: 1, currency: GBP}], expect: [duplicate_id]}
+      - as: bank-1
+        pay: {id: $id-future, created_at: 4102444800000000000, debit: 1, credit: 2, amount: 1}
+        expect: {error: too_old}
+      - {accounts: [2], expect: [{balance: 1}]}
+
+  - name: a malformed call runs nothing, and fails no other call
+    steps:
+      - pay_concurrently:
+          - {debit: 1, credit: 2, amount: 1}
+          - {debit: 1, credit: 1, amount: 1}
+          - {debit: 1, credit: 2, amount: 0}
+          - {debit: 1, credit: 2, amount: 1, reference: éééééééééééééééééé}
+          - {debit: 1, credit: 2, amount: 1, hold_seconds: 2592001}
+          - {debit: 1, credit: 2, amount: 1, linked: true}
+          - {debit: 1, credit: 2, amount: 2}
+        expect: [{error: null}, &invalid {error: invalid}, *invalid, *invalid, *invalid, *invalid, {error: null}]
+      - {submit: [], expect: *invalid}
+      - {submit: [{debit: 1, credit: 2, amount: 4}, {debit: 0, credit: 2, amount: 1}], expect: *invalid}
+      - {create_accounts: [{id: 9, bank: 1, currency: gbp}], expect: *invalid}
+      - {accounts: [], expect: *invalid}
+      - {accounts: [2], expect: [{balance: 3}]}
+
+  - name: after a crash, the same transfer gets its first outcome
+    steps:
+      - as: bank-1
+        submit:
+          - &paid {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 5}
+          - &refused {id: $id-b, created_at: $now, debit: 4, credit: 2, amount: 5}
+          - &head {id: $id-c, debit: 1, credit: 2, amount: 10, linked: true}
+          - &tail {id: $id-d, debit: 1, credit: 2, amount: 20}
+        expect: [{earlier: false}, insufficient_funds, accepted, accepted]
+        save: first
+      - {as: restarted, connect: {holder: bank-1}}
+      - as: restarted
+        submit: [*paid, *refused, *head, *tail, {debit: 1, credit: 4, amount: 5}]
+        expect:
+          - {outcome: accepted, earlier: true, position: $first.0.position}
+          - {outcome: insufficient_funds, earlier: true, position: $first.1.position}
+          - {outcome: accepted, earlier: true}
+          - {outcome: accepted, earlier: true}
+          - {outcome: accepted, earlier: false}
+      - as: restarted
+        pay_concurrently:
+          - {id: $id-a, debit: 1, credit: 2, amount: 5}
+          - {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 6}
+          - *refused
+        expect:
+          - {position: $first.0.position}
+          - {error: id_conflict}
+          - {error: refused, outcome: insufficient_funds, position: $first.1.position}
+      # A chain that shares one transfer with an accepted chain must not look partly accepted.
+      - as: restarted
+        submit: [*head, {debit: 1, credit: 2, amount: 40}]
+        expect: [duplicate_id, chain_failed]
+      - {accounts: [2], expect: [{balance: 35}]}
+
+  - name: each sender has its own transfer IDs
+    steps:
+      - {as: bank-1, pay: {id: $id-a, debit: 1, credit: 2, amount: 5}}
+      - {pay: {id: $id-a, debit: 1, credit: 2, amount: 6}}
+      - as: bank-2
+        transfers: {ids: [$id-a]}
+        expect: {entries: [{sender_bank: 1}, {sender_bank: null}]}
+        save: found
+      - {as: bank-2, transfers: {ids: [$id-a], sender: own}, expect: {entries: []}}
+      - {as: bank-2, transfers: {ids: [$id-a], sender: 1}, expect: {entries: [{transfer: {amount: 5}}]}}
+      - {as: bank-2, transfers: {ids: [$id-a], sender: operator}, expect: {entries: [{transfer: {amount: 6}}]}}
+      - {as: bank-2, transfers: {ids: [$id-a], sender: 1, until: 1000}, expect: {entries: []}}
+      - {as: bank-2, transfers: {ids: [$id-a], sender: 1, since: 4102444800000000000}, expect: {entries: []}}
+      - {as: bank-2, transfers: {ids: [$id-a], sender: 1, since: $found.entries.0.time}, expect: {entries: [{}]}}
+
+  - name: limits are set by the operator alone, and a rate limit only slows a client
+    steps:
+      - as: bank-1
+        apply_controls: [{kind: set_limit, bank: 1, limit: open_holds, value: 5}]
+        expect: {error: denied}
+      - apply_controls:
+          - {kind: set_limit, bank: 1, limit: open_holds, value: 1}
+          - {kind: set_limit, bank: 1, limit: transfers_per_second, value: 100}
+      - as: bank-1
+        submit: {repeat: 2, item: {debit: 1, credit: 2, amount: 1, hold_seconds: 600}}
+        expect: [accepted, too_many_holds]
+      - as: bank-1
+        limits: {}
+        expect: [{bank: 1, open_holds: 1, limits: {open_holds: {value: 1, is_set: true}}}]
+      - {as: bank-1, limits: {bank: 2}, expect: {error: denied}}
+      - {as: bank-1, submit: {repeat: 90, item: {debit: 1, credit: 2, amount: 1}}}
+      - {as: bank-1, pay_concurrently: {repeat: 40, item: {debit: 1, credit: 2, amount: 1}}}
+      - {accounts: [2], expect: [{balance: 130}]}
+      - apply_controls: [{kind: set_limit, bank: 1, limit: open_holds}]
+      - {limits: {bank: 1}, expect: [{limits: {open_holds: {value: 2000000, is_set: false}}}]}
+
+  - name: a refused certificate is one clear error
+    quiet: true
+    steps:
+      - {as: stranger, connect: {holder: bank-1, foreign: [cert, key]}}
+      - as: stranger
+        pay: {debit: 1, credit: 2, amount: 1}
+        expect: &untrusted {error: denied, message: {containing: certificate}}
+      - {as: stranger, accounts: [1], expect: *untrusted}
+      - {as: stranger, feed: {}, expect: *untrusted}
+      - {as: suspicious, connect: {holder: bank-1, foreign: [ca]}}
+      - {as: suspicious, pay: {debit: 1, credit: 2, amount: 1}, expect: *untrusted}
+
+  - name: a bank's feed has its own entries, and resumes from a cursor
+    steps:
+      - submit:
+          - {debit: 1, credit: 3, amount: 5}
+          - {debit: 3, credit: 1, amount: 6}
+          - {debit: 1, credit: 2, amount: 7}
+        expect: [accepted, insufficient_funds, accepted]
+      - as: bank-3
+        feed: {}
+        expect:
+          incarnation: 0
+          entries: &seen
+            - {account: {id: 3, bank: 3}, outcome: accepted}
+            - {transfer: {amount: 5}, outcome: accepted}
+            - {transfer: {amount: 6}, outcome: insufficient_funds}
+        save: read
+      - {feed: {bank: 3}, expect: {entries: *seen}}
+      - {as: bank-3, feed: {bank: 2}, expect: {error: denied}}
+      - submit: [{debit: 1, credit: 2, amount: 8}, {debit: 1, credit: 3, amount: 9}]
+      - {as: restarted, connect: {holder: bank-3}}
+      - {as: restarted, feed: {after: $read.position}, expect: {entries: [{transfer: {amount: 9}}]}}
+
+  - name: a cursor from beyond a restore is refused
+    steps:
+      - {pay: {debit: 1, credit: 2, amount: 1}, save: kept}
+      - submit: [{debit: 1, credit: 2, amount: 2}, &lost {id: $id-a, created_at: $now, debit: 1, credit: 2, amount: 4}]
+      - {as: bank-2, feed: {}, save: before}
+      - restore: $kept.position
+      - {as: bank-2, feed: {after: $before.position}, expect: {error: stale_cursor}}
+      - {as: bank-2, feed: {after: $kept.position}, expect: {entries: []}, save: after}
+      - apply_controls: [{kind: open, incarnation: $after.incarnation}]
+      - pay: *lost
+      - as: bank-2
+        feed: {after: $after.position, incarnation: $after.incarnation}
+        expect: {entries: [{transfer: {id: $id-a}, outcome: accepted}], incarnation: $after.incarnation}
+
+  - name: a write whose answer is lost is sent again under the same number
+    replicas: 3
+    steps:
+      - {as: bank-1, connect: {proxied: true}}
+      - {as: bank-1, pay: {debit: 1, credit: 3, amount: 1}, save: first}
+      - lose_next_answer:
+      # Under a new number, it would be logged as a duplicate ID, and its receipt would say `earlier`.
+      - {as: bank-1, submit: [{debit: 1, credit: 3, amount: 2}], expect: [{outcome: accepted, earlier: false}]}
+      - {as: bank-3, feed: {after: $first.position}, expect: {entries: [{transfer: {amount: 2}, outcome: accepted}]}}
+
+  - name: payments in flight run once, and a feed goes on, when the primary is killed
+    replicas: 3
+    steps:
+      - {as: bank-1, pay: {debit: 1, credit: 3, amount: 1}}
+      - {as: bank-3, follow: {after: $opened.4.position}}
+      - {as: bank-3, take: 1, expect: [{transfer: {amount: 1}}]}
+      # With the backups paused, the payments cannot be answered before the primary dies.
+      - pause: backups
+      - {as: bank-1, begin: {pay_concurrently: {repeat: 200, item: {debit: 1, credit: 3, amount: 2}}}}
+      - sleep: 0.1
+      - kill: primary
+      - resume: backups
+      - finish:
+      - {as: bank-1, pay: {debit: 1, credit: 3, amount: 3}}
+      - {as: bank-3, take: 200, expect: {repeat: 200, item: {transfer: {amount: 2}, outcome: accepted}}}
+      - {as: bank-3, take: 1, expect: [{transfer: {amount: 3}}]}
+      - {as: bank-3, accounts: [3], expect: [{balance: 404}]}
+
+  - name: writes, reads and a feed leave a frozen replica
+    replicas: 3
+    steps:
+      - {as: bank-1, pay: {debit: 1, credit: 3, amount: 1}}
+      - {as: bank-2, accounts: [2]}
+      - {as: bank-3, follow: {after: $opened.4.position}}
+      - {as: bank-3, take: 1, expect: [{transfer: {amount: 1}}]}
+      - pause: primary
+      - {as: bank-1, pay: {debit: 1, credit: 3, amount: 2}}
+      - {as: bank-2, accounts: [2], expect: [{balance: 0}]}
+      - {as: bank-3, take: 1, expect: [{transfer: {amount: 2}}]}
+
+  - name: a write without a quorum is unknown until it is resolved
+    replicas: 3
+    steps:
+      - {as: hasty, connect: {holder: bank-1, deadline: 1}}
+      - {as: hasty, accounts: [1], eventually: true}
+      - pause: backups
+      # If the client has strayed to a backup, it may not send the payment at all. It is then safe to try again.
+      - as: hasty
+        pay: {id: $id-a, debit: 1, credit: 2, amount: 5}
+        expect: {error: unknown}
+        eventually: true
+      - resume: backups
+      - {as: bank-1, resolve: null, expect: [{outcome: accepted, earlier: false}], save: resolved}
+      - {as: bank-1, resolve: null, expect: $resolved}
+      - {accounts: [2], expect: [{balance: 5}]}
+
+  - name: a write to a cluster that is down is reported as not sent
+    steps:
+      - {as: hasty, connect: {holder: bank-1, deadline: 0.2}}
+      - pause: all
+      - {as: hasty, pay: {debit: 1, credit: 2, amount: 5}, expect: &down {error: unavailable}}
+      - {as: hasty, accounts: [1], expect: *down}
+      - {as: hasty, feed: {}, expect: *down}
+      - resume: all
+      - {pay: {debit: 1, credit: 2, amount: 1}}
+      - {accounts: [2], expect: [{balance: 1}]}
+
+  - name: a hold's state says what closed it
+    steps:
+      - as: bank-1
+        submit:
+          - {debit: 1, credit: 2, amount: 1, hold_seconds: 1}
+          - &posted {id: $id-a, debit: 1, credit: 2, amount: 20, hold_seconds: 600}
+          - &voided {id: $id-b, debit: 1, credit: 2, amount: 30, hold_seconds: 600}
+          - {id: $id-c, debit: 1, credit: 2, amount: 40, hold_seconds: 600}
+          - {debit: 1, credit: 2, amount: 50}
+        save: held
+      - {as: bank-2, submit: [{post: *posted, amount: 15}, {void: *voided}], save: closed}
+      - as: bank-2
+        holds: [$held.1.position, $held.2.position, $held.3.position, $held.4.position]
+        expect:
+          - {state: posted, amount: 20, closed_by: {position: $closed.0.position, transfer: {amount: 15}}}
+          - {state: voided, closed_by: {position: $closed.1.position}}
+          - {state: open, id: $id-c, sender_bank: 1, debit: 1, credit: 2, closed_by: null}
+      - {as: bank-3, holds: [$held.1.position], expect: []}
+      - as: bank-2
+        holds: [$held.0.position]
+        expect: [{state: expired, closed_by: {transfer: {kind: expire}}}]
+        eventually: true
+
+  - name: open holds and accounts are listed in pages
+    steps:
+      - submit:
+          - {debit: 1, credit: 2, amount: 3, hold_seconds: 900}
+          - {debit: 1, credit: 2, amount: 1, hold_seconds: 600}
+          - {debit: 1, credit: 3, amount: 2, hold_seconds: 600}
+      - {as: bank-1, open_holds: {limit: 1}, expect: [{amount: 1}], save: page}
+      - {as: bank-1, open_holds: {limit: 5, after: $page.0.position}, expect: [{amount: 2}, {amount: 3}]}
+      - {open_holds: {limit: 5, bank: 2}, expect: []}
+      - {as: bank-2, open_holds: {limit: 5, bank: 1}, expect: {error: denied}}
+      - {as: bank-1, list_accounts: {limit: 1}, expect: [{id: 1, held: 6}]}
+      - {as: bank-1, list_accounts: {limit: 5, after: 1}, expect: [{id: 4}]}
+      - {list_accounts: {limit: 5, bank: 2}, expect: [{id: 2}, {id: 5}]}
+      - {list_accounts: {limit: 2, after: 2}, expect: [{id: 3}, {id: 4}]}
+
+  - name: statements and feeds can be read between two times
+    steps:
+      - pay: {debit: 1, credit: 2, amount: 10}
+      - {sleep: 0.02}
+      - {pay: {debit: 2, credit: 1, amount: 3}, save: middle}
+      - {sleep: 0.02}
+      - pay: {debit: 1, credit: 2, amount: 100}
+      - {as: bank-1, statement: {account: 1}, expect: {balances: [-107, -7, -10]}, save: all}
+      - {as: bank-1, position_at: $all.entries.1.time, expect: $middle.position}
+      - {as: bank-1, position_at: 1000, expect: 0}
+      - as: bank-1
+        statement: {account: 1, since: $all.entries.1.time, until: $all.entries.1.time}
+        expect: {entries: [&only {position: $middle.position}], balances: [-7]}
+      - {as: bank-1, feed: {since: $all.entries.1.time, until: $all.entries.1.time}, expect: {entries: [*only]}}
+      - as: bank-1
+        feed: {after: $all.entries.2.position, through: $middle.position}
+        expect: {entries: [*only], position: $middle.position}

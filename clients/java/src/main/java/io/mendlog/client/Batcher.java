@@ -1,0 +1,393 @@
+package io.mendlog.client;
+
+import com.google.protobuf.Message;
+import io.mendlog.v1.GetStatusRequest;
+import io.mendlog.v1.GetTransfersRequest;
+import io.mendlog.v1.LedgerServiceGrpc;
+import io.mendlog.v1.ReplicaServiceGrpc;
+import io.mendlog.v1.WriteResponse;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+
+/**
+ * Numbers a client's writes, merges concurrent payments into requests, and keeps a bounded window of those in flight. It is
+ * confined to the client's thread.
+ *
+ * <p>A write waits in the queue until the window has room and a replica has answered a status call. It is then put in a
+ * request and sent at once. So a write whose deadline passes in the queue certainly did not run, and one whose deadline
+ * passes later has an unknown outcome.
+ */
+final class Batcher {
+  private final Route route;
+  private final int maxInFlight;
+  private final int maxQueued;
+  private final String clientId = UUID.randomUUID().toString();
+  private final Deque<Write> queue = new ArrayDeque<>();
+  private final Map<Request, Batch> inFlight = new IdentityHashMap<>();
+  private long lastNumber;
+  private int queuedItems;
+  private int itemsInFlight;
+
+  /** How many requests may be in flight now. It is halved on overload, and grows by one with each answer. */
+  private int window;
+
+  /** The call that is looking for a replica that answers, or null. */
+  private Call<?, ?> connecting;
+
+  private boolean isPumpScheduled;
+
+  /** Why the last request or connection that was given up got no answer. */
+  private String lastCause = "no replica answered";
+
+  /** Set once the client is closing. It completes when no write is left. */
+  private CompletableFuture<Void> drained;
+
+  /** One call of the application's: some items, and the future of their receipts. */
+  static final class Write {
+    final CompletableFuture<List<Receipt>> receipts = new CompletableFuture<>();
+    private final List<? extends Message> items;
+    private final int count;
+    private final long deadline;
+    private final long due;
+
+    /** Whether it may share a request. */
+    private boolean mayMerge;
+
+    /** The request that has its items, and where they start in that. The batch is null while the write is queued. */
+    private Batch batch;
+
+    private int offset;
+
+    Write(List<? extends Message> items, long deadline) {
+      this(items, items.size(), deadline);
+      mayMerge = items.get(0) instanceof io.mendlog.v1.Transfer;
+    }
+
+    /** A write whose items are in an earlier request. */
+    Write(MendlogException.OutcomeUnknown unknown, long deadline) {
+      this(List.of(), unknown.count, deadline);
+      offset = unknown.offset;
+    }
+
+    private Write(List<? extends Message> items, int count, long deadline) {
+      this.items = items;
+      this.count = count;
+      this.deadline = deadline;
+      due = System.nanoTime() + deadline;
+    }
+
+    private boolean isResolving() {
+      return items.isEmpty();
+    }
+
+    private <T> List<T> slice(List<T> all) {
+      return all.isEmpty() ? all : all.subList(offset, offset + count);
+    }
+
+    private void failUnknown(String cause) {
+      receipts.completeExceptionally(new MendlogException.OutcomeUnknown(batch.request, offset, count, cause));
+    }
+  }
+
+  /** A request in flight, and the writes that are waiting for it. */
+  private static final class Batch {
+    final Request request;
+    final Set<Write> waiting = new LinkedHashSet<>();
+
+    /** The request's own call, and then the look-up of its duplicate IDs if it has any. */
+    Call<?, ?> call;
+
+    Batch(Request request) {
+      this.request = request;
+    }
+  }
+
+  Batcher(Route route, int maxInFlight, int maxQueued) {
+    this.route = route;
+    this.maxInFlight = maxInFlight;
+    this.maxQueued = maxQueued;
+    window = maxInFlight;
+  }
+
+  void submit(Write write) {
+    if (drained != null) {
+      write.receipts.completeExceptionally(Retries.closed());
+      return;
+    }
+    if (write.mayMerge && queuedItems > 0 && queuedItems + write.count > maxQueued) {
+      write.receipts.completeExceptionally(
+          new MendlogException.Unavailable(queuedItems + " transfers are already waiting to be sent"));
+      return;
+    }
+    enqueue(write);
+    watch(write);
+    schedulePump();
+  }
+
+  /** Sends an earlier request again. The writes that shared it also share the new attempt. */
+  void resolve(Write write, Request request) {
+    Batch batch = inFlight.get(request);
+    boolean isNew = batch == null;
+    write.batch = isNew ? new Batch(request) : batch;
+    if (drained != null) {
+      write.failUnknown("the client is closed");
+      return;
+    }
+    write.batch.waiting.add(write);
+    watch(write);
+    if (isNew) {
+      send(write.batch, route.link());
+    }
+  }
+
+  /** Refuses new writes. The future completes when all the earlier ones have ended. */
+  CompletableFuture<Void> drain() {
+    if (drained == null) {
+      drained = new CompletableFuture<>();
+      schedulePump();
+    }
+    return drained;
+  }
+
+  private void enqueue(Write write) {
+    queuedItems += write.count;
+    // An urgent control, such as a freeze, should not wait behind a backlog of payments.
+    if (write.mayMerge) {
+      queue.addLast(write);
+    } else {
+      queue.addFirst(write);
+    }
+  }
+
+  /** Ends a write at its deadline, and releases what it held however it ends. */
+  private void watch(Write write) {
+    ScheduledFuture<?> timer = route.after(write.due - System.nanoTime(), () -> expire(write));
+    write.receipts.whenComplete((ignored, error) -> {
+      timer.cancel(false);
+      Batch batch = write.batch;
+      if (batch == null) {
+        queuedItems -= write.count;
+      } else if (batch.waiting.remove(write) && batch.waiting.isEmpty()) {
+        retire(batch);
+      }
+      schedulePump();
+    });
+  }
+
+  private void expire(Write write) {
+    if (write.batch != null) {
+      write.failUnknown(write.batch.call.cause());
+    } else {
+      write.receipts.completeExceptionally(new MendlogException.Unavailable(whyQueued()));
+    }
+  }
+
+  private String whyQueued() {
+    if (connecting != null) {
+      return connecting.hasFailed() ? connecting.cause() : lastCause;
+    }
+    return "it was still waiting behind earlier requests";
+  }
+
+  private void retire(Batch batch) {
+    inFlight.remove(batch.request);
+    itemsInFlight -= batch.request.items();
+    if (batch.call.answer.cancel(false)) {
+      lastCause = batch.call.cause();
+    }
+  }
+
+  /** Pumps after the tasks that are already waiting for the client's thread, so that their payments are merged. */
+  private void schedulePump() {
+    if (!isPumpScheduled) {
+      isPumpScheduled = true;
+      route.loop.execute(() -> {
+        pump();
+        isPumpScheduled = false;
+      });
+    }
+  }
+
+  private void pump() {
+    while (hasSendable() && inFlight.size() < window && itemsInFlight < Config.MAX_ITEMS_IN_FLIGHT) {
+      Link link = route.link();
+      if (!link.isOpen()) {
+        connect(link);
+        return;
+      }
+      send(nextBatch(), link);
+    }
+    if (queue.isEmpty() && connecting != null) {
+      connecting.answer.cancel(false);
+    }
+    if (drained != null && queue.isEmpty() && inFlight.isEmpty()) {
+      drained.complete(null);
+    }
+  }
+
+  /**
+   * Drops the writes at the head of the queue that have ended, or whose answer could not arrive in time. To fail those now
+   * as not sent is better than to run them and leave their outcome unknown. Returns whether any write is left.
+   */
+  private boolean hasSendable() {
+    while (!queue.isEmpty()) {
+      Write head = queue.peek();
+      long left = head.due - System.nanoTime();
+      if (!head.receipts.isDone()) {
+        if (left > Math.min(head.deadline / 2, 2 * route.latency())) {
+          return true;
+        }
+        expire(head);
+      }
+      queue.remove();
+    }
+    return false;
+  }
+
+  private void connect(Link link) {
+    if (connecting != null) {
+      return;
+    }
+    var call = new Call<>(route, ReplicaServiceGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance(), 0);
+    connecting = call;
+    call.answer.whenComplete((ignored, error) -> {
+      connecting = null;
+      if (error instanceof MendlogException) {
+        queue.forEach(write -> write.receipts.completeExceptionally(error));
+      }
+      schedulePump();
+    });
+    call.start(link);
+  }
+
+  /** Takes the write at the head of the queue, and as many of those behind it as fit in one request. */
+  private Batch nextBatch() {
+    List<Message> items = new ArrayList<>();
+    List<Write> writes = new ArrayList<>();
+    Write write;
+    do {
+      write = queue.remove();
+      write.offset = items.size();
+      items.addAll(write.items);
+      writes.add(write);
+    } while (write.mayMerge
+        && hasSendable()
+        && queue.peek().mayMerge
+        && items.size() + queue.peek().count <= Config.MAX_ITEMS);
+
+    lastNumber++;
+    var batch = new Batch(Request.of(clientId, lastNumber, items));
+    batch.waiting.addAll(writes);
+    writes.forEach(member -> member.batch = batch);
+    queuedItems -= items.size();
+    return batch;
+  }
+
+  private void send(Batch batch, Link link) {
+    inFlight.put(batch.request, batch);
+    itemsInFlight += batch.request.items();
+    Call<?, WriteResponse> call = batch.request.newCall(route).asWrite(() -> window = Math.max(1, window / 2));
+    batch.call = call;
+    call.answer.whenComplete((answer, error) -> {
+      if (error == null) {
+        window = Math.min(maxInFlight, window + 1);
+        answered(batch, answer);
+      } else if (error instanceof MendlogException failure) {
+        rejected(batch, failure, call.mayHaveRun());
+      }
+    });
+    call.start(link);
+  }
+
+  private void rejected(Batch batch, MendlogException error, boolean mayHaveRun) {
+    // Validation is deterministic, so no earlier attempt of an invalid request can have run either.
+    boolean isInvalid = error instanceof MendlogException.Invalid;
+    for (Write write : List.copyOf(batch.waiting)) {
+      if (!isInvalid && (write.isResolving() || mayHaveRun)) {
+        // Permission, for example, may have been withdrawn after an attempt that ran.
+        write.failUnknown(error.getMessage());
+      } else if (isInvalid && !write.isResolving() && write.count < batch.request.items()) {
+        // The server has a rule that this client lacks. Send each write alone, so that only the faulty one fails.
+        batch.waiting.remove(write);
+        write.batch = null;
+        write.mayMerge = false;
+        enqueue(write);
+        if (batch.waiting.isEmpty()) {
+          retire(batch);
+          schedulePump();
+        }
+      } else {
+        write.receipts.completeExceptionally(error);
+      }
+    }
+  }
+
+  private void answered(Batch batch, WriteResponse answer) {
+    if (answer.getOutcomesCount() != batch.request.items()) {
+      failUnknown(batch, "the answer has the wrong number of outcomes");
+      return;
+    }
+    List<Receipt> receipts = new ArrayList<>();
+    for (var outcome : answer.getOutcomesList()) {
+      receipts.add(new Receipt(answer.getFirstPosition() + receipts.size(), Wire.decode(outcome), false));
+    }
+    finish(batch, receipts, Map.of());
+    if (!batch.waiting.isEmpty()) {
+      lookUpOwners(batch, receipts);
+    }
+  }
+
+  /** Makes one look-up for all the duplicate IDs of a request. The request keeps its place in the window meanwhile. */
+  private void lookUpOwners(Batch batch, List<Receipt> receipts) {
+    Set<String> ids = Idempotency.duplicateIds(batch.request.transfers(), receipts);
+    var request = GetTransfersRequest.newBuilder().addAllIds(ids).setOwnOnly(true).build();
+    var call = new Call<>(route, LedgerServiceGrpc.getGetTransfersMethod(), request, Config.ITEMS_PER_ENTRY * ids.size());
+    batch.call = call;
+    call.answer.whenComplete((found, error) -> {
+      if (error != null) {
+        failUnknown(batch, "an ID is used, and its first transfer could not be looked up: " + error.getMessage());
+        return;
+      }
+      Map<String, io.mendlog.v1.Entry> owners = new HashMap<>();
+      found.getEntriesList().forEach(entry -> owners.put(entry.getTransfer().getId(), entry));
+      finish(batch, receipts, owners);
+      failUnknown(batch, "an ID is used, but its first transfer was not found");
+    });
+    call.start(route.link());
+  }
+
+  /** Gives their receipts to the waiting writes, except those that have a duplicate ID whose owner is not known. */
+  private void finish(Batch batch, List<Receipt> all, Map<String, io.mendlog.v1.Entry> owners) {
+    for (Write write : List.copyOf(batch.waiting)) {
+      List<io.mendlog.v1.Transfer> transfers = write.slice(batch.request.transfers());
+      List<Receipt> receipts = write.slice(all);
+      Set<String> duplicates = Idempotency.duplicateIds(transfers, receipts);
+      if (!owners.keySet().containsAll(duplicates)) {
+        continue;
+      }
+      if (!duplicates.isEmpty()) {
+        receipts = Idempotency.withFirstOutcomes(transfers, receipts, owners);
+      }
+      if (receipts.stream().anyMatch(receipt -> receipt.outcome() == Outcome.UNRECOGNIZED)) {
+        // It cannot be reported as a refusal: like TOO_OLD, a new outcome might not mean that no money has moved.
+        write.failUnknown("the ledger gave an outcome that is newer than this client");
+      } else {
+        write.receipts.complete(List.copyOf(receipts));
+      }
+    }
+  }
+
+  private static void failUnknown(Batch batch, String cause) {
+    List.copyOf(batch.waiting).forEach(write -> write.failUnknown(cause));
+  }
+}

@@ -1,0 +1,146 @@
+package io.mendlog.client;
+
+import io.grpc.CallOptions;
+import io.grpc.MethodDescriptor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+
+/**
+ * Sends one request, unchanged, to one replica after another until it is answered. It has no deadline of its own: its owner
+ * completes or cancels {@link #answer} to end it. It is confined to the client's thread.
+ *
+ * <p>An attempt that has timed out is left running while the next replica is tried, and the first answer wins.
+ */
+final class Call<Q, A> {
+  /** Completes on the client's thread, with the answer or with a {@link MendlogException} that is not worth retrying. */
+  final CompletableFuture<A> answer = new CompletableFuture<>();
+
+  private final Route route;
+  private final MethodDescriptor<Q, A> method;
+  private final Q request;
+  private final Retries retries;
+  private final Map<String, CompletableFuture<A>> running = new HashMap<>();
+  private boolean isWrite;
+  private Runnable onOverload = () -> {};
+
+  /** The attempt that the call is waiting for, or null during a pause. */
+  private Attempt current;
+
+  private ScheduledFuture<?> timer;
+
+  /** How many attempts were sent, and are not known to have done nothing. */
+  private int doubtful;
+
+  private record Attempt(Link link, long began, long timeout) {}
+
+  Call(Route route, MethodDescriptor<Q, A> method, Q request, int items) {
+    this.route = route;
+    this.method = method;
+    this.request = request;
+    retries = new Retries(route, items);
+    answer.whenComplete((ignored, error) -> stop());
+  }
+
+  /** Marks the call as a write, which is given longer at a healthy replica, and reports each refusal for overload. */
+  Call<Q, A> asWrite(Runnable onOverload) {
+    isWrite = true;
+    this.onOverload = onOverload;
+    return this;
+  }
+
+  boolean mayHaveRun() {
+    return doubtful > 0;
+  }
+
+  boolean hasFailed() {
+    return retries.hasFailed();
+  }
+
+  String cause() {
+    return retries.cause();
+  }
+
+  /** Makes the first attempt. If {@code link} is open, the request has been sent when this returns. */
+  void start(Link link) {
+    var attempt = new Attempt(link, System.nanoTime(), retries.timeout());
+    current = attempt;
+    timer = route.after(attempt.timeout, () -> timedOut(attempt));
+    if (link.isOpen()) {
+      send(attempt);
+      return;
+    }
+    link.open().whenCompleteAsync((ignored, error) -> {
+      if (error != null) {
+        failed(attempt, Failure.of(error));
+      } else if (current == attempt) {
+        send(attempt);
+      }
+    }, route.loop);
+  }
+
+  private void send(Attempt attempt) {
+    // A replica needs only one copy of the request.
+    CompletableFuture<A> older = running.remove(attempt.link.address);
+    if (older != null) {
+      older.cancel(false);
+    }
+    doubtful++;
+    long sentAt = System.nanoTime();
+    CompletableFuture<A> sent = attempt.link.call(method, request, CallOptions.DEFAULT);
+    running.put(attempt.link.address, sent);
+    sent.whenCompleteAsync((message, error) -> {
+      if (error == null) {
+        route.recordLatency(System.nanoTime() - sentAt);
+        answer.complete(message);
+        return;
+      }
+      Failure failure = Failure.of(error);
+      if (failure.provesNothingRan()) {
+        doubtful--;
+      }
+      failed(attempt, failure);
+    }, route.loop);
+  }
+
+  private void timedOut(Attempt attempt) {
+    long left = Config.MAX_QUEUED - (System.nanoTime() - attempt.began);
+    if (!isWrite || !attempt.link.isOpen() || left <= 0) {
+      failed(attempt, Failure.SILENT);
+      return;
+    }
+    // The write may only be queued. Stay for as long as that is possible, if the replica says that it is healthy.
+    attempt.link.isServing(attempt.timeout).whenCompleteAsync((isServing, error) -> {
+      if (error != null || !isServing) {
+        failed(attempt, Failure.SILENT);
+      } else if (current == attempt) {
+        timer = route.after(Math.min(attempt.timeout, left), () -> timedOut(attempt));
+      }
+    }, route.loop);
+  }
+
+  private void failed(Attempt attempt, Failure failure) {
+    if (current != attempt) {
+      return;
+    }
+    current = null;
+    timer.cancel(false);
+    if (failure.kind() == Failure.Kind.OVERLOADED) {
+      onOverload.run();
+    }
+    try {
+      timer = route.after(retries.after(failure, attempt.link), () -> start(route.link()));
+    } catch (MendlogException error) {
+      answer.completeExceptionally(error);
+    }
+  }
+
+  private void stop() {
+    current = null;
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    running.values().forEach(sent -> sent.cancel(false));
+  }
+}

@@ -1,0 +1,86 @@
+package io.mendlog.client;
+
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+
+/** An instruction from the operator, for {@link Client#applyControls}. It is an entry in the log. */
+public sealed interface Control {
+  /**
+   * Freezes one or both sides of an account. With neither, it unfreezes the account.
+   *
+   * @param account the account's number
+   * @param debits whether it is stopped from paying
+   * @param credits whether it is stopped from being paid
+   */
+  record FreezeAccount(long account, boolean debits, boolean credits) implements Control {}
+
+  /**
+   * Closes an empty account permanently.
+   *
+   * @param account the account's number
+   */
+  record CloseAccount(long account) implements Control {}
+
+  /**
+   * Changes an account's overdraft limit.
+   *
+   * @param account the account's number
+   * @param overdraftLimit the new limit, which may be below what the account already uses
+   */
+  record SetOverdraftLimit(long account, long overdraftLimit) implements Control {}
+
+  /**
+   * Suspends a bank, releases its holds, or lets it resume.
+   *
+   * @param bank the bank's number
+   * @param status its new status
+   */
+  record SetBankStatus(int bank, BankStatus status) implements Control {}
+
+  /**
+   * Caps what a bank may owe the others in a settlement cycle, counting its open holds.
+   *
+   * @param bank the bank's number
+   * @param currency the currency to which the cap applies
+   * @param cap the cap, or empty to remove it
+   */
+  record SetNetDebitCap(int bank, String currency, OptionalLong cap) implements Control {}
+
+  /**
+   * Ends the open settlement cycle, and begins the next.
+   *
+   * @param cycle the cycle to close, or 0 for whichever is open; name it, and sending this twice cannot close two
+   */
+  record CloseCycle(long cycle) implements Control {}
+
+  /**
+   * Changes a limit.
+   *
+   * @param bank the bank's number, or empty for the default of every bank that has no value of its own
+   * @param limit which limit
+   * @param value the new value, or empty to return to the default or the built-in value
+   */
+  record SetLimit(OptionalInt bank, Limit limit, OptionalLong value) implements Control {}
+
+  /**
+   * Opens a restored ledger to writes and expiries.
+   *
+   * @param incarnation the restored ledger's incarnation, which {@code mendlog status} prints
+   */
+  record Open(long incarnation) implements Control {}
+
+  /**
+   * Lets writes resume although some archived entries have no intact copy.
+   *
+   * @param epochs how many of the archive's first epochs this covers
+   */
+  record AcceptArchiveLoss(int epochs) implements Control {}
+
+  /**
+   * A control that the cluster logged itself, such as a record of archiving, or one that is newer than this client. It
+   * cannot be sent.
+   *
+   * @param message the control as the API gives it
+   */
+  record Other(io.mendlog.v1.Control message) implements Control {}
+}

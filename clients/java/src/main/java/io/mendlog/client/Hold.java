@@ -1,0 +1,70 @@
+package io.mendlog.client;
+
+import io.mendlog.v1.ListOpenHoldsRequest;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.UUID;
+
+/**
+ * An accepted hold, and what has become of it.
+ *
+ * @param position the position of the entry that placed it
+ * @param id its transfer ID
+ * @param senderBank the bank that placed it; empty for the operator
+ * @param debitAccount the account on which it reserves the amount
+ * @param creditAccount the account that a post pays
+ * @param amount the amount that it reserves
+ * @param deadline when it times out
+ * @param state whether it is open, and if not, how it was closed
+ * @param closedBy the post, void or expiry that closed it
+ */
+public record Hold(
+    long position,
+    UUID id,
+    OptionalInt senderBank,
+    long debitAccount,
+    long creditAccount,
+    long amount,
+    Instant deadline,
+    State state,
+    Optional<Entry> closedBy) {
+
+  /** Whether a hold is open, and if not, how it was closed. */
+  public enum State {
+    /** It still reserves its amount. */
+    OPEN,
+    /** Some or all of it was paid. */
+    POSTED,
+    /** A bank or the operator released it. */
+    VOIDED,
+    /** The cluster released it. */
+    EXPIRED,
+    /** A state that is newer than this client. */
+    UNRECOGNIZED
+  }
+
+  /** Which page of open holds to read, for {@link Client#openHolds}. */
+  public static final class Query {
+    final ListOpenHoldsRequest request;
+
+    private Query(ListOpenHoldsRequest.Builder request) {
+      this.request = request.build();
+    }
+
+    /** The first {@code limit} holds, up to 1,000, that debit the calling bank's accounts. */
+    public static Query first(int limit) {
+      return new Query(ListOpenHoldsRequest.newBuilder().setLimit(Validation.pageSize(limit)));
+    }
+
+    /** Those of one bank. The operator must name one, and a bank may name only itself. */
+    public Query ofBank(int bank) {
+      return new Query(request.toBuilder().setBank(bank));
+    }
+
+    /** The page after the one that ended with this hold, which need not still be open. */
+    public Query after(Hold last) {
+      return new Query(request.toBuilder().setAfterDeadline(Wire.nanos(last.deadline)).setAfterPosition(last.position));
+    }
+  }
+}

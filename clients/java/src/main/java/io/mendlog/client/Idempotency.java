@@ -1,0 +1,63 @@
+package io.mendlog.client;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Makes transfers idempotent across processes: one that is sent again with the same ID gets its original outcome.
+ *
+ * <p>After a crash a payment goes in a new request, and if it ran before, the ledger reports only a duplicate ID. That is
+ * not a refusal, because the money may have moved. So the client looks up the ID's owner, which is the first transfer that
+ * used it, and this class compares the two.
+ */
+final class Idempotency {
+  private Idempotency() {}
+
+  /** The IDs that the ledger reported as duplicates. */
+  static Set<String> duplicateIds(List<io.mendlog.v1.Transfer> transfers, List<Receipt> receipts) {
+    Set<String> ids = new LinkedHashSet<>();
+    for (int index = 0; index < transfers.size(); index++) {
+      if (receipts.get(index).outcome() == Outcome.DUPLICATE_ID) {
+        ids.add(transfers.get(index).getId());
+      }
+    }
+    return ids;
+  }
+
+  /**
+   * Replaces the receipt of each duplicate with the original one, if the two transfers are identical.
+   *
+   * <p>A chain must never appear partly accepted. That could happen if it shared some transfers with an earlier accepted
+   * chain, so those remain duplicates.
+   */
+  static List<Receipt> withFirstOutcomes(
+      List<io.mendlog.v1.Transfer> transfers, List<Receipt> receipts, Map<String, io.mendlog.v1.Entry> owners) {
+    List<Receipt> settled = new ArrayList<>();
+    int chainStart = 0;
+    for (int index = 0; index < transfers.size(); index++) {
+      io.mendlog.v1.Transfer transfer = transfers.get(index);
+      settled.add(firstReceipt(transfer, receipts.get(index), owners.get(transfer.getId())));
+      if (transfer.getLinked()) {
+        continue;
+      }
+      boolean isWhole = settled.subList(chainStart, index + 1).stream().allMatch(Receipt::accepted);
+      for (int member = chainStart; member <= index && !isWhole; member++) {
+        if (settled.get(member).accepted()) {
+          settled.set(member, receipts.get(member));
+        }
+      }
+      chainStart = index + 1;
+    }
+    return List.copyOf(settled);
+  }
+
+  private static Receipt firstReceipt(io.mendlog.v1.Transfer transfer, Receipt receipt, io.mendlog.v1.Entry owner) {
+    if (receipt.outcome() == Outcome.DUPLICATE_ID && Wire.decode(transfer).isRepeatOf(Wire.decode(owner.getTransfer()))) {
+      return new Receipt(owner.getPosition(), Wire.decode(owner.getOutcome()), true);
+    }
+    return receipt;
+  }
+}

@@ -1,0 +1,21 @@
+package io.mendlog.client;
+
+/** A limit that the operator can set on banks. */
+public enum Limit {
+  /** The most holds that a bank may have open. */
+  OPEN_HOLDS,
+  /** How many holds a bank may have open even when {@link #TOTAL_OPEN_HOLDS} has been reached. */
+  RESERVED_HOLDS,
+  /** The most holds that all banks together may have open. It cannot be set for one bank. */
+  TOTAL_OPEN_HOLDS,
+  /** Transfers that a bank may send in a second. */
+  TRANSFERS_PER_SECOND,
+  /** Client IDs that a bank may use for the first time in an hour. Each {@link Client} has one. */
+  NEW_CLIENTS_PER_HOUR,
+  /** Accounts that a bank may open for itself. */
+  OWN_ACCOUNTS,
+  /** How many of the last 30 days' payments a bank may have returned. */
+  RETURNED_PAYMENTS,
+  /** A limit that is newer than this client. */
+  UNRECOGNIZED
+}

@@ -1,0 +1,125 @@
+package io.mendlog.client;
+
+/**
+ * Why a call failed. The subclasses are distinguished by whether the call may have run, since that decides what is safe
+ * to do next. Only {@link OutcomeUnknown} leaves any doubt about it.
+ *
+ * <p>{@link Unavailable}, {@link Invalid} and {@link Denied} say nothing about an earlier call with the same transfer
+ * ID. <b>Give a payment a new ID only after {@link Refused}.</b>
+ */
+public abstract sealed class MendlogException extends RuntimeException {
+  private MendlogException(String message) {
+    super(message);
+  }
+
+  /**
+   * Whether money may have moved, or may yet move, under the ID that this call sent. If so, do not pay again until you
+   * have found out. If not, this call moved no money.
+   */
+  public boolean mayHaveRun() {
+    return this instanceof OutcomeUnknown || this instanceof IdConflict || this instanceof TooOld;
+  }
+
+  /**
+   * The ledger refused the transfer, now or when it was first sent. No money has moved under its ID. This is final, and
+   * the ID cannot be used again.
+   */
+  public static final class Refused extends MendlogException {
+    private final Receipt receipt;
+
+    Refused(Receipt receipt) {
+      super("refused at position " + receipt.position() + ": " + receipt.outcome());
+      this.receipt = receipt;
+    }
+
+    /** Why it was refused. */
+    public Outcome outcome() {
+      return receipt.outcome();
+    }
+
+    /** The refusal's entry in the log. */
+    public Receipt receipt() {
+      return receipt;
+    }
+  }
+
+  /**
+   * You have sent a different transfer with this ID, or an account with this ID exists. This item did not run, but the
+   * other transfer may have moved money, so look it up with {@link Client#transfers(Search)} before you pay again.
+   */
+  public static final class IdConflict extends MendlogException {
+    IdConflict(Receipt receipt) {
+      super("the ID is already used by a different transfer or account (logged at position " + receipt.position() + ")");
+    }
+  }
+
+  /**
+   * The transfer's date is outside the ID window. It did not run now, but may have when it was first sent. Look it up
+   * with {@link Search#since}, from an hour before its date, before you pay again.
+   */
+  public static final class TooOld extends MendlogException {
+    TooOld(Receipt receipt) {
+      super("the transfer's date is outside the ID window, so it may have run before (logged at position "
+          + receipt.position() + ")");
+    }
+  }
+
+  /**
+   * The write may have run, or may still run: no answer came, or its ID was already used and the look-up failed. Do not
+   * send it again with new IDs. Pass this to {@link Client#resolve} to learn the outcome.
+   */
+  public static final class OutcomeUnknown extends MendlogException {
+    /** The whole request, which may also hold other callers' items, so that exactly the same one can be sent again. */
+    final transient Request request;
+
+    /** This caller's items within the request. */
+    final int offset;
+
+    final int count;
+
+    OutcomeUnknown(Request request, int offset, int count, String cause) {
+      super("the outcome is unknown: " + cause);
+      this.request = request;
+      this.offset = offset;
+      this.count = count;
+    }
+  }
+
+  /** No answer came by the deadline. If the call was a write, it was never sent, so retry it with the same ID. */
+  public static final class Unavailable extends MendlogException {
+    Unavailable(String cause) {
+      super("no answer from the cluster: " + cause);
+    }
+  }
+
+  /** The request or the client's settings are malformed. Nothing ran. */
+  public static final class Invalid extends MendlogException {
+    Invalid(String message) {
+      super(message);
+    }
+  }
+
+  /** The caller may not do this, or one side did not accept the other's certificate. Nothing ran. */
+  public static final class Denied extends MendlogException {
+    Denied(String cause) {
+      super("access denied: " + cause);
+    }
+  }
+
+  /** The account, cycle or payment that a read named does not exist, or the caller may not see it. */
+  public static final class NotFound extends MendlogException {
+    NotFound(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * The ledger has been restored to a point before a feed's cursor, so some of the entries that were read are no longer
+   * in the log. The message says from where to resume.
+   */
+  public static final class StaleCursor extends MendlogException {
+    StaleCursor(String message) {
+      super(message);
+    }
+  }
+}

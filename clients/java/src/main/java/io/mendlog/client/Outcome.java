@@ -1,0 +1,60 @@
+package io.mendlog.client;
+
+/** The ledger's final decision on one account, transfer or control. The proto's comments give the exact rules. */
+public enum Outcome {
+  /** It took effect. */
+  ACCEPTED,
+  /**
+   * In a transfer's {@link Receipt}: you have sent a <em>different</em> transfer with this ID, which may have moved money.
+   * In an {@link Entry} it may also mean that the same transfer was sent again.
+   */
+  DUPLICATE_ID,
+  /** There is no such account. */
+  ACCOUNT_NOT_FOUND,
+  /** The account is another bank's, or the caller may not do this. */
+  NOT_PERMITTED,
+  /** The accounts' currencies differ. */
+  CURRENCY_MISMATCH,
+  /** No open hold has this ID and these accounts. */
+  HOLD_NOT_OPEN,
+  /** The accounts or the amount do not fit the hold. */
+  HOLD_MISMATCH,
+  /** The debit account would pass its overdraft limit. */
+  INSUFFICIENT_FUNDS,
+  /** The amount or a balance would be too large. */
+  OVERFLOW,
+  /** Another transfer of its chain was refused. */
+  CHAIN_FAILED,
+  /** A limit on open holds has been reached. */
+  TOO_MANY_HOLDS,
+  /** Its date is outside the ID window, so the ledger cannot tell whether it was sent, and paid, before. */
+  TOO_OLD,
+  /** Another sender has an open hold with this ID between these accounts. */
+  HOLD_ID_IN_USE,
+  /** An account of the caller's is closed. */
+  ACCOUNT_CLOSED,
+  /** An account of the caller's is frozen on this side. */
+  ACCOUNT_FROZEN,
+  /** The caller's bank is suspended. */
+  BANK_SUSPENDED,
+  /** Another bank's account is closed or frozen, or that bank is suspended. */
+  COUNTERPARTY_UNAVAILABLE,
+  /** The payment is too old to return. */
+  RETURN_TOO_LATE,
+  /** The return does not name a real payment between these accounts. */
+  ORIGINAL_NOT_FOUND,
+  /** With the earlier returns of the same payment, this would come to more than its amount. */
+  RETURN_EXCEEDS_ORIGINAL,
+  /** The paying bank would pass its net debit cap. */
+  NET_DEBIT_CAP_EXCEEDED,
+  /** The bank has reached {@link Limit#RETURNED_PAYMENTS}. */
+  TOO_MANY_RETURNS,
+  /** The bank has reached {@link Limit#OWN_ACCOUNTS}. */
+  TOO_MANY_ACCOUNTS,
+  /** The account to close has a balance or an open hold. */
+  ACCOUNT_NOT_EMPTY,
+  /** The bank's holds are still being released. */
+  RELEASE_IN_PROGRESS,
+  /** An outcome that is newer than this client. */
+  UNRECOGNIZED
+}

@@ -1,0 +1,44 @@
+package io.mendlog.client;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * The banks' positions in the open settlement cycle.
+ *
+ * @param position the log position as of which they were read
+ * @param cycle the open cycle's number
+ * @param firstPosition the first log position in that cycle
+ * @param banks the banks, in order of number
+ */
+public record Positions(long position, long cycle, long firstPosition, List<Bank> banks) {
+  /** Copies the list. */
+  public Positions {
+    banks = List.copyOf(banks);
+  }
+
+  /**
+   * One bank's status and positions.
+   *
+   * @param bank the bank's number
+   * @param status whether it may pay and be paid
+   * @param ownAccounts how many accounts it has opened for itself
+   * @param positions one for each currency in which it has an account or a cap, in alphabetical order
+   */
+  public record Bank(int bank, BankStatus status, long ownAccounts, List<Position> positions) {
+    /** Copies the list. */
+    public Bank {
+      positions = List.copyOf(positions);
+    }
+  }
+
+  /**
+   * One bank's position in one currency.
+   *
+   * @param totals its totals so far
+   * @param held the open holds from its accounts to other banks'
+   * @param netDebitCap the most that {@code sent - received + held} may reach, if it has a cap
+   */
+  public record Position(Totals totals, BigInteger held, OptionalLong netDebitCap) {}
+}

@@ -1,0 +1,30 @@
+package io.mendlog.client;
+
+/**
+ * The durable answer for one account, transfer or control.
+ *
+ * @param position the item's permanent position in the log; refused items have one too
+ * @param outcome whether the item was accepted, and if not, why
+ * @param earlier whether the same transfer had been sent before with its ID; if so, the position and the outcome are the
+ *     original ones, and this call had no further effect
+ */
+public record Receipt(long position, Outcome outcome, boolean earlier) {
+  /** Whether the item took effect. */
+  public boolean accepted() {
+    return outcome == Outcome.ACCEPTED;
+  }
+
+  /**
+   * Returns this receipt if the item was accepted.
+   *
+   * @throws MendlogException {@code IdConflict}, {@code TooOld} or {@code Refused} if it was not
+   */
+  public Receipt orThrow() {
+    return switch (outcome) {
+      case ACCEPTED -> this;
+      case DUPLICATE_ID -> throw new MendlogException.IdConflict(this);
+      case TOO_OLD -> throw new MendlogException.TooOld(this);
+      default -> throw new MendlogException.Refused(this);
+    };
+  }
+}

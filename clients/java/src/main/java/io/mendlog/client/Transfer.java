@@ -1,0 +1,158 @@
+package io.mendlog.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * A payment, a hold, the closing of a hold, or a return. Make one with {@link #of}, {@link #hold}, {@link #post},
+ * {@link #voidHold} or {@link Returnable#payBack}.
+ *
+ * <p>Each is made with a random ID and the present date. If a payment must survive a crash of <em>your</em> process, store
+ * its ID and date before you send it, and afterwards send the same transfer again {@link #withId(UUID, Instant) with
+ * those}. It runs once, and you get its original outcome. A post, a void or a return has an ID of its own.
+ *
+ * @param id its ID, in the sending bank's own namespace; the nil UUID on an expiry
+ * @param kind what it does
+ * @param debitAccount the account that pays
+ * @param creditAccount the account that is paid
+ * @param amount the amount in minor units, at least 1
+ * @param holdId the hold that a post, a void or an expiry closes
+ * @param timeout how long a hold stays open, from one second to 30 days
+ * @param original the payment that a return pays back
+ * @param linked whether it is chained to the next transfer of the same call
+ * @param reference the sender's own text, at most 35 bytes of UTF-8
+ * @param reason why a hold is voided or a payment returned, or empty
+ * @param createdAt when the sender first made it
+ */
+public record Transfer(
+    UUID id,
+    Kind kind,
+    long debitAccount,
+    long creditAccount,
+    long amount,
+    Optional<UUID> holdId,
+    Optional<Duration> timeout,
+    Optional<Returnable.Original> original,
+    boolean linked,
+    String reference,
+    String reason,
+    Optional<Instant> createdAt) {
+
+  /** What a transfer does. */
+  public enum Kind {
+    /** Moves the amount at once. */
+    IMMEDIATE,
+    /** Reserves the amount on the debit account until it is posted, voided or expires. */
+    HOLD,
+    /** Closes a hold: moves the amount, which is at most the hold's, and releases the rest. */
+    POST,
+    /** Closes a hold and moves nothing. */
+    VOID,
+    /** Closes a hold that has timed out. Only the cluster logs this. */
+    EXPIRE,
+    /** Pays back some or all of an earlier payment. */
+    RETURN,
+    /** A kind that is newer than this client. */
+    UNRECOGNIZED
+  }
+
+  /** A transfer that moves {@code amount} at once. */
+  public static Transfer of(long debitAccount, long creditAccount, long amount) {
+    return create(Kind.IMMEDIATE, debitAccount, creditAccount, amount, null, null, null);
+  }
+
+  /** A hold that reserves {@code amount} for {@code timeout}, which is rounded up to whole seconds. */
+  public static Transfer hold(long debitAccount, long creditAccount, long amount, Duration timeout) {
+    Duration whole = Duration.ofSeconds(timeout.plusNanos(999_999_999).getSeconds());
+    return create(Kind.HOLD, debitAccount, creditAccount, amount, null, whole, null);
+  }
+
+  /** The transfer that settles all of this hold. It has the hold's reference. */
+  public Transfer post() {
+    return post(amount);
+  }
+
+  /** The transfer that settles {@code amount} of this hold, and releases the rest. It has the hold's reference. */
+  public Transfer post(long amount) {
+    return create(Kind.POST, debitAccount, creditAccount, amount, id, null, null).withReference(reference);
+  }
+
+  /** The transfer that releases this hold. It has the hold's reference. */
+  public Transfer voidHold() {
+    return create(Kind.VOID, debitAccount, creditAccount, amount, id, null, null).withReference(reference);
+  }
+
+  /**
+   * Sets an ID of your own, such as the payment's UETR, and the time at which you first made it. Give the same two
+   * whenever you send it, and it is never paid twice.
+   */
+  public Transfer withId(UUID id, Instant createdAt) {
+    return copy(id, Optional.of(createdAt), linked, reference, reason);
+  }
+
+  /**
+   * Sets an ID of your own, and removes the date. If it is sent again after its ID has left the ledger's ID window, it is
+   * <b>paid again</b>, so prefer {@link #withId(UUID, Instant)}.
+   */
+  public Transfer withUndatedId(UUID id) {
+    return copy(id, Optional.empty(), linked, reference, reason);
+  }
+
+  /** Sets the text that appears in statements. */
+  public Transfer withReference(String reference) {
+    return copy(id, createdAt, linked, reference, reason);
+  }
+
+  /** Sets the reason for a void or a return: up to four capital letters or digits, such as ISO 20022's AC04. */
+  public Transfer withReason(String reason) {
+    return copy(id, createdAt, linked, reference, reason);
+  }
+
+  /** Chains this transfer to the next one in the same call. Either all transfers of a chain are accepted, or none. */
+  public Transfer linkedToNext() {
+    return copy(id, createdAt, true, reference, reason);
+  }
+
+  /** Whether this is the same payment as {@code first}. Dates are left out, since a repeat may not know the first one. */
+  boolean isRepeatOf(Transfer first) {
+    return copy(id, first.createdAt, linked, reference, reason).equals(first);
+  }
+
+  /** A transfer with a new ID. It is dated in whole seconds, which take the least room in the log. */
+  static Transfer create(
+      Kind kind, long debit, long credit, long amount, UUID holdId, Duration timeout, Returnable.Original original) {
+    return new Transfer(
+        UUID.randomUUID(),
+        kind,
+        debit,
+        credit,
+        amount,
+        Optional.ofNullable(holdId),
+        Optional.ofNullable(timeout),
+        Optional.ofNullable(original),
+        false,
+        "",
+        "",
+        Optional.of(Instant.now().truncatedTo(ChronoUnit.SECONDS)));
+  }
+
+  private Transfer copy(UUID id, Optional<Instant> createdAt, boolean linked, String reference, String reason) {
+    return new Transfer(
+        Objects.requireNonNull(id, "id"),
+        kind,
+        debitAccount,
+        creditAccount,
+        amount,
+        holdId,
+        timeout,
+        original,
+        linked,
+        Objects.requireNonNull(reference, "reference"),
+        Objects.requireNonNull(reason, "reason"),
+        createdAt);
+  }
+}

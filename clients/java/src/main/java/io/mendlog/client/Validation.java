@@ -1,0 +1,80 @@
+package io.mendlog.client;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * Checks transfers against the API's rules before they are sent. The server checks the same rules, but it would reject the
+ * whole request, which may be shared with other callers.
+ */
+final class Validation {
+  private static final Duration MAX_HOLD = Duration.ofDays(30);
+  private static final int MAX_REFERENCE_BYTES = 35;
+  private static final Pattern REASON = Pattern.compile("[A-Z0-9]{1,4}");
+
+  private Validation() {}
+
+  static void require(boolean holds, String rule) {
+    if (!holds) {
+      throw new MendlogException.Invalid(rule);
+    }
+  }
+
+  static void checkCount(int items) {
+    require(items >= 1 && items <= Config.MAX_ITEMS, "a call must have from 1 to 10,000 items");
+  }
+
+  /** Returns a page's size. The API would take 0 for its default, and a caller would then never see a short page. */
+  static int pageSize(int limit) {
+    require(limit >= 1, "a page must have room for at least one item");
+    return limit;
+  }
+
+  static void check(List<Transfer> transfers) {
+    checkCount(transfers.size());
+    for (int index = 0; index < transfers.size(); index++) {
+      try {
+        check(transfers.get(index));
+      } catch (MendlogException.Invalid error) {
+        throw transfers.size() == 1 ? error : new MendlogException.Invalid("item " + index + ": " + error.getMessage());
+      }
+    }
+    require(!transfers.get(transfers.size() - 1).linked(), "the last transfer cannot be linked");
+  }
+
+  private static void check(Transfer transfer) {
+    Transfer.Kind kind = transfer.kind();
+    require(kind != Transfer.Kind.EXPIRE && kind != Transfer.Kind.UNRECOGNIZED, "a client cannot send this kind");
+    require(!transfer.id().equals(Wire.NIL), "a transfer's ID cannot be nil");
+    require(transfer.debitAccount() != 0 && transfer.creditAccount() != 0, "an account's ID cannot be 0");
+    require(transfer.debitAccount() != transfer.creditAccount(), "the debit and credit accounts must differ");
+    require(transfer.amount() >= 1, "the amount must be at least 1");
+
+    byte[] reference = transfer.reference().getBytes(StandardCharsets.UTF_8);
+    require(reference.length <= MAX_REFERENCE_BYTES, "the reference must be at most 35 bytes");
+    // Half of a surrogate pair would be sent as "?", and a resend would then look like a different transfer.
+    require(new String(reference, StandardCharsets.UTF_8).equals(transfer.reference()), "the reference is not Unicode");
+    require(transfer.createdAt().map(Instant.EPOCH::isBefore).orElse(true), "a transfer's date must be after 1970");
+
+    boolean closesHold = kind == Transfer.Kind.POST || kind == Transfer.Kind.VOID;
+    require(transfer.holdId().isPresent() == closesHold, "a post or a void, and nothing else, must name a hold");
+    require(!transfer.holdId().equals(Optional.of(Wire.NIL)), "a hold's ID cannot be nil");
+    require(transfer.timeout().isPresent() == (kind == Transfer.Kind.HOLD), "a hold, and nothing else, has a timeout");
+    require(transfer.timeout().map(Validation::isHoldTimeout).orElse(true), "a hold's timeout must be from 1 s to 30 days");
+    require(
+        transfer.original().isPresent() == (kind == Transfer.Kind.RETURN),
+        "a return, and nothing else, must name an original");
+    if (!transfer.reason().isEmpty()) {
+      require(kind == Transfer.Kind.VOID || kind == Transfer.Kind.RETURN, "only a void or a return has a reason");
+      require(REASON.matcher(transfer.reason()).matches(), "a reason must be up to four capital letters or digits");
+    }
+  }
+
+  private static boolean isHoldTimeout(Duration timeout) {
+    return timeout.getNano() == 0 && timeout.getSeconds() >= 1 && timeout.compareTo(MAX_HOLD) <= 0;
+  }
+}

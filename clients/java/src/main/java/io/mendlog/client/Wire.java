@@ -1,0 +1,325 @@
+package io.mendlog.client;
+
+import io.mendlog.v1.GetCycleResponse;
+import io.mendlog.v1.GetPositionsResponse;
+import io.mendlog.v1.GetReturnableResponse;
+import io.mendlog.v1.GetStatementResponse;
+import io.mendlog.v1.GetTransfersResponse;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Converts between this package's values and the API's messages. Enum constants are matched by name. */
+final class Wire {
+  static final UUID NIL = new UUID(0, 0);
+
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+  private static final Instant LATEST = Instant.ofEpochSecond(0, Long.MAX_VALUE);
+
+  private static final Names<Outcome, io.mendlog.v1.Outcome> OUTCOMES =
+      new Names<>(Outcome.UNRECOGNIZED, io.mendlog.v1.Outcome.class, "OUTCOME_");
+  private static final Names<Transfer.Kind, io.mendlog.v1.TransferKind> KINDS =
+      new Names<>(Transfer.Kind.UNRECOGNIZED, io.mendlog.v1.TransferKind.class, "TRANSFER_KIND_");
+  private static final Names<Limit, io.mendlog.v1.Limit> LIMITS =
+      new Names<>(Limit.UNRECOGNIZED, io.mendlog.v1.Limit.class, "LIMIT_");
+  private static final Names<BankStatus, io.mendlog.v1.BankStatus> STATUSES =
+      new Names<>(BankStatus.UNRECOGNIZED, io.mendlog.v1.BankStatus.class, "BANK_STATUS_");
+  private static final Names<Hold.State, io.mendlog.v1.HoldState> HOLD_STATES =
+      new Names<>(Hold.State.UNRECOGNIZED, io.mendlog.v1.HoldState.class, "HOLD_STATE_");
+
+  private Wire() {}
+
+  /** The pairs of constants of one of this package's enums and of the API's. */
+  private static final class Names<E extends Enum<E>, W extends Enum<W>> {
+    private final Map<E, W> encoded = new HashMap<>();
+    private final Map<W, E> decoded = new HashMap<>();
+    private final E unrecognized;
+
+    Names(E unrecognized, Class<W> wire, String prefix) {
+      this.unrecognized = unrecognized;
+      for (E value : unrecognized.getDeclaringClass().getEnumConstants()) {
+        if (value != unrecognized) {
+          W match = Enum.valueOf(wire, prefix + value.name());
+          encoded.put(value, match);
+          decoded.put(match, value);
+        }
+      }
+    }
+
+    W encode(E value) {
+      Validation.require(value != unrecognized, "UNRECOGNIZED cannot be sent");
+      return encoded.get(value);
+    }
+
+    E decode(W wire) {
+      return decoded.getOrDefault(wire, unrecognized);
+    }
+  }
+
+  /** Nanoseconds since 1970, clamped to the years 1970 to 2262 so that {@link Instant#MAX} can be used as a bound. */
+  static long nanos(Instant time) {
+    if (time.isAfter(LATEST)) {
+      return Long.MAX_VALUE;
+    }
+    return time.isBefore(Instant.EPOCH) ? 0 : time.getEpochSecond() * NANOS_PER_SECOND + time.getNano();
+  }
+
+  static Instant time(long nanos) {
+    return Instant.ofEpochSecond(
+        Long.divideUnsigned(nanos, NANOS_PER_SECOND), Long.remainderUnsigned(nanos, NANOS_PER_SECOND));
+  }
+
+  static <A, B> List<B> map(List<A> items, Function<A, B> convert) {
+    return items.stream().map(convert).toList();
+  }
+
+  private static Optional<Instant> optionalTime(long nanos) {
+    return when(nanos != 0, () -> time(nanos));
+  }
+
+  private static Optional<UUID> optionalId(String text) {
+    return when(!text.isEmpty(), () -> UUID.fromString(text));
+  }
+
+  private static <T> Optional<T> when(boolean isPresent, Supplier<T> value) {
+    return isPresent ? Optional.of(value.get()) : Optional.empty();
+  }
+
+  private static OptionalInt optional(boolean isPresent, int value) {
+    return isPresent ? OptionalInt.of(value) : OptionalInt.empty();
+  }
+
+  private static OptionalLong optional(boolean isPresent, long value) {
+    return isPresent ? OptionalLong.of(value) : OptionalLong.empty();
+  }
+
+  static io.mendlog.v1.Account encode(Account account) {
+    return io.mendlog.v1.Account.newBuilder()
+        .setId(account.id())
+        .setBank(account.bank())
+        .setCurrency(account.currency())
+        .setOverdraftLimit(account.overdraftLimit())
+        .build();
+  }
+
+  static io.mendlog.v1.Transfer encode(Transfer transfer) {
+    var wire = io.mendlog.v1.Transfer.newBuilder()
+        .setId(transfer.id().toString())
+        .setKind(KINDS.encode(transfer.kind()))
+        .setDebitAccount(transfer.debitAccount())
+        .setCreditAccount(transfer.creditAccount())
+        .setAmount(transfer.amount())
+        .setLinked(transfer.linked())
+        .setReference(transfer.reference())
+        .setReason(transfer.reason());
+    transfer.holdId().ifPresent(id -> wire.setHoldId(id.toString()));
+    transfer.timeout().ifPresent(timeout -> wire.setTimeoutSeconds((int) timeout.getSeconds()));
+    transfer.createdAt().ifPresent(time -> wire.setCreatedAt(nanos(time)));
+    transfer.original().ifPresent(original -> wire.getOriginalBuilder()
+        .setId(original.id().toString())
+        .setPosition(original.position())
+        .setTime(nanos(original.time()))
+        .setAmount(original.amount())
+        .setSeal(original.seal()));
+    return wire.build();
+  }
+
+  static io.mendlog.v1.Control encode(Control control) {
+    var wire = io.mendlog.v1.Control.newBuilder();
+    if (control instanceof Control.FreezeAccount freeze) {
+      wire.getFreezeAccountBuilder().setAccount(freeze.account()).setDebits(freeze.debits()).setCredits(freeze.credits());
+    } else if (control instanceof Control.CloseAccount close) {
+      wire.getCloseAccountBuilder().setAccount(close.account());
+    } else if (control instanceof Control.SetOverdraftLimit set) {
+      wire.getSetOverdraftLimitBuilder().setAccount(set.account()).setOverdraftLimit(set.overdraftLimit());
+    } else if (control instanceof Control.SetBankStatus set) {
+      wire.getSetBankStatusBuilder().setBank(set.bank()).setStatus(STATUSES.encode(set.status()));
+    } else if (control instanceof Control.SetNetDebitCap set) {
+      // The API's field is unsigned, so a negative cap would become one that no bank could reach.
+      Validation.require(set.cap().orElse(0) >= 0, "a net debit cap cannot be negative");
+      var builder = wire.getSetNetDebitCapBuilder().setBank(set.bank()).setCurrency(set.currency());
+      set.cap().ifPresent(builder::setCap);
+    } else if (control instanceof Control.CloseCycle close) {
+      wire.getCloseCycleBuilder().setCycle(close.cycle());
+    } else if (control instanceof Control.SetLimit set) {
+      Validation.require(set.value().orElse(0) >= 0, "a limit cannot be negative");
+      var builder = wire.getSetLimitBuilder().setLimit(LIMITS.encode(set.limit()));
+      set.bank().ifPresent(builder::setBank);
+      set.value().ifPresent(builder::setValue);
+    } else if (control instanceof Control.Open open) {
+      wire.getOpenBuilder().setIncarnation(open.incarnation());
+    } else if (control instanceof Control.AcceptArchiveLoss accept) {
+      wire.getAcceptArchiveLossBuilder().setEpochs(accept.epochs());
+    } else {
+      throw new MendlogException.Invalid("only the cluster can log this control");
+    }
+    return wire.build();
+  }
+
+  static Outcome decode(io.mendlog.v1.Outcome wire) {
+    return OUTCOMES.decode(wire);
+  }
+
+  static Account decode(io.mendlog.v1.Account wire) {
+    return new Account(wire.getId(), wire.getBank(), wire.getCurrency(), wire.getOverdraftLimit());
+  }
+
+  static AccountState decode(io.mendlog.v1.AccountState wire) {
+    return new AccountState(
+        decode(wire.getAccount()),
+        wire.getBalance(),
+        wire.getHeld(),
+        wire.getDebitsFrozen(),
+        wire.getCreditsFrozen(),
+        wire.getClosed());
+  }
+
+  static Transfer decode(io.mendlog.v1.Transfer wire) {
+    return new Transfer(
+        optionalId(wire.getId()).orElse(NIL),
+        KINDS.decode(wire.getKind()),
+        wire.getDebitAccount(),
+        wire.getCreditAccount(),
+        wire.getAmount(),
+        optionalId(wire.getHoldId()),
+        when(wire.getTimeoutSeconds() != 0, () -> Duration.ofSeconds(wire.getTimeoutSeconds())),
+        when(wire.hasOriginal(), () -> decode(wire.getOriginal())),
+        wire.getLinked(),
+        wire.getReference(),
+        wire.getReason(),
+        optionalTime(wire.getCreatedAt()));
+  }
+
+  static Returnable.Original decode(io.mendlog.v1.Original wire) {
+    UUID id = optionalId(wire.getId()).orElse(NIL);
+    return new Returnable.Original(id, wire.getPosition(), time(wire.getTime()), wire.getAmount(), wire.getSeal());
+  }
+
+  static Control decode(io.mendlog.v1.Control wire) {
+    return switch (wire.getKindCase()) {
+      case FREEZE_ACCOUNT -> {
+        var freeze = wire.getFreezeAccount();
+        yield new Control.FreezeAccount(freeze.getAccount(), freeze.getDebits(), freeze.getCredits());
+      }
+      case CLOSE_ACCOUNT -> new Control.CloseAccount(wire.getCloseAccount().getAccount());
+      case SET_OVERDRAFT_LIMIT -> {
+        var set = wire.getSetOverdraftLimit();
+        yield new Control.SetOverdraftLimit(set.getAccount(), set.getOverdraftLimit());
+      }
+      case SET_BANK_STATUS -> {
+        var set = wire.getSetBankStatus();
+        yield new Control.SetBankStatus(set.getBank(), STATUSES.decode(set.getStatus()));
+      }
+      case SET_NET_DEBIT_CAP -> {
+        var set = wire.getSetNetDebitCap();
+        yield new Control.SetNetDebitCap(set.getBank(), set.getCurrency(), optional(set.hasCap(), set.getCap()));
+      }
+      case CLOSE_CYCLE -> new Control.CloseCycle(wire.getCloseCycle().getCycle());
+      case SET_LIMIT -> {
+        var set = wire.getSetLimit();
+        yield new Control.SetLimit(
+            optional(set.hasBank(), set.getBank()), LIMITS.decode(set.getLimit()), optional(set.hasValue(), set.getValue()));
+      }
+      case OPEN -> new Control.Open(wire.getOpen().getIncarnation());
+      case ACCEPT_ARCHIVE_LOSS -> new Control.AcceptArchiveLoss(wire.getAcceptArchiveLoss().getEpochs());
+      default -> new Control.Other(wire);
+    };
+  }
+
+  static Entry decode(io.mendlog.v1.Entry wire) {
+    return new Entry(
+        wire.getPosition(),
+        time(wire.getTime()),
+        optional(wire.getSenderBank() != 0, wire.getSenderBank()),
+        optionalId(wire.getClientId()),
+        wire.getRequestNumber(),
+        when(wire.getOutcomeValue() != 0, () -> decode(wire.getOutcome())),
+        when(wire.hasAccount(), () -> decode(wire.getAccount())),
+        when(wire.hasTransfer(), () -> decode(wire.getTransfer())),
+        when(wire.hasControl(), () -> decode(wire.getControl())),
+        when(!wire.getCertificateSerial().isEmpty(), wire::getCertificateSerial));
+  }
+
+  static Search.Found decode(GetTransfersResponse wire) {
+    return new Search.Found(
+        map(wire.getEntriesList(), Wire::decode),
+        map(wire.getNotInWindowList(), UUID::fromString),
+        optionalTime(wire.getWindowStart()));
+  }
+
+  static Statement decode(GetStatementResponse wire) {
+    return new Statement(
+        wire.getPosition(), decode(wire.getAccount()), map(wire.getEntriesList(), Wire::decode), wire.getBalancesList());
+  }
+
+  static Hold decode(io.mendlog.v1.Hold wire) {
+    return new Hold(
+        wire.getPosition(),
+        UUID.fromString(wire.getId()),
+        optional(wire.getSenderBank() != 0, wire.getSenderBank()),
+        wire.getDebitAccount(),
+        wire.getCreditAccount(),
+        wire.getAmount(),
+        time(wire.getDeadline()),
+        HOLD_STATES.decode(wire.getState()),
+        when(wire.hasClosedBy(), () -> decode(wire.getClosedBy())));
+  }
+
+  static BankLimits decode(io.mendlog.v1.BankLimits wire) {
+    Map<Limit, BankLimits.Value> limits = new EnumMap<>(Limit.class);
+    for (var limit : wire.getLimitsList()) {
+      limits.put(LIMITS.decode(limit.getLimit()), new BankLimits.Value(limit.getValue(), limit.getIsSet()));
+    }
+    limits.remove(Limit.UNRECOGNIZED);
+    return new BankLimits(optional(wire.hasBank(), wire.getBank()), limits, wire.getOpenHolds());
+  }
+
+  static Totals decode(io.mendlog.v1.Totals wire) {
+    return new Totals(
+        wire.getBank(),
+        wire.getCurrency(),
+        new BigInteger(wire.getSent()),
+        new BigInteger(wire.getReceived()),
+        new BigInteger(wire.getNet()),
+        wire.getSentCount(),
+        wire.getReceivedCount());
+  }
+
+  static Positions.Position decode(io.mendlog.v1.BankPosition wire) {
+    return new Positions.Position(
+        decode(wire.getTotals()), new BigInteger(wire.getHeld()), optional(wire.hasNetDebitCap(), wire.getNetDebitCap()));
+  }
+
+  static Positions.Bank decode(io.mendlog.v1.BankState wire) {
+    return new Positions.Bank(
+        wire.getBank(), STATUSES.decode(wire.getStatus()), wire.getOwnAccounts(), map(wire.getPositionsList(), Wire::decode));
+  }
+
+  static Positions decode(GetPositionsResponse wire) {
+    return new Positions(wire.getPosition(), wire.getCycle(), wire.getFirstPosition(), map(wire.getBanksList(), Wire::decode));
+  }
+
+  static Cycle decode(GetCycleResponse wire) {
+    return new Cycle(
+        wire.getCycle(),
+        wire.getFirstPosition(),
+        wire.getLastPosition(),
+        optionalTime(wire.getOpenedAt()),
+        time(wire.getClosedAt()),
+        map(wire.getTotalsList(), Wire::decode));
+  }
+
+  static Returnable decode(GetReturnableResponse wire) {
+    return new Returnable(decode(wire.getOriginal()), wire.getDebitAccount(), wire.getCreditAccount(), wire.getRemaining());
+  }
+}

@@ -1,0 +1,104 @@
+package io.mendlog.client;
+
+import io.grpc.Server;
+import io.grpc.Status;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.StreamObserver;
+import io.mendlog.v1.CreateTransfersRequest;
+import io.mendlog.v1.GetStatusRequest;
+import io.mendlog.v1.GetStatusResponse;
+import io.mendlog.v1.GetTransfersRequest;
+import io.mendlog.v1.GetTransfersResponse;
+import io.mendlog.v1.LedgerServiceGrpc;
+import io.mendlog.v1.ReplicaServiceGrpc;
+import io.mendlog.v1.Role;
+import io.mendlog.v1.WriteResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** A healthy backup whose answers to writes are given by the test, since a real one cannot be overloaded on demand. */
+final class FakeReplica implements AutoCloseable {
+  /** A request that has arrived and is not yet answered. */
+  record Pending(CreateTransfersRequest request, StreamObserver<WriteResponse> reply) {
+    /** Accepts every transfer. Each one's position is its request's first amount, plus its index. */
+    void accept() {
+      answer(io.mendlog.v1.Outcome.OUTCOME_ACCEPTED_VALUE);
+    }
+
+    void answer(int outcome) {
+      reply.onNext(WriteResponse.newBuilder()
+          .setFirstPosition(request.getTransfers(0).getAmount())
+          .addAllOutcomesValue(Collections.nCopies(request.getTransfersCount(), outcome))
+          .build());
+      reply.onCompleted();
+    }
+
+    void fail(Status status) {
+      reply.onError(status.asException());
+    }
+
+    List<Long> amounts() {
+      return request.getTransfersList().stream().map(io.mendlog.v1.Transfer::getAmount).toList();
+    }
+  }
+
+  final BlockingQueue<Pending> writes = new LinkedBlockingQueue<>();
+
+  /** How look-ups of transfers end. If OK, they find nothing. */
+  volatile Status lookUps = Status.OK;
+
+  private final Server server;
+
+  FakeReplica() {
+    var status = new ReplicaServiceGrpc.ReplicaServiceImplBase() {
+      @Override
+      public void getStatus(GetStatusRequest request, StreamObserver<GetStatusResponse> reply) {
+        reply.onNext(GetStatusResponse.newBuilder().setRole(Role.ROLE_BACKUP).build());
+        reply.onCompleted();
+      }
+    };
+    var ledger = new LedgerServiceGrpc.LedgerServiceImplBase() {
+      @Override
+      public void createTransfers(CreateTransfersRequest request, StreamObserver<WriteResponse> reply) {
+        writes.add(new Pending(request, reply));
+      }
+
+      @Override
+      public void getTransfers(GetTransfersRequest request, StreamObserver<GetTransfersResponse> reply) {
+        if (lookUps.isOk()) {
+          reply.onNext(GetTransfersResponse.getDefaultInstance());
+          reply.onCompleted();
+        } else {
+          reply.onError(lookUps.asException());
+        }
+      }
+    };
+    try {
+      server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+          .addService(status)
+          .addService(ledger)
+          .build()
+          .start();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  String address() {
+    return "127.0.0.1:" + server.getPort();
+  }
+
+  Pending next() throws InterruptedException {
+    return writes.take();
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+  }
+}
