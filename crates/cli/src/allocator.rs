@@ -5,20 +5,13 @@
 //! mimalloc shares free pages between threads, and returns them to the system a little at a time.
 //! `journal/allocator.md` has the measurements.
 
-use std::ffi::c_long;
-
 use mimalloc::MiMalloc;
 
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
 
-/// How long free memory is kept before it is returned to the system, in milliseconds. This is long
-/// enough for the next batches to reuse it. The default of a second adds 40 MiB to the peak.
-const PURGE_DELAY_MS: c_long = 100;
-
 /// Applies the allocator's settings. Call it once, before any other thread starts.
 pub fn configure() {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     // The `no_thp` feature keeps huge pages out of the general heap, where they would add about
     // 100 MiB. But it also turns them off for the whole process, and the account table needs them.
     // A refusal costs only speed.

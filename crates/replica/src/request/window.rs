@@ -28,7 +28,7 @@ use crate::Tuning;
 /// trips, and twice that leaves room to catch up after a stall.
 const WHOLE: Span = Span {
     round_trips: 3,
-    processing: Duration::from_millis(25),
+    processing: Duration::from_millis(30),
 };
 /// The time span that sizes one bank's allowance for large requests. It is just long enough to let
 /// the bank's throughput grow.
