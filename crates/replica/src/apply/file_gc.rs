@@ -17,6 +17,10 @@ use crate::context::Context;
 use crate::job::Finished;
 use crate::superblock::Critical;
 
+/// The most log files that one job removes. A disk frees their space slowly so as not to delay commits, and the state
+/// machine cannot be opened meanwhile.
+const LOG_FILES_PER_JOB: usize = 16;
+
 /// Lists the disk after each new checkpoint, and deletes what is obsolete.
 #[derive(Default)]
 pub(super) struct FileGc {
@@ -28,7 +32,7 @@ pub(super) struct FileGc {
     /// of the first checkpoint seen with that horizon.
     horizons: BTreeMap<u32, u32>,
     listing: bool,
-    /// When a failed listing may be retried.
+    /// When the files may be listed again, after a listing that failed or left work undone.
     not_before: Instant,
     /// Whether a job is deleting files.
     pub removing: bool,
@@ -110,7 +114,15 @@ impl FileGc {
             removable.covers_file(file, geometry)
                 || matches!(file, FileName::Table(name) if is_obsolete(cx, checkpoints, name) && !is_wanted(name))
         });
-        self.removed = removable;
+        // Tables go first. If the superblock is then lost, their absence shows where the floor was.
+        let is_log = |file: &mut FileName| matches!(file, FileName::LogFile(_));
+        let log_files: Vec<FileName> = files.extract_if(.., is_log).collect();
+        files.extend(log_files.iter().take(LOG_FILES_PER_JOB));
+        if log_files.len() <= LOG_FILES_PER_JOB {
+            self.removed = removable;
+        } else {
+            self.not_before = cx.now + cx.tuning.timeout;
+        }
         self.after = checkpoints.segments();
         self.removing = true;
         cx.run(Lane::Background, "remove files", move |store| {

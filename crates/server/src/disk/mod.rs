@@ -279,7 +279,12 @@ impl Disk for FileDisk {
         } else {
             None
         };
+        let mut unlinked = None;
         if recycled.is_none() {
+            unlinked = self
+                .directory
+                .open(&name.to_string(), rustix::fs::OFlags::RDWR)
+                .ok();
             self.directory.unlink(&name.to_string())?;
         }
         self.forget(name, &file);
@@ -289,7 +294,10 @@ impl Disk for FileDisk {
             // Another thread still has the file open, and could write into whichever table reused
             // it. Delete it instead.
             (Some(table), None) => recycled_files::discard(&self.directory, table)?,
-            (None, _) => {}
+            (None, Some(_)) => unlinked
+                .iter()
+                .try_for_each(recycled_files::free_gradually)?,
+            (None, None) => {}
         }
         Ok(())
     }

@@ -142,16 +142,18 @@ fn is_backed_up(file: &File) -> io::Result<bool> {
     Ok(rustix::fs::fstat(file)?.st_nlink > 1)
 }
 
-/// Deletes a recycled file by truncating it in steps. Freeing even 16 MiB at once delayed every
-/// commit by 10 ms or more.
+/// Deletes a recycled file.
 pub fn discard(directory: &Directory, table: TableName) -> io::Result<()> {
     let file = open(directory, table)?;
-    let length = if is_backed_up(&file)? {
-        0
-    } else {
-        file.metadata()?.len()
-    };
     directory.unlink(&RecycledFiles::name(table))?;
+    free_gradually(&file)
+}
+
+/// Frees the space of a file that has been unlinked, by truncating it in steps. Freeing even 16 MiB at once delayed
+/// every commit by 10 ms or more. A file that still has a hard link is somebody's backup, and is left alone.
+pub fn free_gradually(file: &File) -> io::Result<()> {
+    let is_linked = rustix::fs::fstat(file)?.st_nlink > 0;
+    let length = if is_linked { 0 } else { file.metadata()?.len() };
     for steps in (1..length.div_ceil(SHRINK_STEP)).rev() {
         let began = Instant::now();
         file.set_len(steps * SHRINK_STEP)?;

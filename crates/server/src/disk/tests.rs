@@ -155,6 +155,28 @@ fn removing_a_large_file_spares_a_hard_link_to_it() {
 }
 
 #[test]
+fn a_pruned_log_file_is_freed_in_steps_unless_it_has_a_hard_link() {
+    for (is_linked, blocks_left) in [(false, 256), (true, 10_001)] {
+        let (directory, disk) = disk();
+        disk.write(FILE, 10_000, &[block(1)]).unwrap();
+        let path = directory.path().join(FILE.to_string());
+        let watched = fs::File::options().write(true).open(&path).unwrap();
+        watched.set_len(10_001 * BLOCK_SIZE as u64).unwrap();
+        if is_linked {
+            fs::hard_link(&path, directory.path().join("backup")).unwrap();
+        }
+
+        disk.remove(FILE).unwrap();
+
+        assert_eq!(disk.list().unwrap(), []);
+        assert_eq!(
+            watched.metadata().unwrap().len(),
+            blocks_left * BLOCK_SIZE as u64
+        );
+    }
+}
+
+#[test]
 fn a_directory_in_use_can_only_be_peeked_at() {
     let (directory, disk) = disk();
     assert!(matches!(
