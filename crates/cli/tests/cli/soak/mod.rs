@@ -24,7 +24,7 @@ use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use self::payers::Payers;
-use self::report::Window;
+use self::report::{Restart, Sample, Window};
 use crate::cluster::{Cluster, NAME, TEST_TIMEOUT, eventually};
 use crate::curl;
 use crate::operating::sample;
@@ -118,8 +118,10 @@ async fn first_request(cluster: &Cluster, replica: usize) -> Value {
 
 async fn pass_window(cluster: &mut Cluster, number: usize, span: Duration) -> Window {
     let pid = cluster.pid(STEADY);
-    let disks = cluster.all().map(|it| cluster.data(it)).collect::<Vec<_>>();
-    let measuring = tokio::task::spawn_blocking(move || measure(pid, &disks, span));
+    let disks: Vec<_> = cluster.all().map(|it| cluster.data(it)).collect();
+    let metrics_url = format!("http://{}/metrics", cluster.http_address(STEADY));
+    let url = metrics_url.clone();
+    let measuring = tokio::task::spawn_blocking(move || measure(pid, &url, &disks, span));
     let fault = inject_fault(cluster, number).await;
     cluster.settle().await;
     let mut restarts = Vec::new();
@@ -129,53 +131,44 @@ async fn pass_window(cluster: &mut Cluster, number: usize, span: Duration) -> Wi
         restarts.push(time_restart(cluster, 1 + nth % (REPLICAS - 1)).await);
         cluster.settle().await;
     }
-    let (disk_bytes, memory_bytes) = measuring.await.unwrap();
-    let metrics = curl::get(&format!("http://{}/metrics", cluster.http_address(STEADY)))
-        .unwrap()
-        .1;
+    let samples = measuring.await.unwrap();
+    let metrics = curl::get(&metrics_url).unwrap().1;
     Window {
         number: number + 1,
         fault,
         entries: sample(&metrics, "commit_position", "") as u64,
         pruned_epochs: sample(&metrics, "pruned_epochs", "") as u64,
         horizon: sample(&metrics, "id_window_horizon_position", "") as u64,
-        disk_bytes,
-        memory_bytes,
+        samples,
         restarts,
     }
 }
 
-/// The mean size of a replica's directory, and the mean resident memory of one process, over some
-/// time.
-fn measure(pid: u32, disks: &[PathBuf], span: Duration) -> (f64, f64) {
+/// Samples the replicas' directories, and the memory of one of them, for some time.
+fn measure(pid: u32, metrics_url: &str, disks: &[PathBuf], span: Duration) -> Vec<Sample> {
     let began = Instant::now();
-    let mut disk = 0;
-    let mut memory = 0;
-    let mut samples = 0;
+    let mut samples = Vec::new();
     while began.elapsed() < span {
-        disk += disks
+        let blocks: u64 = disks
             .iter()
             .flat_map(|it| files(it))
-            .map(|(_, file)| file.blocks() * 512)
-            .sum::<u64>();
+            .map(|(_, file)| file.blocks())
+            .sum();
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
         let resident = status
             .lines()
             .find_map(|line| line.strip_prefix("VmRSS:"))
             .unwrap();
-        memory += resident
-            .trim()
-            .trim_end_matches(" kB")
-            .parse::<u64>()
-            .unwrap()
-            * 1024;
-        samples += 1;
-        std::thread::sleep(Duration::from_millis(200));
+        let resident_kib: f64 = resident.trim().trim_end_matches(" kB").parse().unwrap();
+        let metrics = curl::get(metrics_url).unwrap().1;
+        samples.push(Sample {
+            disk_bytes: (blocks * 512) as f64 / disks.len() as f64,
+            resident_bytes: resident_kib * 1024.0,
+            index_bytes: sample(&metrics, "memory_bytes", "id_index"),
+        });
+        std::thread::sleep(Duration::from_millis(250));
     }
-    (
-        disk as f64 / (samples * disks.len()) as f64,
-        memory as f64 / samples as f64,
-    )
+    samples
 }
 
 /// The files of a directory, skipping any that are deleted meanwhile.
@@ -186,7 +179,7 @@ fn files(directory: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + us
 
 /// Kills and restarts a replica. Returns the time from its start until it has reapplied its log and
 /// rejoined the view.
-async fn time_restart(cluster: &mut Cluster, replica: usize) -> Duration {
+async fn time_restart(cluster: &mut Cluster, replica: usize) -> Restart {
     let applied = cluster
         .replica(replica)
         .status()
@@ -201,7 +194,10 @@ async fn time_restart(cluster: &mut Cluster, replica: usize) -> Duration {
         let serving =
             status.filter(|it| it.role == Role::ROLE_BACKUP || it.role == Role::ROLE_PRIMARY);
         if serving.is_some_and(|status| status.applied_position >= applied) {
-            return began.elapsed();
+            return Restart {
+                elapsed: began.elapsed(),
+                processor: processor_time(cluster.pid(replica)),
+            };
         }
         assert!(
             began.elapsed() < TEST_TIMEOUT,
@@ -211,8 +207,24 @@ async fn time_restart(cluster: &mut Cluster, replica: usize) -> Duration {
     }
 }
 
-/// Injects one of five faults in rotation, so that any five consecutive windows have the same ones.
-/// Returns the fault's name.
+/// The processor time that a process has used, which depends less than the clock does on what else is running.
+fn processor_time(pid: u32) -> Duration {
+    let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
+    let user_and_system = stat
+        .rsplit(") ")
+        .next()
+        .unwrap()
+        .split(' ')
+        .skip(11)
+        .take(2);
+    let ticks: u64 = user_and_system
+        .map(|ticks| ticks.parse::<u64>().unwrap())
+        .sum();
+    Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// Deals one of five faults, so that any five windows in a row have the same ones, and returns its
+/// name.
 async fn inject_fault(cluster: &mut Cluster, number: usize) -> &'static str {
     let primary = cluster.settle().await;
     let victim = 1 + number / 5 % (REPLICAS - 1);

@@ -17,37 +17,57 @@ pub struct Window {
     pub entries: u64,
     pub pruned_epochs: u64,
     pub horizon: u64,
-    /// The mean size of a data directory during the window. `memory_bytes` is a mean too.
+    pub samples: Vec<Sample>,
+    pub restarts: Vec<Restart>,
+}
+
+/// The mean size of a replica's directory at one moment, and the memory of the replica that never restarts.
+pub struct Sample {
     pub disk_bytes: f64,
-    pub memory_bytes: f64,
-    pub restarts: Vec<Duration>,
+    pub resident_bytes: f64,
+    /// The part that would grow with the log if there were no ID window.
+    pub index_bytes: f64,
+}
+
+/// How long a replica took to come back.
+pub struct Restart {
+    pub elapsed: Duration,
+    pub processor: Duration,
 }
 
 /// A figure that must stay flat: its title, and a function that computes it over some windows.
 type Figure = (&'static str, fn(&[Window]) -> f64);
 
-const FIGURES: [Figure; 3] = [
-    ("Disk of a replica, MiB", |all| {
-        mean(all, |it| it.disk_bytes) / MIB
+const FIGURES: [Figure; 5] = [
+    ("Disk, MiB", |all| mean_mib(all, |it| it.disk_bytes)),
+    ("Resident memory, MiB", |all| {
+        mean_mib(all, |it| it.resident_bytes)
     }),
-    (
-        "Resident memory of the replica that never restarts, MiB",
-        |all| mean(all, |it| it.memory_bytes) / MIB,
-    ),
-    ("Median restart, ms", median_restart_ms),
+    ("Memory of the ID index, MiB", |all| {
+        mean_mib(all, |it| it.index_bytes)
+    }),
+    ("Restart, ms", |all| median_ms(all, |it| it.elapsed)),
+    ("Restart, ms of processor time", |all| {
+        median_ms(all, |it| it.processor)
+    }),
 ];
 
-fn mean(windows: &[Window], value: fn(&Window) -> f64) -> f64 {
-    windows.iter().map(value).sum::<f64>() / windows.len() as f64
+fn mean_mib(windows: &[Window], bytes: fn(&Sample) -> f64) -> f64 {
+    let samples = windows.iter().flat_map(|window| &window.samples);
+    samples.clone().map(bytes).sum::<f64>() / samples.count() as f64 / MIB
 }
 
-fn median_restart_ms(windows: &[Window]) -> f64 {
-    let mut restarts: Vec<_> = windows.iter().flat_map(|window| &window.restarts).collect();
-    restarts.sort();
-    restarts[restarts.len() / 2].as_secs_f64() * 1000.0
+fn median_ms(windows: &[Window], time: fn(&Restart) -> Duration) -> f64 {
+    let mut times: Vec<_> = windows
+        .iter()
+        .flat_map(|window| &window.restarts)
+        .map(time)
+        .collect();
+    times.sort();
+    times[times.len() / 2].as_secs_f64() * 1000.0
 }
 
-const HEADER: &str = "window,fault,entries,pruned_epochs,horizon,disk_mib,memory_mib,restart_ms";
+const HEADER: &str = "window,fault,entries,pruned_epochs,horizon,disk_mib,resident_mib,index_mib,restart_ms,restart_processor_ms";
 
 /// A row under [`HEADER`].
 impl fmt::Display for Window {
@@ -114,13 +134,13 @@ pub fn write(directory: &Path, windows: &[Window]) {
 
 const WIDTH: f64 = 720.0;
 const MARGIN: f64 = 50.0;
-const PANEL_HEIGHT: f64 = 140.0;
-const PLOT_HEIGHT: f64 = 90.0;
+const PANEL_HEIGHT: f64 = 115.0;
+const PLOT_HEIGHT: f64 = 65.0;
 
 /// One panel for the length of the log, and one for each figure. Every axis starts at zero.
 fn plot(windows: &[Window]) -> Result<String, fmt::Error> {
     let growth: Figure = ("Entries in the log, millions", |all| {
-        mean(all, |it| it.entries as f64) / 1e6
+        all[0].entries as f64 / 1e6
     });
     let height = PANEL_HEIGHT * (FIGURES.len() + 1) as f64 + 20.0;
     let x = |nth: usize| MARGIN + (WIDTH - MARGIN - 20.0) * nth as f64 / (windows.len() - 1) as f64;
