@@ -17,6 +17,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [one-way-to-mend.md](one-way-to-mend.md) | Repair, catch-up and recomputing as one mechanism |
 | [archive-upload.md](archive-upload.md) | Uploading to the archive without electing an uploader, and who reads it back |
 | [restore.md](restore.md) | Making one ledger, and only one, from the archive and any disks that are left |
+| [pruning.md](pruning.md) | Deleting archived history from the disks, old statements, and what the soak test found |
 | [recover.md](recover.md) | A way out when too few disks can vouch for the log |
 | [who-answers.md](who-answers.md) | Who answers a write, and why a short pause made a long wait |
 | [copies-on-the-wire.md](copies-on-the-wire.md) | Getting a batch to five backups without sending it five times |

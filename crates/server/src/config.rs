@@ -442,6 +442,11 @@ pub const BALLAST_DIVISOR: u64 = 16;
 /// Recycled files may take up the free space above the reserve divided by this.
 pub const RECYCLED_SPACE_DIVISOR: u64 = 8;
 
+/// A recycled file is deleted once so many epochs have ended without its being reused. Every kind
+/// of table is written at least once an epoch, so it has then been passed over for more than a
+/// whole one.
+pub const RECYCLED_EPOCHS: u32 = 2;
+
 // -------------------------------------------------------------------------------------------------
 // Metrics, probes and the console
 // -------------------------------------------------------------------------------------------------

@@ -17,8 +17,8 @@ use crate::context::Context;
 use crate::job::Finished;
 use crate::superblock::Critical;
 
-/// The most log files that one job removes. A disk frees their space slowly so as not to delay commits, and the state
-/// machine cannot be opened meanwhile.
+/// The most log files that one job removes. A disk frees their space slowly so as not to delay
+/// commits, and the state machine cannot be opened meanwhile.
 const LOG_FILES_PER_JOB: usize = 16;
 
 /// Lists the disk after each new checkpoint, and deletes what is obsolete.

@@ -5,7 +5,8 @@
 //! of a second. Every compacted run and old snapshot is followed by a similar one, so a removed
 //! table is only renamed, and the next one overwrites it. Leftover bytes are harmless, because
 //! every block is verified by its hash. A table that is shorter than its predecessor keeps the
-//! longer file. Recycled files are deleted when free space runs low.
+//! longer file. Recycled files are deleted when free space runs low, or when they have gone unused
+//! for some epochs. Otherwise the pool would stay as large as the worst backlog had ever made it.
 
 use std::fs::File;
 use std::io;
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use rustix::fs::OFlags;
 
 use super::directory::Directory;
-use crate::config::RECYCLED_SPACE_DIVISOR;
+use crate::config::{RECYCLED_EPOCHS, RECYCLED_SPACE_DIVISOR};
 
 /// What a table's file name is prefixed with while the file awaits reuse.
 const PREFIX: &str = "recycled-";
@@ -26,9 +27,17 @@ const PREFIX: &str = "recycled-";
 const SHRINK_STEP: u64 = 1 << 20;
 const MAX_SHRINK_PAUSE: Duration = Duration::from_millis(4);
 
-/// The files that await reuse, oldest first: each one's former table and its length.
+/// The files that await reuse, oldest first.
 #[derive(Default)]
-pub struct RecycledFiles(Mutex<Vec<(TableName, u64)>>);
+pub struct RecycledFiles(Mutex<Vec<Recycled>>);
+
+struct Recycled {
+    /// The table that it used to hold.
+    table: TableName,
+    length: u64,
+    /// How many epochs have ended since it was added to the pool.
+    epochs_unused: u32,
+}
 
 impl RecycledFiles {
     /// Finds the recycled files that an earlier process left in the directory.
@@ -67,9 +76,11 @@ impl RecycledFiles {
         // Keep a file that cannot be opened too, since it still shows that the directory has been
         // used.
         let metadata = open(directory, table).and_then(|file| file.metadata());
-        self.0
-            .lock()
-            .push((table, metadata.map_or(0, |metadata| metadata.len())));
+        self.0.lock().push(Recycled {
+            table,
+            length: metadata.map_or(0, |metadata| metadata.len()),
+            epochs_unused: 0,
+        });
     }
 
     /// If `table` has no file yet, gives it a recycled file of a similar size, if there is one.
@@ -78,13 +89,19 @@ impl RecycledFiles {
         if !matches!(directory.inode(&name), Ok(None)) {
             return;
         }
-        let Some((recycled, _)) = self.take(|files| {
+        if table.kind == TableKind::Epoch {
+            self.0
+                .lock()
+                .iter_mut()
+                .for_each(|file| file.epochs_unused += 1);
+        }
+        let Some(recycled) = self.take(|files| {
             let alike = files
                 .iter()
                 .enumerate()
-                .filter(|(_, (recycled, _))| size(*recycled) == size(table));
+                .filter(|(_, file)| size(file.table) == size(table));
             alike
-                .max_by_key(|(_, (_, length))| length)
+                .max_by_key(|(_, file)| file.length)
                 .map(|(nth, _)| nth)
         }) else {
             return;
@@ -100,23 +117,24 @@ impl RecycledFiles {
         }
     }
 
-    /// Deletes the oldest recycled files until the rest fit in their share of `room` free bytes.
+    /// Deletes the oldest recycled files, until the rest are recent and fit in their share of
+    /// `room` free bytes.
     pub fn free_excess(&self, directory: &Directory, room: u64) {
-        let total =
-            |files: &[(TableName, u64)]| files.iter().map(|(_, length)| length).sum::<u64>();
-        while let Some((recycled, _)) =
-            self.take(|files| (total(files) > room / RECYCLED_SPACE_DIVISOR).then_some(0))
-        {
+        let is_excess = |files: &[Recycled]| {
+            let total: u64 = files.iter().map(|file| file.length).sum();
+            total > room / RECYCLED_SPACE_DIVISOR
+                || files
+                    .first()
+                    .is_some_and(|oldest| oldest.epochs_unused >= RECYCLED_EPOCHS)
+        };
+        while let Some(recycled) = self.take(|files| is_excess(files).then_some(0)) {
             discard(directory, recycled).ok();
         }
     }
 
-    fn take(
-        &self,
-        choose: impl FnOnce(&[(TableName, u64)]) -> Option<usize>,
-    ) -> Option<(TableName, u64)> {
+    fn take(&self, choose: impl FnOnce(&[Recycled]) -> Option<usize>) -> Option<TableName> {
         let mut files = self.0.lock();
-        choose(&files).map(|nth| files.remove(nth))
+        choose(&files).map(|nth| files.remove(nth).table)
     }
 }
 
@@ -149,8 +167,9 @@ pub fn discard(directory: &Directory, table: TableName) -> io::Result<()> {
     free_gradually(&file)
 }
 
-/// Frees the space of a file that has been unlinked, by truncating it in steps. Freeing even 16 MiB at once delayed
-/// every commit by 10 ms or more. A file that still has a hard link is somebody's backup, and is left alone.
+/// Frees the space of a file that has been unlinked, by truncating it in steps. Freeing even 16 MiB
+/// at once delayed every commit by 10 ms or more. A file that still has a hard link is somebody's
+/// backup, and is left alone.
 pub fn free_gradually(file: &File) -> io::Result<()> {
     let is_linked = rustix::fs::fstat(file)?.st_nlink > 0;
     let length = if is_linked { 0 } else { file.metadata()?.len() };

@@ -272,6 +272,22 @@ fn a_recycled_table_is_given_back_only_when_room_is_short() {
 }
 
 #[test]
+fn a_recycled_table_that_goes_unused_for_a_whole_epoch_is_given_back() {
+    let (_directory, disk) = disk_with_a_recycled_table(|_| {});
+    let kept = [0, 1].map(|first| {
+        let epoch = TableName {
+            kind: TableKind::Epoch,
+            first,
+            end: first + 1,
+        };
+        disk.write(FileName::Table(epoch), 0, &[block(1)]).unwrap();
+        disk.manage_free_space(0);
+        disk.has_recycled_files()
+    });
+    assert_eq!(kept, [true, false]);
+}
+
+#[test]
 fn a_table_that_was_backed_up_by_a_hard_link_is_never_written_over() {
     let link =
         |path: &Path| fs::hard_link(path.join(TABLE.to_string()), path.join("backup")).unwrap();

@@ -207,7 +207,8 @@ async fn time_restart(cluster: &mut Cluster, replica: usize) -> Restart {
     }
 }
 
-/// The processor time that a process has used, which depends less than the clock does on what else is running.
+/// The processor time that a process has used, which depends less than the clock does on what else
+/// is running.
 fn processor_time(pid: u32) -> Duration {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
     let user_and_system = stat

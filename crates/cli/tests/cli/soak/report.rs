@@ -21,7 +21,8 @@ pub struct Window {
     pub restarts: Vec<Restart>,
 }
 
-/// The mean size of a replica's directory at one moment, and the memory of the replica that never restarts.
+/// The mean size of a replica's directory at one moment, and the memory of the replica that never
+/// restarts.
 pub struct Sample {
     pub disk_bytes: f64,
     pub resident_bytes: f64,

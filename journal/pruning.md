@@ -1,0 +1,56 @@
+# Deleting history, and reading it back
+
+**The problem.** At 60,000 transfers a second a 2 TB disk fills in three days. Deleting the oldest log file by hand stopped all writes with
+`DATA_LOSS` at the first read of it, because a block that should be there and is not could only be damage or a gap. The manifest also listed
+every segment, and would have reached 231 MB in a year. All figures below are from a machine that was busy with other work.
+
+## What an epoch's table holds
+
+| Option | |
+|---|---|
+| Write it when the epoch's run has been merged, so that one hash covers everything | The merge ends half an epoch later, or four epochs at first. A replica that starts from a checkpoint in between would lack the snapshot |
+| Make the base checkpoint wait for the merge | No checkpoint could be made for the 11 minutes that it takes, so replays would be ten times longer |
+| **Write it with the base checkpoint, and name the run in later manifests** | The archive gets the newest epoch's index twice, in small runs and then merged. That is about a fifth more bytes |
+
+The manifest in memory still has every segment above the floor. Reading them from the epochs' tables on demand would have turned the
+scrubber, the block server and the fork check into asynchronous code, to save about 4 MB for each 2 TB.
+
+## The floor and the removal are separate
+
+The design had four rules for deleting, and one floor that obeyed them all. Two cases did not fit.
+
+- **An empty replica** could not finish catching up while the archive was down. Its peers had deleted what it lacked, and it could not
+  raise its floor without reading the buckets. Now it takes its peers' floor, which deletes nothing, and only removal needs the buckets.
+- **Full disks** never emptied. The floor waited for `Archived` to be in two checkpoints, and a cluster that refuses writes makes none.
+  When room is short, it is now enough that the entry is committed and both checkpoints are past the epoch.
+
+## What the tests found
+
+- After a superblock was put back to an old copy, I looked for the pruning by asking whether the first epoch's table was gone. The
+  simulator's power cut brought that one file back, since removals are not flushed, and the replica took four epochs for damage.
+- It then did worse. No replica had those tables and the archive was not answering, so it dropped its checkpoint and began to recompute from
+  position 1. At real size that is a year of log on a disk that holds three days. A replay that lowers the floor now waits for the buckets to say no.
+- The first soak run failed. Resident memory rose from 139 to 180 MiB while `malloc_stats` showed the live heap steady at 79 to 82 MB. Each
+  pause of the primary ended in a burst, and each burst left some of glibc's arenas larger. The heap was trimmed only near a budget that counted
+  every entry ever logged, so with an ID window it would never have been. My first thought was to soak with five times the accounts and the rate,
+  which would only have hidden it. The budget now counts the window, and the heap is also trimmed once a minute if it has grown.
+
+## Old statements
+
+Each line of a statement is found through the one after it. Read naively from a bucket, a line in a segment of its own takes a listing and then a
+read for each level of the table's tree, and as many again for the entry.
+
+| Option | |
+|---|---|
+| Sort the skip keys by account, so that one read gives all of an epoch's | A busy account's keys would share one fence, and its ordinary statements would slow down |
+| More skip keys, by account and position | Three times as many skip keys, and 6% more index, for a rare query |
+| **Keep the format, and overlap the reads** | See [the design](../docs/design/pruning.md#old-reads) |
+
+With the last, 200 lines in 100 segments take under 100 round trips in the simulator. In a ledger of 300 epochs, finding where a page starts before the
+ID window took at most 210 reads for an account with steady traffic, against 3,032 by walking back from the window. For an account whose traffic was
+uneven it took up to 1,261 against 3,006, and for two that had few lines it was no better than the walk.
+
+## The first merges are still held back
+
+The first 512-segment merges wait until there are four epochs, so that two copies of a filter fit in the memory budget. I hoped to drop that, since the ID window
+cannot move until they are done. With it switched off, the merge of the first epoch peaked at 1,472 MiB against a budget of 1,336, so it stays.
