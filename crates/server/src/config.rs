@@ -498,3 +498,7 @@ const _: () = {
     assert!(WRITE_TIMEOUT_UNDER_PRESSURE.as_millis() < WRITE_TIMEOUT.as_millis());
     assert!(STALL_CHECK_PERIOD.as_millis() < WRITE_TIMEOUT_UNDER_PRESSURE.as_millis());
 };
+
+/// A pool thread ends once it has had no job for this long. The allocator keeps each thread's pages until that thread
+/// next allocates, so the extra threads that a burst starts would otherwise hold their peak memory for good.
+pub const POOL_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);

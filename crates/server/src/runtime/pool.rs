@@ -13,6 +13,7 @@ use std::time::Instant;
 use mendlog_replica::{Job, Lane};
 use parking_lot::Mutex;
 
+use crate::config::POOL_THREAD_IDLE_TIMEOUT;
 use crate::inbox::{Handle, Input};
 use crate::metrics::{QueueMeter, QueueName, Queues};
 use crate::threads::ThreadPriority;
@@ -57,7 +58,6 @@ pub struct Pools {
 
 #[derive(Default)]
 struct Pool {
-    threads: usize,
     queue: Arc<Mutex<Queue>>,
     meter: Arc<QueueMeter>,
 }
@@ -66,6 +66,8 @@ struct Pool {
 struct Queue {
     jobs: VecDeque<(Job, Instant)>,
     idle: Vec<Thread>,
+    /// How many threads the pool has, busy or idle.
+    threads: usize,
 }
 
 impl Pools {
@@ -86,25 +88,25 @@ impl Pools {
         let lane = job.lane();
         let pool = self.lanes.entry(lane).or_default();
         pool.meter.enter(1);
-        let idle = {
+        let (idle, threads) = {
             let mut queue = pool.queue.lock();
             queue.jobs.push_back((job, Instant::now()));
-            queue.idle.pop()
+            (queue.idle.pop(), queue.threads)
         };
         if let Some(thread) = idle {
             thread.unpark();
-        } else if pool.threads < width(lane) {
+        } else if threads < width(lane) {
             let queue = pool.queue.clone();
             let inbox = self.inbox.clone();
             let meter = pool.meter.clone();
-            let name = format!("{lane:?}-{}", pool.threads).to_lowercase();
+            let name = format!("{lane:?}-{threads}").to_lowercase();
             match thread::Builder::new()
                 .name(name)
                 .spawn(move || work(lane, &queue, &meter, &inbox))
             {
-                Ok(_) => pool.threads += 1,
+                Ok(_) => pool.queue.lock().threads += 1,
                 Err(error) => assert!(
-                    pool.threads > 0,
+                    threads > 0,
                     "cannot start a thread for {lane:?} jobs: {error}"
                 ),
             }
@@ -117,6 +119,7 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
     priority(lane).apply();
     let me = thread::current();
     let mut done = None;
+    let mut worked_at = Instant::now();
     loop {
         let job = {
             let mut queue = queue.lock();
@@ -124,7 +127,17 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
             // Remove this thread from the idle list, where a spurious wake-up may have left it.
             queue.idle.retain(|thread| thread.id() != me.id());
             if job.is_none() {
-                queue.idle.push(me.clone());
+                // Another idle thread stays, so that no lane is ever left without one.
+                if done.is_none()
+                    && worked_at.elapsed() >= POOL_THREAD_IDLE_TIMEOUT
+                    && !queue.idle.is_empty()
+                {
+                    queue.threads -= 1;
+                    return;
+                }
+                // A thread that woke only for its timeout must not become the first to be given work.
+                let place = if done.is_some() { queue.idle.len() } else { 0 };
+                queue.idle.insert(place, me.clone());
             }
             job
         };
@@ -138,8 +151,11 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
             job
         });
         match job {
-            Some(job) => done = Some(job.run()),
-            None => thread::park(),
+            Some(job) => {
+                done = Some(job.run());
+                worked_at = Instant::now();
+            }
+            None => thread::park_timeout(POOL_THREAD_IDLE_TIMEOUT),
         }
     }
 }
