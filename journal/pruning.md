@@ -30,10 +30,22 @@ The design had four rules for deleting, and one floor that obeyed them all. Two 
   simulator's power cut brought that one file back, since removals are not flushed, and the replica took four epochs for damage.
 - It then did worse. No replica had those tables and the archive was not answering, so it dropped its checkpoint and began to recompute from
   position 1. At real size that is a year of log on a disk that holds three days. A replay that lowers the floor now waits for the buckets to say no.
-- The first soak run failed. Resident memory rose from 139 to 180 MiB while `malloc_stats` showed the live heap steady at 79 to 82 MB. Each
-  pause of the primary ended in a burst, and each burst left some of glibc's arenas larger. The heap was trimmed only near a budget that counted
-  every entry ever logged, so with an ID window it would never have been. My first thought was to soak with five times the accounts and the rate,
-  which would only have hidden it. The budget now counts the window, and the heap is also trimmed once a minute if it has grown.
+
+## What the soak test found
+
+It compares the last five of 25 ID windows with the second five, and failed three times.
+
+| Run | Disk, MiB | Resident, MiB | Cause |
+|---|---|---|---|
+| glibc's allocator | 55.4 to 57.2 | 138.6 to 180.2 | Each pause of the primary ends in a burst, and memory stepped up at each. `malloc_stats` showed the live heap steady at 79 to 82 MB |
+| With the heap trimmed once a minute | 50.5 to 58.3 | 145.2 to 160.1 | The pool of recycled files stayed as large as the worst backlog had made it |
+| With unused recycled files given back, and mimalloc in place of trimming | 48.5 to 49.6 | 171.8 to 235.6 | The same steps, of 20 MiB each |
+
+My first thought was to soak with five times the accounts and the rate, which would only have hidden the steps. My second was that a paused
+replica took a peer's checkpoint and leaked the old state machine, but its log showed none. The steps went with the number of threads: a burst starts more of
+each pool's threads, the newest idle thread always gets the next job, and an allocator keeps a thread's pages until that thread allocates again.
+With three replicas and a pause every 8 s, anonymous memory after twelve pauses was 211 to 222 MiB. Making mimalloc collect more often gave 167 to 175, and ending
+threads that have been idle for 5 s gave 137 to 162. The last needs no tuning of any allocator, so that was kept.
 
 ## Old statements
 

@@ -334,8 +334,8 @@ pub const COALESCE_MIN_CALLS: usize = 25;
 pub const MAX_BANK_SUBSCRIPTIONS: usize = 32;
 
 /// The most items in a page of accounts or open holds. A page is copied under the ledger's lock, so
-/// that it is consistent, and `apply` waits meanwhile. It also limits the holds in one look-up, each
-/// of which takes several reads.
+/// that it is consistent, and `apply` waits meanwhile. It also limits the holds in one look-up,
+/// each of which takes several reads.
 pub const MAX_LIST_ITEMS: usize = 1000;
 
 /// The size of such a page when the request gives no limit.
@@ -499,6 +499,7 @@ const _: () = {
     assert!(STALL_CHECK_PERIOD.as_millis() < WRITE_TIMEOUT_UNDER_PRESSURE.as_millis());
 };
 
-/// A pool thread ends once it has had no job for this long. The allocator keeps each thread's pages until that thread
-/// next allocates, so the extra threads that a burst starts would otherwise hold their peak memory for good.
+/// A pool thread ends once it has had no job for this long. The allocator keeps each thread's pages
+/// until that thread next allocates, so the extra threads that a burst starts would otherwise hold
+/// their peak memory for good.
 pub const POOL_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);

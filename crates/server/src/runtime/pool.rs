@@ -135,7 +135,8 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
                     queue.threads -= 1;
                     return;
                 }
-                // A thread that woke only for its timeout must not become the first to be given work.
+                // A thread that woke only for its timeout must not become the first to be given
+                // work.
                 let place = if done.is_some() { queue.idle.len() } else { 0 };
                 queue.idle.insert(place, me.clone());
             }
