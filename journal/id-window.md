@@ -57,3 +57,9 @@ The tables have no filters. Those would cost 1.7 bytes of memory for each row, f
 `ARCHIVE=1 TLS=1 testing/black-box/local.sh` ran six replicas with a window of ten seconds through its kills, wipes and damage. In 280,718
 entries the horizon moved 20 times, 2,396 transfers were accepted under forgotten IDs, 4,763 were refused for their dates, and 135 skipped numbers
 had lapsed. The model agreed with every outcome and with 51,658 reads.
+
+## Restarts
+
+Loading a full window's filters on one thread made a restart take 56 s, so a checkpoint now loads as independent parts, ten at a time.
+Loading lazily would not help: the replay's first transfer needs every filter.
+[The measurements](../results/2027-01-02-restart-with-a-full-window.md) have a median of 18 s, with a wide spread.

@@ -681,7 +681,7 @@ pub(crate) const MIN_STARTUP_CHECK_BLOCKS: u64 = 256;
 pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
 /// How many parts of a checkpoint are loaded at once. With this many, the ID index's filters load
 /// as quickly as the accounts do, and some background threads are left for repairs.
-pub(crate) const MAX_LOADING_JOBS: usize = 8;
+pub(crate) const MAX_LOADING_JOBS: usize = 10;
 /// The most blocks in one write to the log, unless a single batch has more.
 pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
 /// A batch of at least this many blocks is not added to a smaller log write, so that single
