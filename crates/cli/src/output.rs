@@ -102,7 +102,7 @@ pub fn accounts(states: &[AccountState]) -> String {
             state.available().to_string(),
         ]
     });
-    table(
+    let mut text = table(
         [
             ">ACCOUNT",
             ">BANK",
@@ -113,7 +113,18 @@ pub fn accounts(states: &[AccountState]) -> String {
             ">AVAILABLE",
         ],
         rows,
-    )
+    );
+    for state in states {
+        let restriction = match (state.debits_frozen, state.credits_frozen) {
+            _ if state.closed => "closed",
+            (true, true) => "frozen",
+            (true, false) => "frozen for debits",
+            (false, true) => "frozen for credits",
+            (false, false) => continue,
+        };
+        text += &format!("\naccount {} is {restriction}", state.account.id);
+    }
+    text
 }
 
 /// Formats nanoseconds since 1970 as an RFC 3339 time.

@@ -1,4 +1,4 @@
-//! Code shared by `pay`, `hold`, `post` and `void`: their flags, sending one transfer, and
+//! Code shared by `pay`, `hold`, `post`, `void` and `return`: their flags, sending one transfer, and
 //! reporting the result.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -287,6 +287,18 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
         (Outcome::TooManyHolds, _) => {
             "see `mendlog limits show`; close some holds, or ask the operator for more".to_owned()
         }
+        (Outcome::NetDebitCapExceeded, _) => {
+            "see `mendlog bank show`; incoming payments and the next cycle make room".to_owned()
+        }
+        (Outcome::BankSuspended, _) => "see `mendlog bank show`, and ask the operator".to_owned(),
+        (Outcome::CounterpartyUnavailable, _) => "ask the other bank, or the operator".to_owned(),
+        (Outcome::TooManyReturns, _) => {
+            "see `mendlog limits show`, and ask the operator for more".to_owned()
+        }
+        (Outcome::ReturnExceedsOriginal, _) => {
+            format!("`mendlog statement {debit}` shows the earlier returns; give a lower --amount")
+        }
+        (Outcome::ReturnTooLate, _) => "pay it back with `mendlog pay`".to_owned(),
         (Outcome::NotPermitted, _) => {
             "--tls-cert must be the certificate of the account's bank".to_owned()
         }

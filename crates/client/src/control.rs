@@ -6,7 +6,7 @@ use std::fmt;
 use mendlog_api as api;
 use serde::Serialize;
 
-use crate::{AccountId, BankStatus};
+use crate::AccountId;
 
 /// An administrative instruction, which is logged like any other write. Most are sent by the
 /// operator.
@@ -391,5 +391,43 @@ impl BankLimits {
             limits: limits.collect(),
             open_holds: wire.open_holds,
         }
+    }
+}
+
+/// Whether a bank may pay and be paid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BankStatus {
+    /// It may.
+    Active,
+    /// It can neither pay nor be paid. Holds can still be voided, and expire.
+    Suspended,
+    /// It is suspended, and the cluster expires every hold that debits one of its accounts.
+    Releasing,
+}
+
+impl BankStatus {
+    pub(crate) fn to_wire(self) -> api::BankStatus {
+        match self {
+            Self::Active => api::BankStatus::Active,
+            Self::Suspended => api::BankStatus::Suspended,
+            Self::Releasing => api::BankStatus::Releasing,
+        }
+    }
+
+    pub(crate) fn from_wire(wire: api::BankStatus) -> Option<Self> {
+        [Self::Active, Self::Suspended, Self::Releasing]
+            .into_iter()
+            .find(|status| status.to_wire() == wire)
+    }
+}
+
+impl fmt::Display for BankStatus {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Self::Active => "active",
+            Self::Suspended => "suspended",
+            Self::Releasing => "suspended, with its holds released",
+        })
     }
 }

@@ -59,7 +59,7 @@ mod validation;
 
 pub use account::{Account, AccountId, AccountState};
 pub use client::{Client, Found, Search, Sender, Statement};
-pub use control::{BankLimits, Control, Limit, LimitValue};
+pub use control::{BankLimits, BankStatus, Control, Limit, LimitValue};
 pub use enquiries::{Hold, HoldState, MAX_LIST_ITEMS};
 pub use entry::{Entry, Operation, Outcome, Receipt, Receipts};
 pub use error::{Error, Result, Unresolved};
@@ -70,8 +70,6 @@ pub use mendlog_api::MAX_ITEMS;
 pub use options::{Options, Tls};
 pub use replica::Replica;
 pub use route::Stats;
-pub use settlement::{
-    BankPosition, BankState, BankStatus, Cycle, Original, Positions, Returnable, Totals,
-};
-pub use transfer::{Transfer, TransferKind};
+pub use settlement::{BankPosition, BankState, Cycle, Positions, Returnable, Totals};
+pub use transfer::{Original, Transfer, TransferKind};
 pub use uuid::Uuid;

@@ -1,27 +1,11 @@
 //! Banks' positions, settlement cycles and returns: their types, and the [`Client`] calls that read
 //! them.
 
-use std::fmt;
-
 use mendlog_api as api;
 use serde::Serialize;
-use uuid::Uuid;
 
 use crate::link::Failure;
-use crate::transfer::{id_from_wire, id_to_wire};
-use crate::{AccountId, Client, Result, Transfer, TransferKind};
-
-/// Whether a bank may pay and be paid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum BankStatus {
-    /// It may.
-    Active,
-    /// It can neither pay nor be paid. Holds can still be voided, and expire.
-    Suspended,
-    /// It is suspended, and the cluster expires every hold that debits one of its accounts.
-    Releasing,
-}
+use crate::{AccountId, BankStatus, Client, Original, Result, Transfer, TransferKind};
 
 /// What one bank has paid to other banks, and been paid by them, in one currency and one cycle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -97,21 +81,6 @@ pub struct Cycle {
     pub totals: Vec<Totals>,
 }
 
-/// The payment that a return pays back. It comes from [`Client::returnable`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Original {
-    /// The payment's ID.
-    pub id: Uuid,
-    /// Its position in the log.
-    pub position: u64,
-    /// When it was logged, in nanoseconds since 1970.
-    pub time: u64,
-    /// Its whole amount.
-    pub amount: u64,
-    /// The ledger's proof that this is a real payment. It never changes.
-    pub seal: u64,
-}
-
 /// A payment, with all that is needed to return it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Returnable {
@@ -163,7 +132,7 @@ impl Client {
     /// # async fn example(client: mendlog_client::Client) -> mendlog_client::Result<()> {
     /// let payment = client.returnable(17).await?;
     /// let back = payment.pay_back(payment.remaining).with_reason("AC04");
-    /// client.transfer(back).await?;
+    /// client.pay(back).await?;
     /// # Ok(()) }
     /// ```
     pub async fn returnable(&self, payment_position: u64) -> Result<Returnable> {
@@ -209,32 +178,6 @@ impl BankPosition {
             totals: Totals::from_wire(&wire.totals)?,
             held: wire.held.parse().ok()?,
             net_debit_cap: wire.net_debit_cap,
-        })
-    }
-}
-
-impl BankStatus {
-    pub(crate) fn to_wire(self) -> api::BankStatus {
-        match self {
-            Self::Active => api::BankStatus::Active,
-            Self::Suspended => api::BankStatus::Suspended,
-            Self::Releasing => api::BankStatus::Releasing,
-        }
-    }
-
-    pub(crate) fn from_wire(wire: api::BankStatus) -> Option<Self> {
-        [Self::Active, Self::Suspended, Self::Releasing]
-            .into_iter()
-            .find(|status| status.to_wire() == wire)
-    }
-}
-
-impl fmt::Display for BankStatus {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.pad(match self {
-            Self::Active => "active",
-            Self::Suspended => "suspended",
-            Self::Releasing => "suspended, with its holds released",
         })
     }
 }
@@ -287,29 +230,6 @@ impl Cycle {
             opened_at: wire.opened_at,
             closed_at: wire.closed_at,
             totals: totals.collect::<Option<_>>()?,
-        })
-    }
-}
-
-impl Original {
-    pub(crate) fn to_wire(self) -> api::Original {
-        api::Original {
-            id: id_to_wire(self.id),
-            position: self.position,
-            time: self.time,
-            amount: self.amount,
-            seal: self.seal,
-            ..Default::default()
-        }
-    }
-
-    pub(crate) fn from_wire(wire: &api::OriginalView) -> Option<Self> {
-        Some(Self {
-            id: id_from_wire(wire.id)?,
-            position: wire.position,
-            time: wire.time,
-            amount: wire.amount,
-            seal: wire.seal,
         })
     }
 }

@@ -6,7 +6,7 @@ use mendlog_api as api;
 use serde::Serialize;
 use uuid::Uuid;
 
-use crate::{AccountId, Original};
+use crate::AccountId;
 
 /// What a transfer does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -50,6 +50,45 @@ impl TransferKind {
                 Some(hold_id)
             }
         }
+    }
+}
+
+/// The payment that a return pays back. It comes from
+/// [`Client::returnable`](crate::Client::returnable).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Original {
+    /// The payment's ID.
+    pub id: Uuid,
+    /// Its position in the log.
+    pub position: u64,
+    /// When it was logged, in nanoseconds since 1970.
+    pub time: u64,
+    /// Its whole amount.
+    pub amount: u64,
+    /// The ledger's proof that this is a real payment. It never changes.
+    pub seal: u64,
+}
+
+impl Original {
+    pub(crate) fn to_wire(self) -> api::Original {
+        api::Original {
+            id: id_to_wire(self.id),
+            position: self.position,
+            time: self.time,
+            amount: self.amount,
+            seal: self.seal,
+            ..Default::default()
+        }
+    }
+
+    pub(crate) fn from_wire(wire: &api::OriginalView) -> Option<Self> {
+        Some(Self {
+            id: id_from_wire(wire.id)?,
+            position: wire.position,
+            time: wire.time,
+            amount: wire.amount,
+            seal: wire.seal,
+        })
     }
 }
 

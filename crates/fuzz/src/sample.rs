@@ -2,8 +2,8 @@
 
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{
-    AccountId, BankId, Caller, ClientId, Operation, Reference, Request, RequestId, Transfer,
-    TransferId, TransferKind,
+    AccountId, BankId, Caller, ClientId, Operation, Reason, Reference, Request, RequestId,
+    Transfer, TransferId, TransferKind,
 };
 use mendlog_sim::{account, transfer};
 use mendlog_state::Query;
@@ -36,7 +36,10 @@ pub fn request(nth: u64) -> Request {
         },
         TransferKind::Hold { timeout_seconds: 1 },
         TransferKind::Post { hold: hold(1) },
-        TransferKind::Void { hold: hold(2) },
+        TransferKind::Void {
+            hold: hold(2),
+            reason: Reason::NONE,
+        },
     ];
     let pay = |(kind, item)| {
         let id = transfer_id(nth, item);
@@ -61,8 +64,14 @@ fn transfer_id(request: u64, item: u64) -> TransferId {
 }
 
 /// Queries of every kind about the sample requests.
-pub fn queries() -> [Query; 7] {
+pub fn queries() -> [Query; 10] {
     [
+        Query::Positions(None),
+        Query::Cycle {
+            number: Some(1),
+            bank: None,
+        },
+        Query::Returnable(Position(5)),
         Query::Accounts((1..=5).map(AccountId).collect()),
         Query::Transfers(
             (0..20)

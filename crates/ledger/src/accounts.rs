@@ -6,23 +6,46 @@ use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot};
 use mendlog_base::memory::Burst;
 
 use crate::bank_accounts::BankAccounts;
+use crate::chunked_map::{ChunkedKey, ChunkedMap};
 use crate::{
-    Account, AccountHead, AccountId, AccountState, BankId, Link, PackedLink, Side, StatementLink,
+    Account, AccountHead, AccountId, AccountState, AccountStatus, BankId, Link, PackedLink, Side,
+    StatementLink,
 };
 
-/// One account: its fixed attributes and its current balances.
+/// How many accounts' amendments are copied when one changes while a snapshot is being written.
+const AMENDMENT_CHUNK: Slot = 4096;
+
+/// One account: its attributes and its current balances.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 pub(crate) struct Record {
+    /// With the overdraft limit that is now in force.
     pub account: Account,
     pub balances: Balances,
+    /// The slot of its bank's position in its currency.
+    pub row: Slot,
+    pub status: AccountStatus,
+    /// Whether it has an [`Amendment`].
+    pub is_amended: bool,
 }
 
 const _: () = assert!(size_of::<Record>() == 64);
 
 impl Record {
-    /// Returns how much more may be debited or held. The result is never negative, and at most
-    /// 2^64 - 2.
+    /// Creates the record of an account that the operator has not amended.
+    #[inline]
+    pub fn new(account: Account, balances: Balances, row: Slot) -> Self {
+        Self {
+            account,
+            balances,
+            row,
+            status: AccountStatus::default(),
+            is_amended: false,
+        }
+    }
+
+    /// Returns how much more may be debited or held. The result is at most 2^64 - 2, and is
+    /// negative only if the operator has lowered the overdraft limit.
     pub fn available(&self) -> i128 {
         let Balances { balance, held, .. } = self.balances;
         i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)
@@ -41,6 +64,7 @@ impl Record {
                 account: self.account,
                 balance,
                 held,
+                status: self.status,
             },
             newest: newest.unpack(),
             count,
@@ -74,10 +98,27 @@ impl Balances {
     }
 }
 
+/// What the operator has changed about an account. Account tables are written once, so they have
+/// the attributes that it was opened with, and each snapshot lists the amendments.
+#[derive(Clone, Copy)]
+pub(crate) struct Amendment {
+    pub status: AccountStatus,
+    pub overdraft_limit: u64,
+    /// The overdraft limit that the account was opened with.
+    pub opening_limit: u64,
+}
+
+impl ChunkedKey for Slot {
+    fn chunk(self) -> u64 {
+        (self / AMENDMENT_CHUNK).into()
+    }
+}
+
 /// All accounts, with a hash index by ID.
 pub(crate) struct Accounts {
     pub records: Slab<Record>,
     pub by_bank: BankAccounts,
+    pub amendments: ChunkedMap<Slot, Amendment>,
     index: Index,
     hasher: Hasher<1>,
 }
@@ -88,6 +129,7 @@ impl Accounts {
         Self {
             records: Slab::new(Pages::Huge),
             by_bank: BankAccounts::new(seed),
+            amendments: ChunkedMap::default(),
             index: Index::new(Pages::Huge),
             hasher: Hasher::new(seed),
         }
@@ -117,6 +159,36 @@ impl Accounts {
                 .insert(self.hasher.tag([id.0]), self.records.push(record));
         }
         new
+    }
+
+    /// Returns the attributes that an account was opened with.
+    #[inline]
+    pub fn as_opened(&self, slot: Slot) -> Account {
+        let record = &self.records[slot];
+        let mut account = record.account;
+        if record.is_amended {
+            account.overdraft_limit = self.amendment(slot).opening_limit;
+        }
+        account
+    }
+
+    /// Returns an account's amendment, or one that changes nothing.
+    pub fn amendment(&self, slot: Slot) -> Amendment {
+        let overdraft_limit = self.records[slot].account.overdraft_limit;
+        self.amendments.get(slot).unwrap_or(Amendment {
+            status: AccountStatus::default(),
+            overdraft_limit,
+            opening_limit: overdraft_limit,
+        })
+    }
+
+    /// Puts an amendment into force.
+    pub fn amend(&mut self, slot: Slot, amendment: Amendment) {
+        self.amendments.insert(slot, amendment);
+        let record = &mut self.records[slot];
+        record.account.overdraft_limit = amendment.overdraft_limit;
+        record.status = amendment.status;
+        record.is_amended = true;
     }
 
     /// Prefetches the index bucket for `id`. This is the first of a look-up's two cache misses.

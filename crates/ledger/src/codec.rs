@@ -8,8 +8,8 @@
 use mendlog_base::{Hash, Position, Timestamp, varint};
 
 use crate::{
-    Account, AccountId, BankId, Control, Currency, Horizon, IdWindow, Limit, Operation, Reference,
-    Restored, SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit, Operation,
+    Original, Reason, Reference, Restored, SetLimit, Transfer, TransferId, TransferKind,
 };
 
 const IMMEDIATE: u8 = 0;
@@ -20,12 +20,15 @@ const EXPIRE: u8 = 4;
 const ACCOUNT: u8 = 5;
 /// The first byte of a control. The second byte gives the kind of control.
 const CONTROL: u8 = 6;
+const RETURN: u8 = 7;
 const LINKED: u8 = 8;
 /// The transfer's date follows its amount: in four bytes if it is a whole number of seconds that
 /// fits, or else in eight.
 const DATED_IN_SECONDS: u8 = 16;
 const DATED_IN_NANOS: u8 = 32;
-const TRANSFER_FLAGS: u8 = LINKED | DATED_IN_SECONDS | DATED_IN_NANOS;
+/// Four bytes of reason code come before the reference.
+const HAS_REASON: u8 = 64;
+const TRANSFER_FLAGS: u8 = LINKED | DATED_IN_SECONDS | DATED_IN_NANOS | HAS_REASON;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// The second byte of each kind of control.
@@ -36,10 +39,21 @@ const ARCHIVED: u8 = 6;
 const ACCEPT_ARCHIVE_LOSS: u8 = 7;
 const RESTORED: u8 = 8;
 const OPEN: u8 = 9;
+const FREEZE_ACCOUNT: u8 = 10;
+const CLOSE_ACCOUNT: u8 = 11;
+const SET_OVERDRAFT_LIMIT: u8 = 12;
+const SET_BANK_STATUS: u8 = 13;
+const SET_NET_DEBIT_CAP: u8 = 14;
+const CLOSE_CYCLE: u8 = 15;
+
+/// The size of the longest [`Original`].
+const MAX_ORIGINAL_SIZE: usize = 16 + 8 + 8 + 9 + 8;
 
 impl Operation {
-    /// The size of the longest: a dated post of the largest amount, with the longest reference.
-    pub const MAX_SIZE: usize = 1 + 16 + 8 + 8 + 9 + 8 + 16 + Reference::MAX_LENGTH;
+    /// The size of the longest: a dated return of the largest amount, with a reason and the longest
+    /// reference.
+    pub const MAX_SIZE: usize =
+        1 + 16 + 8 + 8 + 9 + 8 + MAX_ORIGINAL_SIZE + 4 + Reference::MAX_LENGTH;
 
     /// Appends the operation's encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -79,6 +93,42 @@ impl Operation {
                 out.extend_from_slice(&[CONTROL, MOVE_HORIZON]);
                 horizon.encode(out);
             }
+            Self::Control(Control::FreezeAccount {
+                account,
+                debits,
+                credits,
+            }) => {
+                out.extend_from_slice(&[CONTROL, FREEZE_ACCOUNT]);
+                out.extend_from_slice(&account.0.to_le_bytes());
+                out.extend_from_slice(&[(*debits).into(), (*credits).into()]);
+            }
+            Self::Control(Control::CloseAccount(account)) => {
+                out.extend_from_slice(&[CONTROL, CLOSE_ACCOUNT]);
+                out.extend_from_slice(&account.0.to_le_bytes());
+            }
+            Self::Control(Control::SetOverdraftLimit { account, limit }) => {
+                out.extend_from_slice(&[CONTROL, SET_OVERDRAFT_LIMIT]);
+                out.extend_from_slice(&account.0.to_le_bytes());
+                varint::put(out, *limit);
+            }
+            Self::Control(Control::SetBankStatus { bank, status }) => {
+                out.extend_from_slice(&[CONTROL, SET_BANK_STATUS, *status as u8]);
+                varint::put(out, bank.0.into());
+            }
+            Self::Control(Control::SetNetDebitCap {
+                bank,
+                currency,
+                cap,
+            }) => {
+                out.extend_from_slice(&[CONTROL, SET_NET_DEBIT_CAP]);
+                varint::put(out, bank.0.into());
+                out.extend_from_slice(&currency.0);
+                put_optional(out, *cap);
+            }
+            Self::Control(Control::CloseCycle { cycle }) => {
+                out.extend_from_slice(&[CONTROL, CLOSE_CYCLE]);
+                varint::put(out, *cycle);
+            }
         }
     }
 
@@ -106,7 +156,9 @@ impl Operation {
             ] => false,
             [CONTROL, SET_LIMIT, limit, ..] => Limit::from_number(limit).is_none(),
             [CONTROL, SET_ID_WINDOW | MOVE_HORIZON, ..] => false,
-            [flags, ..] => flags & !TRANSFER_FLAGS > EXPIRE,
+            [CONTROL, SET_BANK_STATUS, status, ..] => BankStatus::from_number(status).is_none(),
+            [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
+            [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN),
         }
     }
 }
@@ -131,6 +183,28 @@ impl Control {
             }),
             SET_ID_WINDOW => IdWindow::take(bytes).map(Self::SetIdWindow),
             MOVE_HORIZON => Horizon::take(bytes).map(Self::MoveHorizon),
+            FREEZE_ACCOUNT => Some(Self::FreezeAccount {
+                account: take_account_id(bytes)?,
+                debits: take_flag(bytes)?,
+                credits: take_flag(bytes)?,
+            }),
+            CLOSE_ACCOUNT => take_account_id(bytes).map(Self::CloseAccount),
+            SET_OVERDRAFT_LIMIT => Some(Self::SetOverdraftLimit {
+                account: take_account_id(bytes)?,
+                limit: varint::take(bytes)?,
+            }),
+            SET_BANK_STATUS => Some(Self::SetBankStatus {
+                status: BankStatus::from_number(*bytes.split_off_first()?)?,
+                bank: BankId(take_u32(bytes)?),
+            }),
+            SET_NET_DEBIT_CAP => Some(Self::SetNetDebitCap {
+                bank: BankId(take_u32(bytes)?),
+                currency: Currency(take_array(bytes)?),
+                cap: take_optional(bytes)?,
+            }),
+            CLOSE_CYCLE => Some(Self::CloseCycle {
+                cycle: varint::take(bytes)?,
+            }),
             _ => None,
         }
     }
@@ -141,12 +215,8 @@ impl SetLimit {
     /// says whether it is present.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         out.push(self.limit as u8);
-        for number in [self.bank.map(|bank| bank.0.into()), self.value] {
-            out.push(number.is_some().into());
-            number
-                .into_iter()
-                .for_each(|number| varint::put(out, number));
-        }
+        put_optional(out, self.bank.map(|bank| bank.0.into()));
+        put_optional(out, self.value);
     }
 
     /// Decodes a change from the front of `bytes`.
@@ -158,11 +228,7 @@ impl SetLimit {
             } else {
                 None
             },
-            value: if take_flag(bytes)? {
-                Some(varint::take(bytes)?)
-            } else {
-                None
-            },
+            value: take_optional(bytes)?,
         })
     }
 }
@@ -219,6 +285,26 @@ impl Account {
     }
 }
 
+impl Original {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.id.0.to_be_bytes());
+        out.extend_from_slice(&self.position.0.to_le_bytes());
+        out.extend_from_slice(&self.time.0.to_le_bytes());
+        varint::put(out, self.amount);
+        out.extend_from_slice(&self.seal.to_le_bytes());
+    }
+
+    fn take(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self {
+            id: take_transfer_id(bytes)?,
+            position: Position(u64::from_le_bytes(take_array(bytes)?)),
+            time: Timestamp(u64::from_le_bytes(take_array(bytes)?)),
+            amount: varint::take(bytes)?,
+            seal: u64::from_le_bytes(take_array(bytes)?),
+        })
+    }
+}
+
 impl Transfer {
     fn encode(&self, out: &mut Vec<u8>) {
         let kind = match self.kind {
@@ -227,13 +313,20 @@ impl Transfer {
             TransferKind::Post { .. } => POST,
             TransferKind::Void { .. } => VOID,
             TransferKind::Expire { .. } => EXPIRE,
+            TransferKind::Return { .. } => RETURN,
+        };
+        let reason = self.kind.reason();
+        let has_reason = if reason == Reason::NONE {
+            0
+        } else {
+            HAS_REASON
         };
         let dated = match self.created_at.map(whole_seconds) {
             None => 0,
             Some(Some(_)) => DATED_IN_SECONDS,
             Some(None) => DATED_IN_NANOS,
         };
-        out.push(kind | dated | if self.linked { LINKED } else { 0 });
+        out.push(kind | dated | has_reason | if self.linked { LINKED } else { 0 });
         if kind != EXPIRE {
             out.extend_from_slice(&self.id.0.to_be_bytes());
         }
@@ -252,11 +345,20 @@ impl Transfer {
         if let Some(hold) = self.kind.closes() {
             out.extend_from_slice(&hold.0.to_be_bytes());
         }
+        if let TransferKind::Return { original, .. } = &self.kind {
+            original.encode(out);
+        }
+        if reason != Reason::NONE {
+            out.extend_from_slice(&reason.0);
+        }
         out.extend_from_slice(self.reference.as_str().as_bytes());
     }
 
     fn decode(flags: u8, mut bytes: &[u8]) -> Option<Self> {
         let kind = flags & !TRANSFER_FLAGS;
+        if flags & HAS_REASON != 0 && !matches!(kind, VOID | RETURN) {
+            return None;
+        }
         let bytes = &mut bytes;
         Some(Self {
             id: if kind == EXPIRE {
@@ -283,6 +385,11 @@ impl Transfer {
                 },
                 VOID => TransferKind::Void {
                     hold: take_transfer_id(bytes)?,
+                    reason: take_reason(flags, bytes)?,
+                },
+                RETURN => TransferKind::Return {
+                    original: Original::take(bytes)?,
+                    reason: take_reason(flags, bytes)?,
                 },
                 EXPIRE => TransferKind::Expire {
                     hold: take_transfer_id(bytes)?,
@@ -317,6 +424,33 @@ pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
     take_array(bytes)
         .filter(|&[flag]| flag <= 1)
         .map(|[flag]| flag == 1)
+}
+
+/// Appends a byte that says whether there is a number, and then the number.
+pub(crate) fn put_optional(out: &mut Vec<u8>, number: Option<u64>) {
+    out.push(number.is_some().into());
+    if let Some(number) = number {
+        varint::put(out, number);
+    }
+}
+
+/// Decodes what [`put_optional`] wrote. The outer `None` means that the bytes are malformed.
+pub(crate) fn take_optional(bytes: &mut &[u8]) -> Option<Option<u64>> {
+    if take_flag(bytes)? {
+        varint::take(bytes).map(Some)
+    } else {
+        Some(None)
+    }
+}
+
+/// A transfer with no reason must not have the flag, or it would have two encodings.
+fn take_reason(flags: u8, bytes: &mut &[u8]) -> Option<Reason> {
+    if flags & HAS_REASON == 0 {
+        return Some(Reason::NONE);
+    }
+    let padded: [u8; 4] = take_array(bytes)?;
+    let code = str::from_utf8(&padded).ok()?.trim_end_matches('\0');
+    Reason::new(code).filter(|&reason| reason != Reason::NONE)
 }
 
 /// Takes a big-endian transfer ID.

@@ -7,7 +7,7 @@
 
 use mendlog_base::Hash;
 
-use crate::{Horizon, IdWindow, SetLimit};
+use crate::{AccountId, BankId, Currency, Horizon, IdWindow, SetLimit};
 
 /// One instruction from the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,9 +38,58 @@ pub enum Control {
     SetIdWindow(IdWindow),
     /// Lets history leave the ID window. Only the cluster logs this.
     MoveHorizon(Horizon),
+    /// Freezes or unfreezes each side of an account.
+    FreezeAccount {
+        /// The account.
+        account: AccountId,
+        /// Whether money is stopped from leaving it.
+        debits: bool,
+        /// Whether money is stopped from entering it.
+        credits: bool,
+    },
+    /// Closes an account that has no balance and holds nothing, for good.
+    CloseAccount(AccountId),
+    /// Changes an account's overdraft limit, even to less than it already uses.
+    SetOverdraftLimit {
+        /// The account.
+        account: AccountId,
+        /// The new limit.
+        limit: u64,
+    },
+    /// Suspends or resumes a bank, or releases its holds.
+    SetBankStatus {
+        /// The bank.
+        bank: BankId,
+        /// Its new status.
+        status: BankStatus,
+    },
+    /// Sets or removes a bank's net debit cap in one currency.
+    SetNetDebitCap {
+        /// The bank.
+        bank: BankId,
+        /// The currency.
+        currency: Currency,
+        /// `None` for no cap.
+        cap: Option<u64>,
+    },
+    /// Ends the open settlement cycle at this entry, and begins the next.
+    CloseCycle {
+        /// The cycle that the operator means to close, or 0 for whichever is open.
+        cycle: u64,
+    },
 }
 
 impl Control {
+    /// The account that it changes, if any.
+    pub fn account(&self) -> Option<AccountId> {
+        match *self {
+            Self::FreezeAccount { account, .. }
+            | Self::CloseAccount(account)
+            | Self::SetOverdraftLimit { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
     /// Whether the cluster logs it by itself, outside any request. No request may contain such a
     /// control.
     pub fn is_cluster_written(&self) -> bool {
@@ -60,4 +109,26 @@ pub struct Restored {
     pub parent: u64,
     /// The hash of the block in the parent's log that holds the last entry that was kept.
     pub parent_hash: Hash,
+}
+
+/// Whether a bank may pay and be paid. Numbered as in the API and the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[repr(u8)]
+pub enum BankStatus {
+    /// It may.
+    #[default]
+    Active = 1,
+    /// It can neither pay nor be paid, nor open accounts.
+    Suspended = 2,
+    /// It is suspended, and every hold that debits one of its accounts is due to expire.
+    Releasing = 3,
+}
+
+impl BankStatus {
+    /// `None` if this version knows no such status.
+    pub fn from_number(number: u8) -> Option<Self> {
+        [Self::Active, Self::Suspended, Self::Releasing]
+            .into_iter()
+            .find(|&status| status as u8 == number)
+    }
 }

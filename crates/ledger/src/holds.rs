@@ -9,7 +9,7 @@ use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot, Tag};
 use mendlog_base::memory::Burst;
 
 use crate::expiry::{ExpiryKey, ExpiryQueues};
-use crate::{Caller, TransferId};
+use crate::{BankId, Caller, TransferId};
 
 /// An open hold: funds reserved on the debit account until the hold is posted, voided or expired.
 #[derive(Clone, Copy)]
@@ -85,6 +85,11 @@ impl Holds {
         self.index.remove(self.tag(hold.sender, hold.id), slot);
         self.queues.remove(self.records[slot].expiry_key);
         self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
+    }
+
+    /// See [`ExpiryQueues::set_released`].
+    pub fn set_released(&mut self, bank: BankId, is_released: bool) {
+        self.queues.set_released(bank, is_released);
     }
 
     /// Returns the expiry queues.

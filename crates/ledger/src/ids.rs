@@ -1,4 +1,4 @@
-//! The identifiers of accounts, banks, transfers and callers.
+//! The identifiers of accounts, banks, currencies, transfers and callers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -11,6 +11,10 @@ pub struct AccountId(pub u64);
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct BankId(pub u32);
+
+/// A currency code of three capital letters, such as `GBP`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Currency(pub [u8; 3]);
 
 /// A UUID, read as a big-endian number. Each [`Caller`] has its own transfer IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -5,13 +5,16 @@
 //! memory, know nothing of disks or peers, and produce the same results and the same snapshot bytes
 //! on every replica.
 //!
-//! The rules themselves are in `validation.rs` and `ledger/rules.rs`. The other modules are data
-//! structures that hold forty million accounts without ever pausing to grow or to write a snapshot.
+//! The rules themselves are in `validation.rs`, `ledger/rules.rs` and `ledger/scheme.rs`. The other
+//! modules are data structures that hold forty million accounts without ever pausing to grow or to
+//! write a snapshot.
 
 #![warn(missing_docs)]
 
 mod accounts;
 mod bank_accounts;
+mod banks;
+mod chunked_map;
 mod chunks;
 mod clients;
 mod codec;
@@ -25,20 +28,24 @@ mod operation;
 mod posting;
 mod request;
 mod restores;
+mod returns;
 mod validation;
 mod window;
 
+pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
-pub use control::{Control, Restored};
-pub use ids::{AccountId, BankId, Caller, TransferId};
+pub use control::{BankStatus, Control, Restored};
+pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use ledger::{Ledger, PlacedHold, ScanId, SnapshotLoader};
 pub use limits::{Limit, Limits, SetLimit};
 pub use operation::{
-    Account, AccountState, Currency, Operation, Outcome, Reference, Transfer, TransferKind,
+    Account, AccountState, AccountStatus, Operation, Original, Outcome, Reason, Reference,
+    Transfer, TransferKind,
 };
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
-pub use request::{ClientId, Invalid, MAX_ITEMS, Request, RequestId};
+pub use request::{CertificateSerial, ClientId, Invalid, MAX_ITEMS, Request, RequestId};
 pub use restores::{Restores, StaleCursor};
+pub use returns::{RETURN_PERIOD, SealKey};
 pub use validation::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
 pub use window::{Horizon, IdWindow, MAX_DATE_LEAD, WindowState};

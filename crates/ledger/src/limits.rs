@@ -1,7 +1,7 @@
 //! How much of the cluster each bank may use.
 //!
 //! The operator changes limits with [`SetLimit`] entries, so they are part of the replicated state,
-//! of snapshots and of the state hash. The limits on holds are rules of the ledger (`rules.rs`).
+//! of snapshots and of the state hash. Most are rules of the ledger (`rules.rs`, `scheme.rs`).
 //! The two rates are only stored here: the primary enforces them before a request is logged. The
 //! operator has no limits.
 
@@ -36,16 +36,22 @@ pub enum Limit {
     TransfersPerSecond = 4,
     /// Client IDs that a bank may use for the first time in an hour.
     NewClientsPerHour = 5,
+    /// How many accounts a bank may open for itself.
+    OwnAccounts = 6,
+    /// How many payments that are still young enough to be returned a bank may have returned.
+    ReturnedPayments = 7,
 }
 
 impl Limit {
     /// Every kind, in order of number.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 7] = [
         Self::OpenHolds,
         Self::ReservedHolds,
         Self::TotalOpenHolds,
         Self::TransfersPerSecond,
         Self::NewClientsPerHour,
+        Self::OwnAccounts,
+        Self::ReturnedPayments,
     ];
 
     /// `None` if this version knows no such limit.
@@ -55,7 +61,7 @@ impl Limit {
 
     /// The value until the operator sets another.
     ///
-    /// Those for holds decide outcomes, so changing one changes what an existing log means, and
+    /// All but the two rates decide outcomes, so changing one changes what an existing log means, and
     /// needs a new format version.
     pub const fn built_in(self) -> u64 {
         match self {
@@ -70,6 +76,10 @@ impl Limit {
             Self::TransfersPerSecond => 1_000_000,
             // Each run of the command line is a new client. This allows one every 36 ms, all day.
             Self::NewClientsPerHour => 100_000,
+            // Those of 900 banks come to about 750 MB.
+            Self::OwnAccounts => 10_000,
+            // Those of 900 banks come to about 3 GB.
+            Self::ReturnedPayments => 50_000,
         }
     }
 }

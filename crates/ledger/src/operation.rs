@@ -1,15 +1,11 @@
 //! The operations that a log entry can hold, their outcomes, and the types of their fields.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::Timestamp;
+use mendlog_base::{Position, Timestamp};
 
-use crate::{AccountId, BankId, Control, TransferId};
+use crate::{AccountId, BankId, Control, Currency, TransferId};
 
-/// A currency code of three capital letters, such as `GBP`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Currency(pub [u8; 3]);
-
-/// An account's attributes, which are fixed when it is opened.
+/// An account's attributes. Only its overdraft limit can change once it is open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Account {
     /// The account's number.
@@ -25,12 +21,83 @@ pub struct Account {
 /// An account's attributes and current balances. Amounts are in the currency's smallest unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AccountState {
-    /// The fixed attributes.
+    /// The attributes, with the overdraft limit that is now in force.
     pub account: Account,
     /// Credits less debits, counting only immediate and posted transfers.
     pub balance: i64,
     /// The total of the open holds that debit this account.
     pub held: u64,
+    /// Whether it is frozen or closed.
+    pub status: AccountStatus,
+}
+
+/// The restrictions that the operator has put on an account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct AccountStatus {
+    /// No money may leave it, or be held on it.
+    pub debits_frozen: bool,
+    /// No money may enter it, or be held for it.
+    pub credits_frozen: bool,
+    /// Neither may, for good.
+    pub closed: bool,
+}
+
+impl AccountStatus {
+    pub(crate) fn to_bits(self) -> u8 {
+        u8::from(self.debits_frozen)
+            | u8::from(self.credits_frozen) << 1
+            | u8::from(self.closed) << 2
+    }
+
+    pub(crate) fn from_bits(bits: u8) -> Option<Self> {
+        (bits < 8).then_some(Self {
+            debits_frozen: bits & 1 != 0,
+            credits_frozen: bits & 2 != 0,
+            closed: bits & 4 != 0,
+        })
+    }
+}
+
+/// The payment that a return pays back, as the return states it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Original {
+    /// The payment's ID.
+    pub id: TransferId,
+    /// Its position in the log.
+    pub position: Position,
+    /// The time of its entry.
+    pub time: Timestamp,
+    /// Its whole amount.
+    pub amount: u64,
+    /// The proof of the other fields, and of the payment's two accounts.
+    pub seal: u64,
+}
+
+/// Why a hold was voided or a payment returned: up to four capital letters or digits, padded with
+/// zero bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reason(pub(crate) [u8; 4]);
+
+impl Reason {
+    /// No reason was given.
+    pub const NONE: Self = Self([0; 4]);
+
+    /// Creates a reason. Returns `None` if the code is too long, or has other characters.
+    pub fn new(code: &str) -> Option<Self> {
+        let mut bytes = [0; 4];
+        bytes
+            .get_mut(..code.len())?
+            .copy_from_slice(code.as_bytes());
+        let is_allowed = |byte: u8| byte.is_ascii_uppercase() || byte.is_ascii_digit();
+        code.bytes().all(is_allowed).then_some(Self(bytes))
+    }
+
+    /// Returns the code, which is empty if no reason was given.
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(&self.0)
+            .expect("it is ASCII")
+            .trim_end_matches('\0')
+    }
 }
 
 /// Whether a transfer moves money at once, or is one step of a two-phase payment.
@@ -52,8 +119,18 @@ pub enum TransferKind {
     Void {
         /// The ID of the hold.
         hold: TransferId,
+        /// Why.
+        reason: Reason,
     },
-    /// Like `Void`, but logged by the primary when the hold's deadline has passed.
+    /// Like `Immediate`, but pays back some or all of an earlier payment.
+    Return {
+        /// That payment.
+        original: Original,
+        /// Why.
+        reason: Reason,
+    },
+    /// Like `Void`, but logged by the primary when the hold's deadline has passed, or the operator
+    /// has released it.
     Expire {
         /// The ID of the hold.
         hold: TransferId,
@@ -64,8 +141,30 @@ impl TransferKind {
     /// The hold that a transfer of this kind closes.
     pub fn closes(self) -> Option<TransferId> {
         match self {
-            Self::Immediate | Self::Hold { .. } => None,
-            Self::Post { hold } | Self::Void { hold } | Self::Expire { hold } => Some(hold),
+            Self::Immediate | Self::Hold { .. } | Self::Return { .. } => None,
+            Self::Post { hold } | Self::Void { hold, .. } | Self::Expire { hold } => Some(hold),
+        }
+    }
+
+    /// Whether a transfer of this kind changes balances.
+    #[inline]
+    pub fn moves_money(self) -> bool {
+        matches!(
+            self,
+            Self::Immediate | Self::Post { .. } | Self::Return { .. }
+        )
+    }
+
+    /// Whether an accepted transfer of this kind is a payment that can be returned.
+    pub fn is_returnable(self) -> bool {
+        matches!(self, Self::Immediate | Self::Post { .. })
+    }
+
+    /// The reason code, which only a void or a return can have.
+    pub fn reason(self) -> Reason {
+        match self {
+            Self::Void { reason, .. } | Self::Return { reason, .. } => reason,
+            _ => Reason::NONE,
         }
     }
 }
@@ -155,7 +254,7 @@ impl Operation {
 }
 
 /// Numbered as in the API. Where several refusals apply, the lowest is given, but `TooOld` comes
-/// second.
+/// second, and 16 to 22 come before `InsufficientFunds`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -186,9 +285,45 @@ pub enum Outcome {
     TooOld = 12,
     /// The other possible sender has an open hold with this ID between the same accounts.
     HoldIdInUse = 15,
+    /// An account of the caller's is closed.
+    AccountClosed = 16,
+    /// An account of the caller's is frozen on that side.
+    AccountFrozen = 17,
+    /// The bank of an account of the caller's is suspended.
+    BankSuspended = 18,
+    /// One of the three above applies to another bank's account.
+    CounterpartyUnavailable = 19,
+    /// The payment is too old to return.
+    ReturnTooLate = 20,
+    /// The return's seal does not fit its original and its accounts.
+    OriginalNotFound = 21,
+    /// The returns of the payment would come to more than its amount.
+    ReturnExceedsOriginal = 22,
+    /// The debit account's bank would pass its net debit cap.
+    NetDebitCapExceeded = 23,
+    /// The bank has reached its limit of returned payments.
+    TooManyReturns = 24,
+    /// The bank has reached its limit of accounts that it opens itself.
+    TooManyAccounts = 25,
+    /// The account to close has a balance or an open hold.
+    AccountNotEmpty = 26,
+    /// The bank still has holds to be released.
+    ReleaseInProgress = 27,
 }
 
 impl Outcome {
+    /// The outcome as it is shown to a bank that did not send the entry.
+    pub fn for_counterparty(self) -> Self {
+        match self {
+            Self::AccountClosed
+            | Self::AccountFrozen
+            | Self::BankSuspended
+            | Self::NetDebitCapExceeded
+            | Self::TooManyReturns => Self::CounterpartyUnavailable,
+            other => other,
+        }
+    }
+
     /// Returns the outcome with this number, if there is one.
     pub fn from_number(number: u8) -> Option<Self> {
         Some(match number {
@@ -205,6 +340,18 @@ impl Outcome {
             11 => Self::TooManyHolds,
             12 => Self::TooOld,
             15 => Self::HoldIdInUse,
+            16 => Self::AccountClosed,
+            17 => Self::AccountFrozen,
+            18 => Self::BankSuspended,
+            19 => Self::CounterpartyUnavailable,
+            20 => Self::ReturnTooLate,
+            21 => Self::OriginalNotFound,
+            22 => Self::ReturnExceedsOriginal,
+            23 => Self::NetDebitCapExceeded,
+            24 => Self::TooManyReturns,
+            25 => Self::TooManyAccounts,
+            26 => Self::AccountNotEmpty,
+            27 => Self::ReleaseInProgress,
             _ => return None,
         })
     }

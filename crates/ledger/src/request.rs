@@ -30,6 +30,11 @@ pub struct RequestId {
     pub number: u64,
 }
 
+/// The serial number of the certificate that a request of controls was sent with: big-endian, and
+/// padded with zeros to the 20 bytes that X.509 allows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CertificateSerial(pub [u8; 20]);
+
 /// Why a request is malformed. The text names the field as the API does.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
@@ -42,6 +47,8 @@ pub struct Request {
     count: u16,
     /// Each operation's encoding, after a byte that gives its length.
     items: Few<u8, ONE_ITEM>,
+    /// Boxed, because only requests of controls have one.
+    certificate: Option<Box<CertificateSerial>>,
 }
 
 impl Request {
@@ -60,7 +67,26 @@ impl Request {
             id,
             count: operations.len() as u16,
             items: items.into(),
+            certificate: None,
         })
+    }
+
+    /// Records the certificate that a request of controls was sent with. It is logged, but is not
+    /// part of the contents, so a retry may come with another.
+    pub fn with_certificate(self, certificate: Option<CertificateSerial>) -> Self {
+        Self {
+            certificate: certificate.filter(|_| self.has_controls()).map(Box::new),
+            ..self
+        }
+    }
+
+    /// Returns the certificate that the request was sent with, if that was recorded.
+    pub fn certificate(&self) -> Option<&CertificateSerial> {
+        self.certificate.as_deref()
+    }
+
+    fn has_controls(&self) -> bool {
+        matches!(self.operations().next(), Some(Operation::Control(_)))
     }
 
     /// Returns the request's ID.
@@ -105,10 +131,12 @@ impl Request {
                 self.count(),
             )?;
         }
-        if rest.is_empty() {
-            Ok(())
-        } else {
+        if !rest.is_empty() {
             Err(Invalid("there are bytes after the last item".into()))
+        } else if self.certificate.is_some() && !self.has_controls() {
+            Err(Invalid("only controls have a certificate".into()))
+        } else {
+            Ok(())
         }
     }
 }
@@ -116,8 +144,13 @@ impl Request {
 /// Validates the request again, because a peer that forwards it is trusted no more than a client.
 impl BorshDeserialize for Request {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (id, count, items) = BorshDeserialize::deserialize_reader(reader)?;
-        let request = Self { id, count, items };
+        let (id, count, items, certificate) = BorshDeserialize::deserialize_reader(reader)?;
+        let request = Self {
+            id,
+            count,
+            items,
+            certificate,
+        };
         request
             .check()
             .map_err(|invalid| io::Error::new(io::ErrorKind::InvalidData, invalid))?;

@@ -42,6 +42,12 @@ impl Restores {
         self.forks.last().map_or(0, |fork| fork.incarnation)
     }
 
+    /// The incarnation in which the entry at `position` was logged.
+    pub fn incarnation_at(&self, position: Position) -> u64 {
+        let fork = self.forks.iter().rfind(|fork| fork.position <= position);
+        fork.map_or(0, |fork| fork.incarnation)
+    }
+
     /// The position of the last [`Restored`] entry.
     pub fn restored_at(&self) -> Option<Position> {
         self.forks.last().map(|fork| fork.position)

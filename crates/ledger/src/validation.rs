@@ -4,8 +4,8 @@
 //! read back, and `rules.rs` never sees an amount of 0 or a transfer from an account to itself.
 
 use crate::{
-    Account, BankId, Control, Limit, Operation, Reference, SetLimit, Transfer, TransferId,
-    TransferKind,
+    Account, BankId, Control, Currency, Limit, Operation, Reference, SetLimit, Transfer,
+    TransferId, TransferKind,
 };
 
 /// The largest amount, balance or overdraft limit.
@@ -39,7 +39,28 @@ impl Operation {
                 Control::Open { .. } | Control::Archived { .. } | Control::AcceptArchiveLoss { .. },
             ) => None,
             Self::Control(Control::SetIdWindow(_) | Control::MoveHorizon(_)) => None,
+            Self::Control(Control::SetOverdraftLimit { limit, .. }) => (*limit > MAX_AMOUNT)
+                .then_some("set_overdraft_limit.overdraft_limit must be at most 2^63 - 1"),
+            Self::Control(Control::SetBankStatus { bank, .. }) => {
+                (bank.0 == 0).then_some("set_bank_status.bank must not be 0")
+            }
+            Self::Control(Control::SetNetDebitCap {
+                bank: BankId(0), ..
+            }) => Some("set_net_debit_cap.bank must not be 0"),
+            Self::Control(Control::SetNetDebitCap { currency, .. }) => (!currency.is_well_formed())
+                .then_some("set_net_debit_cap.currency must be three capital letters, such as GBP"),
+            Self::Control(
+                Control::FreezeAccount { .. }
+                | Control::CloseAccount(_)
+                | Control::CloseCycle { .. },
+            ) => None,
         }
+    }
+}
+
+impl Currency {
+    fn is_well_formed(self) -> bool {
+        self.0.iter().all(u8::is_ascii_uppercase)
     }
 }
 
@@ -50,7 +71,7 @@ impl Account {
             "id must not be 0"
         } else if self.bank.0 == 0 {
             "bank must not be 0"
-        } else if !self.currency.0.iter().all(u8::is_ascii_uppercase) {
+        } else if !self.currency.is_well_formed() {
             "currency must be three capital letters, such as GBP"
         } else if self.overdraft_limit > MAX_AMOUNT {
             "overdraft_limit must be at most 2^63 - 1"
@@ -83,6 +104,14 @@ impl Transfer {
                 if !(1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds) =>
             {
                 "timeout_seconds of a hold must be from 1 to 2592000, which is 30 days"
+            }
+            TransferKind::Return { original, .. } if original.id == TransferId::NIL => {
+                "original.id must be a UUID other than nil"
+            }
+            TransferKind::Return { original, .. }
+                if !(1..=MAX_AMOUNT).contains(&original.amount) =>
+            {
+                "original.amount must be from 1 to 2^63 - 1"
             }
             TransferKind::Expire { .. } => return self.flaw_in_attributes(),
             _ if self.id == TransferId::NIL => "id must be a UUID other than nil",

@@ -1,6 +1,6 @@
 //! The bank index: for each bank, the entries of one segment that are in its feed.
 //!
-//! It is stored as the last part of the segment's table, so it is verified, scrubbed and repaired
+//! It is stored as part of the segment's table, so it is verified, scrubbed and repaired
 //! with the rest. It is one sorted, delta-encoded list of [`BankKey`]s, at about two bytes each. A
 //! directory of each leaf's first key precedes the list, so a look-up reads one directory leaf and
 //! then only the bank's own leaves.
@@ -9,7 +9,7 @@ use std::num::NonZeroU32;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::varint;
-use mendlog_ledger::{BankId, Ledger, Operation, Posting};
+use mendlog_ledger::{BankId, Ledger, Operation, Outcome, Posting};
 use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
 use crate::work::malformed;
@@ -40,7 +40,11 @@ impl Recipients {
                 ledger.bank_of(refused.debit),
                 ledger.bank_of(refused.credit),
             ),
-            (Operation::Account(account), _) => (ledger.bank_of(account.id), None),
+            (Operation::Account(account), _) => match posting.outcome {
+                Outcome::Accepted | Outcome::DuplicateId => (ledger.bank_of(account.id), None),
+                // The ID was free at this entry, even if a later one in its request has taken it.
+                _ => (None, None),
+            },
             (Operation::Control(_), _) => (None, None),
         };
         let second = second.filter(|_| second != first);
@@ -125,15 +129,16 @@ pub(crate) fn encode(mut keys: Vec<BankKey>) -> Vec<Vec<u8>> {
 }
 
 /// Calls `visit` for each key in `wanted`, in order, until it returns `Break`. The index occupies
-/// `table` from `first_leaf` on.
+/// these `leaves` of `table`.
 pub(crate) fn scan<B>(
     store: &Store,
     table: Table,
-    first_leaf: u64,
+    leaves: Range<u64>,
     wanted: Range<BankKey>,
     mut visit: impl FnMut(BankKey) -> ControlFlow<B>,
 ) -> Result<ControlFlow<B>, Damage> {
-    let end = u64::from(table.leaves);
+    let first_leaf = leaves.start;
+    let end = leaves.end;
     let directory_leaves = end
         .saturating_sub(first_leaf)
         .div_ceil(DIRECTORY_WIDTH as u64 + 1);
@@ -216,9 +221,15 @@ mod tests {
                 ControlFlow::<()>::Continue(())
             };
             assert!(
-                scan(&store, table, 1, range.clone(), collect)
-                    .unwrap()
-                    .is_continue()
+                scan(
+                    &store,
+                    table,
+                    1..table.leaves.into(),
+                    range.clone(),
+                    collect
+                )
+                .unwrap()
+                .is_continue()
             );
             let [start, end] =
                 [range.start, range.end].map(|bound| keys.partition_point(|&key| key < bound));

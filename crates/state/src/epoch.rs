@@ -13,7 +13,7 @@ use mendlog_base::{Hash, Head};
 use mendlog_store::{BODY_SIZE, Damage, Geometry, PruneFloor, Store, Table, TableKind, TableName};
 
 use crate::work::{self, BoxedWork, malformed};
-use crate::{Checkpoint, SegmentIndex};
+use crate::{Checkpoint, CycleSpan, SegmentIndex};
 
 /// An epoch that has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -103,11 +103,12 @@ pub(crate) struct SegmentRow {
     end: Head,
     table: Table,
     annotation_leaves: u32,
+    cycles: CycleSpan,
 }
 
 impl SegmentRow {
     /// A head is three numbers and a hash. A table is a kind, three shorter numbers and a hash.
-    const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE) + 4;
+    const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE) + 4 + CycleSpan::SIZE;
 
     /// Returns the row for a segment.
     pub fn of(segment: &SegmentIndex) -> Self {
@@ -115,6 +116,7 @@ impl SegmentRow {
             end: segment.end,
             table: segment.table,
             annotation_leaves: segment.annotation_leaves,
+            cycles: segment.cycles,
         }
     }
 
@@ -133,6 +135,7 @@ impl SegmentRow {
                 end,
                 table,
                 annotation_leaves: row.annotation_leaves,
+                cycles: row.cycles,
             })
         };
         rows.iter().zip(numbers).map(segment).collect()

@@ -20,6 +20,7 @@ mod bank_index;
 mod catalog;
 mod checkpoint;
 mod client_table;
+mod cycles;
 mod epoch;
 pub mod feed;
 mod feed_pages;
@@ -37,10 +38,11 @@ mod work;
 
 pub use archive_marks::ArchiveMarks;
 pub use checkpoint::Checkpoint;
+pub use cycles::CycleSpan;
 pub use epoch::Epoch;
 pub use manifest::Manifest;
 pub use payload::{MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, seal_prefix, weight};
-pub use query::{Answer, BankLimits, Found, HoldStatus, LimitValue, Query};
+pub use query::{Answer, BankLimits, Found, HoldStatus, LimitValue, Query, Returnable};
 pub use reader::Entry;
 pub use segment_index::SegmentIndex;
 pub use state_machine::{

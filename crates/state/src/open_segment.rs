@@ -8,12 +8,13 @@ use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, OnceLock};
 
 use mendlog_base::{Head, Position};
-use mendlog_ledger::{BankId, Link, Outcome};
+use mendlog_ledger::{BankId, Cycle, Link, Outcome};
 use mendlog_store::{Batch, BlockRef, Store, TableWriter};
 use parking_lot::RwLock;
 
 use crate::annotations::Annotations;
 use crate::bank_index::{self, BankKey, Recipients};
+use crate::cycles::ClosedCycles;
 use crate::index::{AnyBankKey, Key, Memtable, Run};
 use crate::outcome::OutcomeRecord;
 use crate::segment_index::{RECORDS_PER_LEAF, ROWS_PER_LEAF, Row, SegmentIndex};
@@ -44,17 +45,20 @@ struct Contents {
     /// The recipients of each entry, in chunks of the same size as `records`.
     recipients: Vec<Vec<Recipients>>,
     annotations: Annotations,
+    cycles: ClosedCycles,
 }
 
 impl OpenSegment {
-    /// Creates an empty segment that begins after `start`. `seed` keys its memtable.
-    pub fn new(number: u32, start: Head, seed: u64) -> Self {
+    /// Creates an empty segment that begins after `start`, while settlement cycle `cycle` is open.
+    /// `seed` keys its memtable.
+    pub fn new(number: u32, start: Head, cycle: u64, seed: u64) -> Self {
         let contents = RwLock::new(Contents {
             end: start,
             rows: Vec::new(),
             records: Vec::new(),
             recipients: Vec::new(),
             annotations: Annotations::default(),
+            cycles: ClosedCycles::new(cycle),
         });
         Self {
             number,
@@ -99,6 +103,23 @@ impl OpenSegment {
             let closing = turn.iter().find(|it| it.hold == hold)?;
             Some(closing.closed_by)
         })
+    }
+
+    /// Appends the settlement cycles that the last batch closed.
+    pub fn append_cycles(&self, cycles: &[Cycle]) {
+        for cycle in cycles {
+            self.contents.write().cycles.push(cycle);
+        }
+    }
+
+    /// The numbers of the settlement cycles that have been closed in this segment.
+    pub fn cycle_numbers(&self) -> Range<u64> {
+        self.contents.read().cycles.numbers()
+    }
+
+    /// Returns one of those cycles.
+    pub fn cycle(&self, number: u64) -> Option<Cycle> {
+        self.contents.read().cycles.get(number)
     }
 
     /// Inserts each key with its position. If a key is already present, `lost` is called with the
@@ -215,6 +236,7 @@ impl OpenSegment {
         let start = self.start;
         let end = self.end();
         let name = SegmentIndex::table_name(self.number);
+        let cycles = self.contents.read().cycles.span();
         // Encoding takes milliseconds, so it is left to the first step, which runs in a job.
         let encoded = Arc::new(OnceLock::new());
         let table = work::write_table(store, name, {
@@ -229,6 +251,7 @@ impl OpenSegment {
             end,
             table,
             annotation_leaves: encoded.get().expect("the table has been filled").1,
+            cycles,
         })
     }
 
@@ -238,6 +261,7 @@ impl OpenSegment {
         let annotation_leaves = leaves.len() as u32;
         let positions = self.start.position + 1..self.end().position + 1;
         leaves.extend(bank_index::encode(self.bank_keys(positions)));
+        leaves.extend(self.contents.read().cycles.leaves());
         (leaves, annotation_leaves)
     }
 

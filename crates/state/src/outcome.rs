@@ -6,7 +6,12 @@
 
 use mendlog_ledger::{Link, Outcome, PackedLink, Posting, Side, StatementLink};
 
-const OUTCOME_BITS: u32 = 4;
+/// The low bits of a record say what the rest holds. They are 0 for a placeholder.
+const TAG_BITS: u32 = 4;
+/// The tag of an accepted entry. The rest is its two links.
+const ACCEPTED: u8 = 1;
+/// The tag of a refused entry. It has no links, so the whole second byte is free for its outcome.
+const REFUSED: u8 = 2;
 /// The bits in a link: one for the side, and 45 for the position.
 const LINK_BITS: u32 = 46;
 
@@ -26,20 +31,29 @@ impl OutcomeRecord {
             u128::from(PackedLink::of(link.and_then(|it| it.previous)).0)
         };
         let links = link(posting.debit) | link(posting.credit) << LINK_BITS;
-        let bits = posting.outcome as u128 | links << OUTCOME_BITS;
+        let bits = match posting.outcome {
+            Outcome::Accepted => u128::from(ACCEPTED) | links << TAG_BITS,
+            refusal => u128::from(REFUSED) | (refusal as u128) << 8,
+        };
         Self(*bits.to_le_bytes().first_chunk().expect("twelve of sixteen"))
     }
 
     /// Returns the entry's outcome, or `None` for a placeholder.
     pub fn outcome(self) -> Option<Outcome> {
-        Outcome::from_number(self.0[0] & ((1 << OUTCOME_BITS) - 1))
+        match self.0[0] & ((1 << TAG_BITS) - 1) {
+            ACCEPTED => Some(Outcome::Accepted),
+            REFUSED => Outcome::from_number(self.0[1]),
+            _ => None,
+        }
     }
 
     /// Returns the previous transfer on the statement of the account on `side`.
     pub fn previous(self, side: Side) -> Option<Link> {
+        self.outcome()
+            .filter(|&outcome| outcome == Outcome::Accepted)?;
         let mut bytes = [0; 16];
         bytes[..Self::SIZE].copy_from_slice(&self.0);
-        let shift = OUTCOME_BITS + if side == Side::Credit { LINK_BITS } else { 0 };
+        let shift = TAG_BITS + if side == Side::Credit { LINK_BITS } else { 0 };
         PackedLink((u128::from_le_bytes(bytes) >> shift) as u64 & ((1 << LINK_BITS) - 1)).unpack()
     }
 }
@@ -50,6 +64,15 @@ mod tests {
     use mendlog_ledger::BankId;
 
     use super::*;
+
+    #[test]
+    fn every_outcome_is_read_back_with_no_links() {
+        for outcome in (0..=u8::MAX).filter_map(Outcome::from_number) {
+            let record = OutcomeRecord::of(&outcome.into());
+            assert_eq!(record.outcome(), Some(outcome));
+            assert_eq!(record.previous(Side::Debit), None);
+        }
+    }
 
     #[test]
     fn the_highest_position_does_not_spill_into_its_neighbours() {

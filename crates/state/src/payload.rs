@@ -14,6 +14,11 @@ const FOLLOWING: u8 = 0;
 const NAMED: u8 = 1;
 /// The tag of an entry that the cluster wrote itself, such as an expiry.
 const OWN: u8 = 2;
+/// The tag of a control that begins with the serial number of its sender's certificate, and then
+/// its [`Label`].
+const CERTIFIED: u8 = 3;
+/// The most bytes that those two take.
+const CERTIFIED_SIZE: usize = 20 + 5 + 16 + 10 + 2 + 2;
 
 /// The highest total [`weight`] that is certain to fit in `MAX_BATCH_BLOCKS`, along with
 /// `MAX_EXPIRIES` expiries. Any single request weighs less.
@@ -24,7 +29,8 @@ pub const MAX_EXPIRIES: usize = 2_000;
 /// Returns an upper bound on the bytes of log that a request takes, not counting each block's own
 /// overhead.
 pub fn weight(request: &Request) -> usize {
-    request.size() + 8 * request.count() + 40
+    let certified = request.certificate().map_or(0, |_| CERTIFIED_SIZE);
+    request.size() + (8 + certified) * request.count() + 40
 }
 
 /// Builds a batch from `requests`, in order, followed by one entry for each expiry. There must be
@@ -42,7 +48,8 @@ pub fn seal(
     let mut bytes = Vec::new();
     for request in requests {
         for (item, index) in request.items().zip(0..) {
-            if index == 0 || writer.would_start_block(1 + item.len()) {
+            let certificate = request.certificate();
+            if index == 0 || certificate.is_some() || writer.would_start_block(1 + item.len()) {
                 bytes.clear();
                 Label {
                     request: request.id(),
@@ -50,7 +57,10 @@ pub fn seal(
                     count: request.count() as u16,
                 }
                 .encode(&mut bytes);
-                writer.push(&[&[NAMED], &bytes, item]);
+                match certificate {
+                    Some(serial) => writer.push(&[&[CERTIFIED], &serial.0, &bytes, item]),
+                    None => writer.push(&[&[NAMED], &bytes, item]),
+                };
             } else {
                 writer.push(&[&[FOLLOWING], item]);
             }
@@ -158,6 +168,8 @@ pub(crate) struct Payload<'a> {
     pub label: Option<Label>,
     /// The encoded operation. It is empty only if the payload is malformed.
     pub operation: &'a [u8],
+    /// The serial number of the certificate that a control was sent with.
+    pub certificate: Option<&'a [u8; 20]>,
     has_unknown_mark: bool,
 }
 
@@ -175,9 +187,15 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
     block.entries().map(move |entry| {
         let mut rest = entry.payload;
         let mark = rest.split_off_first().copied();
+        let mut certificate = None;
         let label = match mark {
             Some(FOLLOWING) => before.and_then(Label::next),
             Some(NAMED) => Label::take(&mut rest),
+            Some(CERTIFIED) => rest.split_first_chunk().and_then(|(serial, after)| {
+                certificate = Some(serial);
+                rest = after;
+                Label::take(&mut rest)
+            }),
             _ => None,
         };
         before = label;
@@ -191,7 +209,8 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
             time,
             label,
             operation,
-            has_unknown_mark: mark > Some(OWN),
+            certificate,
+            has_unknown_mark: mark > Some(CERTIFIED),
         }
     })
 }

@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::Limit;
 use mendlog_ledger::{
-    AccountId, AccountState, BankId, Caller, Horizon, PlacedHold, Restores, TransferId,
+    AccountId, AccountState, BankId, BankState, Caller, Cycle, CycleStart, Horizon, Limit,
+    Original, PlacedHold, Restores, TransferId,
 };
 
 use crate::Entry;
@@ -86,6 +86,17 @@ pub enum Query {
     /// One bank's limits and usage. With `None` a bank gets its own, and the operator gets the
     /// defaults and every bank that has a limit of its own or an open hold.
     Limits(Option<BankId>),
+    /// One bank's status and positions. With `None` a bank gets its own, and the operator all.
+    Positions(Option<BankId>),
+    /// A settlement cycle that has been closed.
+    Cycle {
+        /// `None` for the last one.
+        number: Option<u64>,
+        /// Whose totals are wanted. With `None` a bank gets its own, and the operator all.
+        bank: Option<BankId>,
+    },
+    /// What is needed to return the payment at this position.
+    Returnable(Position),
     /// The restores that the log has been through, against which a feed's cursor is checked.
     Restores,
 }
@@ -107,6 +118,7 @@ impl Query {
             | Self::Log { limit, .. } => *limit,
             Self::PositionAt(_) => 1,
             Self::Limits(_) | Self::Restores => 1,
+            Self::Positions(_) | Self::Cycle { .. } | Self::Returnable(_) => 1,
         }
     }
 }
@@ -148,6 +160,12 @@ pub enum Found {
     },
     /// Empty if a bank asked about another.
     Limits(Vec<BankLimits>),
+    /// The open cycle, and the banks' positions in it. Empty if a bank asked about another.
+    Positions(CycleStart, Vec<BankState>),
+    /// With only the totals that the caller may see. `None` if the cycle has not been closed.
+    Cycle(Option<Cycle>),
+    /// `None` unless the entry is a payment that the caller may see.
+    Returnable(Option<Returnable>),
     /// The answer to [`Query::Restores`].
     Restores(Arc<Restores>),
 }
@@ -159,6 +177,19 @@ pub struct HoldStatus {
     pub hold: PlacedHold,
     /// The post, void or expiry that closed it. `None` while it is open.
     pub closed_by: Option<Entry>,
+}
+
+/// A payment, with all that is needed to return it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Returnable {
+    /// What a return must state.
+    pub original: Original,
+    /// The account that a return debits.
+    pub debit: AccountId,
+    /// The account that a return credits.
+    pub credit: AccountId,
+    /// The amount that has not been returned, or 0 if the payment is too old.
+    pub remaining: u64,
 }
 
 /// The limits of one bank, or the defaults, at one position.

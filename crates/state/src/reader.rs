@@ -5,7 +5,9 @@ use std::cell::RefCell;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{BankId, Caller, ClientId, Link, Operation, Outcome, RequestId};
+use mendlog_ledger::{
+    BankId, Caller, CertificateSerial, ClientId, Cycle, Link, Operation, Outcome, RequestId,
+};
 use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
 
 use crate::catalog::Catalog;
@@ -28,6 +30,8 @@ pub struct Entry {
     pub request: Option<RequestId>,
     /// Its operation and outcome. `None` for a placeholder, such as an entry of a repeated request.
     pub result: Option<(Operation, Outcome)>,
+    /// The operator's certificate, on a control that was sent over TLS.
+    pub certificate: Option<CertificateSerial>,
 }
 
 impl Entry {
@@ -37,6 +41,7 @@ impl Entry {
             position: payload.position,
             time: payload.time,
             request: payload.label.map(|label| label.request),
+            certificate: payload.certificate.copied().map(CertificateSerial),
             result: outcome
                 .and_then(|outcome| Some((Operation::decode(payload.operation)?, outcome))),
         }
@@ -49,7 +54,7 @@ impl Entry {
 
     /// Clears the fields that `viewer` may not see. Every entry must pass through this on its way
     /// to a caller. A bank is not shown another sender's client ID and request number, which would
-    /// reveal that sender's volume of traffic.
+    /// reveal that sender's volume of traffic, nor that it is frozen, suspended or at its cap.
     pub fn redact_for(&mut self, viewer: Caller) {
         if let Some(request) = &mut self.request
             && viewer != Caller::Operator
@@ -60,6 +65,9 @@ impl Entry {
                 client: ClientId(0),
                 number: 0,
             };
+            if let Some((_, outcome)) = &mut self.result {
+                *outcome = outcome.for_counterparty();
+            }
         }
     }
 }
@@ -290,6 +298,39 @@ impl<'a> LogReader<'a> {
         Ok(last.min(self.position))
     }
 
+    /// Returns a settlement cycle that was closed at or before the reader's position.
+    pub fn cycle(&self, number: u64) -> Result<Option<Cycle>, Damage> {
+        // A binary search of the segments, from the newest, which nearly always has it. Each step
+        // is in memory unless its epoch has been pruned.
+        let mut positions = Position(1)..self.position + 1;
+        let mut probe = self.position;
+        while !positions.is_empty() {
+            let source = self.source(probe)?;
+            let (start, end, cycles) = match &source {
+                Source::Disk(segment) => (segment.start, segment.end, segment.cycles.numbers()),
+                Source::Memory(open) => (open.start, open.end(), open.cycle_numbers()),
+            };
+            if number < cycles.start {
+                positions.end = start.position + 1;
+            } else if number >= cycles.end {
+                positions.start = end.position + 1;
+            } else {
+                return match source {
+                    Source::Disk(segment) => segment.cycle(self.store, number).map(Some),
+                    Source::Memory(open) => Ok(open.cycle(number)),
+                };
+            }
+            // Rule out the segments that are listed in memory before reading an epoch's table.
+            let first_listed = self.first_listed() + 1;
+            probe = if positions.contains(&first_listed) && positions.start < first_listed {
+                first_listed
+            } else {
+                Position(positions.start.0.midpoint(positions.end.0))
+            };
+        }
+        Ok(None)
+    }
+
     /// The segment that holds a position, if it is still in memory.
     pub fn open_segment(&self, position: Position) -> Option<&OpenSegment> {
         self.catalog
@@ -404,17 +445,22 @@ impl<'a> LogReader<'a> {
 
     /// The epoch that holds a position, if the catalog no longer lists that epoch's segments.
     fn pruned_epoch(&self, position: Position) -> Option<&Epoch> {
+        let epochs = &self.catalog.epochs;
+        let epoch = epochs.get(epochs.partition_point(|epoch| epoch.end.position < position));
+        epoch.filter(|_| position <= self.first_listed())
+    }
+
+    /// The position after which the catalog lists every segment.
+    fn first_listed(&self) -> Position {
         let Catalog {
-            epochs,
             segments,
             open_segments,
             ..
         } = self.catalog;
-        let first_listed = segments
+        let start = segments
             .first()
             .map_or(open_segments[0].start, |segment| segment.start);
-        let epoch = epochs.get(epochs.partition_point(|epoch| epoch.end.position < position));
-        epoch.filter(|_| position <= first_listed.position)
+        start.position
     }
 
     fn locate(&self, position: Position) -> Result<BlockRef, Damage> {

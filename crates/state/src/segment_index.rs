@@ -2,20 +2,22 @@
 //!
 //! The table has these parts. First comes a [`Row`] for each log block, with its hash and its first
 //! position, so that an old block can be found and verified without following the hash chain back
-//! to it. Next comes an [`OutcomeRecord`] for each entry, and then the
-//! [annotations](crate::annotations). Last is the [bank index](crate::bank_index).
+//! to it. Next comes an [`OutcomeRecord`] for each entry. Then come the
+//! [annotations](crate::annotations), the [bank index](crate::bank_index), and the [settlement
+//! cycles](crate::cycles) that were closed.
 
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Hash, Head, Position};
-use mendlog_ledger::BankId;
+use mendlog_ledger::{BankId, Cycle};
 use mendlog_store::{
     Address, BODY_SIZE, Block, BlockRef, Damage, Store, Table, TableKind, TableName,
 };
 
 use crate::annotations::StoredAnnotations;
 use crate::bank_index::{self, BankKey};
+use crate::cycles::CycleSpan;
 use crate::outcome::OutcomeRecord;
 use crate::work::malformed;
 
@@ -93,6 +95,8 @@ pub struct SegmentIndex {
     pub table: Table,
     /// How many of the table's leaves hold annotations.
     pub annotation_leaves: u32,
+    /// The settlement cycles that were closed in it.
+    pub cycles: CycleSpan,
 }
 
 impl SegmentIndex {
@@ -251,7 +255,7 @@ impl SegmentIndex {
         bank_index::scan(
             store,
             self.table,
-            first_leaf,
+            first_leaf..self.table.leaves.saturating_sub(self.cycles.leaves).into(),
             bound(positions.start)..bound(positions.end),
             |key| visit(first + key.offset(), key.is_accepted()),
         )
@@ -266,6 +270,11 @@ impl SegmentIndex {
             leaves: first_leaf..first_leaf + u64::from(self.annotation_leaves),
             positions: self.start.position + 1..self.end.position + 1,
         }
+    }
+
+    /// Reads a settlement cycle that was closed in this segment.
+    pub(crate) fn cycle(&self, store: &Store, number: u64) -> Result<Cycle, Damage> {
+        self.cycles.read(store, self.table, number)
     }
 
     fn table_leaves(&self) -> u64 {

@@ -9,7 +9,7 @@ use mendlog_base::Hash;
 use crate::{Address, FileName};
 
 /// The version of the on-disk format, stored in every block and superblock.
-pub const FORMAT_VERSION: u8 = 4;
+pub const FORMAT_VERSION: u8 = 5;
 
 /// The sizes of a cluster's files, segments and tables, fixed when it is formatted. Production
 /// clusters use the default. Tests use smaller sizes, so that a few entries cross every boundary.

@@ -1,15 +1,16 @@
-//! `mendlog account`: opens accounts, and shows their balances.
+//! `mendlog account`: opens accounts, shows their balances, and freezes, closes and changes them.
 
-use mendlog_client::{Account, AccountId, MAX_LIST_ITEMS, Outcome};
+use mendlog_client::{Account, AccountId, Control, MAX_LIST_ITEMS, Outcome};
 use serde::Serialize;
 
+use super::controls::Controlling;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 use crate::payment::{parse_account, parse_amount};
 
-/// Open accounts, or show their balances
+/// Open, show, freeze or close accounts
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -21,12 +22,61 @@ enum Action {
     Create(Create),
     Show(Show),
     List(List),
+    Freeze(Freeze),
+    /// Let money leave and enter accounts again; only the operator may
+    Unfreeze(Accounts),
+    /// Close empty accounts for good; only the operator may
+    Close(Accounts),
+    SetLimit(SetLimit),
 }
 
-/// Open accounts; only the operator may
+#[derive(clap::Args)]
+struct Accounts {
+    /// The accounts' numbers
+    #[arg(required = true, value_name = "ACCOUNT", value_parser = parse_account)]
+    ids: Vec<AccountId>,
+    #[command(flatten)]
+    controlling: Controlling,
+}
+
+/// Stop money from leaving or entering accounts; only the operator may
+#[derive(clap::Args)]
+#[command(after_help = "\
+With neither --debits nor --credits, both are frozen. With one, the other side is
+unfrozen. Holds on a frozen side cannot be posted, but can be voided, and expire.
+
+Examples:
+  mendlog account freeze 12
+  mendlog account freeze 12 13 --debits")]
+struct Freeze {
+    /// Stop money from leaving
+    #[arg(long)]
+    debits: bool,
+    /// Stop money from entering
+    #[arg(long)]
+    credits: bool,
+    #[command(flatten)]
+    accounts: Accounts,
+}
+
+/// Change accounts' overdraft limits; only the operator may
+#[derive(clap::Args)]
+#[command(after_help = "\
+Example:
+  mendlog account set-limit 12 --overdraft-limit 50000")]
+struct SetLimit {
+    /// How far below zero each may go, in minor units
+    #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, allow_negative_numbers = true)]
+    overdraft_limit: u64,
+    #[command(flatten)]
+    accounts: Accounts,
+}
+
+/// Open accounts
 #[derive(clap::Args)]
 #[command(after_help = "\
 Every account starts at 0, so money enters through one that may be overdrawn.
+A bank may open its own, with no overdraft, in a currency that it already uses.
 To open many, see `mendlog import`.
 
 Examples:
@@ -112,6 +162,50 @@ pub async fn run(args: Args) -> Result {
         Action::Create(args) => create(args).await,
         Action::Show(args) => show(args).await,
         Action::List(args) => list(args).await,
+        Action::Freeze(args) => {
+            let debits = args.debits || !args.credits;
+            let credits = args.credits || !args.debits;
+            args.accounts
+                .apply(|account| Control::FreezeAccount {
+                    account,
+                    debits,
+                    credits,
+                })
+                .await
+        }
+        Action::Unfreeze(accounts) => {
+            accounts
+                .apply(|account| Control::FreezeAccount {
+                    account,
+                    debits: false,
+                    credits: false,
+                })
+                .await
+        }
+        Action::Close(accounts) => {
+            accounts
+                .apply(|account| Control::CloseAccount { account })
+                .await
+        }
+        Action::SetLimit(SetLimit {
+            overdraft_limit,
+            accounts,
+        }) => {
+            accounts
+                .apply(|account| Control::SetOverdraftLimit {
+                    account,
+                    overdraft_limit,
+                })
+                .await
+        }
+    }
+}
+
+impl Accounts {
+    async fn apply(self, control: impl Fn(AccountId) -> Control) -> Result {
+        self.controlling
+            .send(self.ids.into_iter().map(control))
+            .await
     }
 }
 
@@ -139,9 +233,15 @@ async fn create(args: Create) -> Result {
         .find(|result| result.result.outcome != Outcome::Accepted)
     {
         None => Ok(()),
+        Some(refused) if refused.result.outcome != Outcome::DuplicateId => Err(Error::new(
+            "not every account was opened",
+        )
+        .help("a bank may open only its own, with no overdraft, in a currency that it already uses")
+        .help("`mendlog limits show` has its quota; the operator may open any account")
+        .exit(Exit::Refused)),
         Some(refused) => Err(Error::new("not every account was opened")
             .help(format!(
-                "see `mendlog account show {}`; an account's attributes never change",
+                "see `mendlog account show {}`; an account's number is never used again",
                 refused.account.id
             ))
             .exit(Exit::Refused)),

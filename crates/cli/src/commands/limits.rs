@@ -4,6 +4,7 @@ use mendlog_client::{BankLimits, Control, Limit};
 use serde::Serialize;
 
 use super::account::parse_bank;
+use super::controls::describe;
 use crate::connect::Cluster;
 use crate::error::Result;
 use crate::output::{self, Format};
@@ -90,6 +91,12 @@ struct Values {
     /// Client IDs that a bank may first use in an hour; each command is one
     #[arg(long, value_name = "N", value_parser = parse_value)]
     new_clients_per_hour: Option<Value>,
+    /// Accounts that a bank may open for itself
+    #[arg(long, value_name = "N", value_parser = parse_value)]
+    own_accounts: Option<Value>,
+    /// How many of the last 30 days' payments a bank may have returned
+    #[arg(long, value_name = "N", value_parser = parse_value)]
+    returned_payments: Option<Value>,
 }
 
 /// A limit's new value, or `None` to reset it to the default.
@@ -138,6 +145,8 @@ async fn set(
         (Limit::TotalOpenHolds, values.total_open_holds),
         (Limit::TransfersPerSecond, values.transfers_per_second),
         (Limit::NewClientsPerHour, values.new_clients_per_hour),
+        (Limit::OwnAccounts, values.own_accounts),
+        (Limit::ReturnedPayments, values.returned_payments),
     ];
     let control = |(limit, value): (Limit, Option<Value>)| {
         value.map(|Value(value)| Control::SetLimit {
@@ -163,73 +172,6 @@ async fn set(
     })
 }
 
-/// Describes a control in a few words, to follow the word "set".
-pub fn describe(control: &Control) -> String {
-    match *control {
-        Control::SetLimit { bank, limit, value } => describe_limit(bank, limit, value),
-        Control::Restored {
-            incarnation,
-            parent_incarnation,
-            ..
-        } => {
-            format!(
-                "the ledger closed: restored from incarnation {parent_incarnation} as {incarnation}"
-            )
-        }
-        Control::Archived { epochs } => format!("the first {epochs} epochs as archived"),
-        Control::AcceptArchiveLoss { epochs } => {
-            format!("losses in the first {epochs} archived epochs as accepted")
-        }
-        Control::SetIdWindow { seconds, entries } => {
-            format!("the ID window to at least {seconds} s and {entries} entries")
-        }
-        Control::MoveHorizon { position, time, .. } => {
-            format!(
-                "the ID window to begin after position {position} and {}",
-                output::time(time)
-            )
-        }
-        Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
-        Control::FreezeAccount {
-            account,
-            debits,
-            credits,
-        } => match (debits, credits) {
-            (true, true) => format!("account {account} frozen"),
-            (true, false) => format!("account {account} frozen for debits only"),
-            (false, true) => format!("account {account} frozen for credits only"),
-            (false, false) => format!("account {account} unfrozen"),
-        },
-        Control::CloseAccount { account } => format!("account {account} closed"),
-        Control::SetOverdraftLimit {
-            account,
-            overdraft_limit,
-        } => {
-            format!("account {account}'s overdraft limit to {overdraft_limit}")
-        }
-        Control::SetBankStatus { bank, status } => format!("bank {bank} {status}"),
-        Control::SetNetDebitCap {
-            bank,
-            ref currency,
-            cap,
-        } => {
-            let cap = cap.map_or("none".to_owned(), |cap| cap.to_string());
-            format!("bank {bank}'s net debit cap in {currency} to {cap}")
-        }
-        Control::CloseCycle { cycle: Some(cycle) } => format!("cycle {cycle} closed"),
-        Control::CloseCycle { cycle: None } => "the open cycle closed".to_owned(),
-    }
-}
-
-fn describe_limit(bank: Option<u32>, limit: Limit, value: Option<u64>) -> String {
-    match (bank, value) {
-        (Some(bank), Some(value)) => format!("bank {bank}'s limit of {limit} to {value}"),
-        (Some(bank), None) => format!("bank {bank}'s limit of {limit} to the default"),
-        (None, Some(value)) => format!("the default limit of {limit} to {value}"),
-        (None, None) => format!("the default limit of {limit} to its built-in value"),
-    }
-}
-
 fn table(banks: &[BankLimits]) -> String {
     let rows = banks.iter().map(|bank| {
         let cell = |limit| match bank.limits.iter().find(|it| it.limit == limit) {
@@ -247,6 +189,8 @@ fn table(banks: &[BankLimits]) -> String {
             cell(Limit::ReservedHolds),
             cell(Limit::TransfersPerSecond),
             cell(Limit::NewClientsPerHour),
+            cell(Limit::OwnAccounts),
+            cell(Limit::ReturnedPayments),
         ]
     });
     let headings = [
@@ -256,6 +200,8 @@ fn table(banks: &[BankLimits]) -> String {
         ">RESERVED",
         ">TRANSFERS/S",
         ">NEW CLIENTS/H",
+        ">OWN ACCOUNTS",
+        ">RETURNS",
     ];
     let mut text = output::table(headings, rows);
     if banks

@@ -147,7 +147,11 @@ fn line(entry: &Entry) -> String {
         }
         Some(Operation::Transfer(transfer)) => describe(transfer),
         Some(Operation::Control(control)) => {
-            format!("set     {}", super::limits::describe(control))
+            let mut text = format!("set     {}", super::controls::describe(control));
+            if !entry.certificate_serial.is_empty() {
+                text += &format!("  by serial={}", entry.certificate_serial);
+            }
+            text
         }
     };
     let refusal = entry
@@ -179,6 +183,15 @@ fn describe(transfer: &Transfer) -> String {
     }
     if let Some(hold) = kind.hold_id() {
         text += &format!("  closes {hold}");
+    }
+    if let mendlog_client::TransferKind::Return { original } = kind {
+        text += &format!(
+            "  returns {} at position {}",
+            original.id, original.position
+        );
+    }
+    if !transfer.reason.is_empty() {
+        text += &format!("  reason {}", transfer.reason);
     }
     if !reference.is_empty() {
         text += &format!("  {reference:?}");

@@ -133,12 +133,16 @@ fn describe_state(hold: &Hold) -> String {
 fn card(Shown { entry, hold }: &Shown) -> Option<String> {
     let transfer = entry.transfer()?;
     let name = output::kind(transfer.kind);
-    let kind = match transfer.kind {
+    let mut kind = match transfer.kind {
         TransferKind::Hold { timeout_seconds } => format!("{name} for {timeout_seconds} s"),
+        TransferKind::Return { original } => format!("{name} of payment {}", original.id),
         other => other
             .hold_id()
             .map_or(name.to_owned(), |hold| format!("{name} of hold {hold}")),
     };
+    if !transfer.reason.is_empty() {
+        kind += &format!(", reason {}", transfer.reason);
+    }
     let outcome = match entry.outcome? {
         Outcome::Accepted => "accepted".to_owned(),
         refusal => format!("refused: {refusal}"),

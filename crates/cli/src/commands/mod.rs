@@ -2,9 +2,12 @@
 
 mod account;
 mod archive;
+mod bank;
 mod bench;
 mod certs;
 mod completions;
+mod controls;
+mod cycle;
 mod demo;
 mod dev;
 mod format;
@@ -21,6 +24,7 @@ mod position_at;
 mod post;
 mod recover;
 mod restore;
+mod return_payment;
 mod scrub;
 mod simulate;
 mod start;
@@ -40,12 +44,15 @@ pub enum Command {
     Hold(hold::Args),
     Post(post::Args),
     Void(void::Args),
+    Return(return_payment::Args),
     Lookup(lookup::Args),
     Holds(holds::Args),
     Statement(statement::Args),
     Log(log::Args),
     PositionAt(position_at::Args),
     Import(import::Args),
+    Bank(bank::Args),
+    Cycle(cycle::Args),
     Limits(limits::Args),
     Certs(certs::Args),
     Format(format::Args),
@@ -74,12 +81,15 @@ impl Command {
             Self::Hold(args) => block_on(hold::run(args)),
             Self::Post(args) => block_on(post::run(args)),
             Self::Void(args) => block_on(void::run(args)),
+            Self::Return(args) => block_on(return_payment::run(args)),
             Self::Lookup(args) => block_on(lookup::run(args)),
             Self::Holds(args) => block_on(holds::run(args)),
             Self::Statement(args) => block_on(statement::run(args)),
             Self::Log(args) => block_on(log::run(args)),
             Self::PositionAt(args) => block_on(position_at::run(args)),
             Self::Import(args) => block_on(import::run(args)),
+            Self::Bank(args) => block_on(bank::run(args)),
+            Self::Cycle(args) => block_on(cycle::run(args)),
             Self::Limits(args) => block_on(limits::run(args)),
             Self::Certs(args) => certs::run(args),
             Self::Format(args) => format::run(args),

@@ -87,7 +87,9 @@ fn row(account: AccountId, entry: &Entry, balance: i64) -> Option<[String; 8]> {
         ('+', transfer.debit)
     };
     let amount = match transfer.kind {
-        TransferKind::Immediate | TransferKind::Post { .. } => format!("{sign}{}", transfer.amount),
+        TransferKind::Immediate | TransferKind::Post { .. } | TransferKind::Return { .. } => {
+            format!("{sign}{}", transfer.amount)
+        }
         _ => format!("({sign}{})", transfer.amount),
     };
     Some([

@@ -14,6 +14,9 @@ pub struct Args {
     /// The hold's ID
     #[arg(value_parser = parse_id)]
     hold: Uuid,
+    /// Why: up to four capital letters or digits, such as AC04
+    #[arg(long, value_name = "CODE")]
+    reason: Option<String>,
     #[command(flatten)]
     sender: SenderFilter,
     #[command(flatten)]
@@ -24,5 +27,6 @@ pub struct Args {
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
     let hold = find_hold(&client, args.hold, &args.sender).await?;
-    args.sending.send(&client, hold.void()).await
+    let void = hold.void().with_reason(args.reason.unwrap_or_default());
+    args.sending.send(&client, void).await
 }

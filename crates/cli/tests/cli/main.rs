@@ -28,6 +28,7 @@ mod readme;
 mod recover;
 mod reference;
 mod s3;
+mod scheme;
 mod simulate;
 mod soak;
 mod tls;

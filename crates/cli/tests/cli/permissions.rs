@@ -10,8 +10,7 @@ use serde_json::{Value, json};
 use crate::cluster::{Cluster, eventually};
 use crate::curl;
 
-const OPERATORS_ALONE: [&str; 4] = [
-    "LedgerService/CreateAccounts",
+const OPERATORS_ALONE: [&str; 3] = [
     "LedgerService/ApplyControls",
     "ReplicaService/GetStateHash",
     "ReplicaService/Scrub",
@@ -41,7 +40,8 @@ fn payment(client: Uuid, from: u64, to: u64) -> Value {
 fn request(call: &str) -> Value {
     match call.split_once('/').unwrap().1 {
         "CreateAccounts" => {
-            json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "accounts": [{"id": 9, "bank": 1, "currency": "GBP"}]})
+            let id = Uuid::new_v4().as_u64_pair().0 >> 16;
+            json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "accounts": [{"id": id, "bank": 1, "currency": "GBP"}]})
         }
         "CreateTransfers" | "StreamTransfers" => payment(Uuid::new_v4(), 1, 2),
         "ApplyControls" => {
@@ -50,7 +50,9 @@ fn request(call: &str) -> Value {
         }
         "GetHolds" => json!({"positions": [1]}),
         "GetLogPosition" => json!({"time": 1}),
-        "ListAccounts" | "ListOpenHolds" | "GetLimits" => json!({"bank": 1}),
+        "ListAccounts" | "ListOpenHolds" => json!({"bank": 1}),
+        "GetLimits" | "GetPositions" | "GetCycle" => json!({"bank": 1}),
+        "GetReturnable" => json!({"paymentPosition": 4}),
         "GetAccounts" => json!({"ids": [1]}),
         "GetTransfers" => json!({"ids": [Uuid::new_v4()]}),
         "GetStatement" => json!({"account": 1}),
@@ -63,6 +65,17 @@ fn request(call: &str) -> Value {
 async fn each_identity_may_make_its_own_calls_and_no_others() {
     let cluster = Cluster::secure(1).await;
     assert_eq!(every_call().len(), 19);
+    let paid = cluster.curl(
+        "certs/bank-1",
+        "LedgerService/CreateTransfers",
+        &payment(Uuid::new_v4(), 1, 2),
+    );
+    assert_eq!(paid.unwrap()["firstPosition"], "4");
+    let close =
+        json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "controls": [{"closeCycle": {}}]});
+    cluster
+        .curl("certs/operator", "LedgerService/ApplyControls", &close)
+        .unwrap();
     for call in every_call() {
         let [operator, owner, other] = ["operator", "bank-1", "bank-3"]
             .map(|who| cluster.curl(&format!("certs/{who}"), &call, &request(&call)));
@@ -78,7 +91,7 @@ async fn each_identity_may_make_its_own_calls_and_no_others() {
         let owner = owner.expect(&call);
         let other = other.unwrap_or_else(Value::from);
         match call.split_once('/').unwrap().1 {
-            "CreateTransfers" | "StreamTransfers" => {
+            "CreateAccounts" | "CreateTransfers" | "StreamTransfers" => {
                 assert_eq!(
                     [&owner["outcomes"][0], &other["outcomes"][0]],
                     ["OUTCOME_ACCEPTED", "OUTCOME_NOT_PERMITTED"]
@@ -95,7 +108,17 @@ async fn each_identity_may_make_its_own_calls_and_no_others() {
                 "{other}"
             ),
             "ListAccounts" | "ListOpenHolds" => assert_eq!(other, "permission_denied"),
-            "GetLimits" => assert!(
+            "GetCycle" => assert!(
+                owner["totals"][0]["bank"] == 1
+                    && owner["totals"][1].is_null()
+                    && other == "permission_denied",
+                "{other}"
+            ),
+            "GetReturnable" => assert!(
+                owner["original"].is_object() && other == "not_found",
+                "{other}"
+            ),
+            "GetLimits" | "GetPositions" => assert!(
                 owner["banks"][0]["bank"] == 1 && other == "permission_denied",
                 "{other}"
             ),

@@ -4,11 +4,14 @@
 //! single queue, a bank whose holds fell due by the million would delay everyone else's expiries
 //! until all of its own had been logged. The length of a bank's queue is also what its limit on
 //! open holds is compared with.
+//!
+//! When the operator releases a bank's holds, its queues count as overdue whatever their deadlines.
+//! The holds then expire like any others, in bounded batches.
 
 mod queue;
 mod tournament;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::hash_table::{Hasher, Index, Pages, Slot};
 use mendlog_base::{Position, Timestamp};
@@ -75,6 +78,8 @@ pub(crate) struct ExpiryQueues {
     /// The same mapping in sorted order, for iterating over the queues.
     ordered: BTreeMap<QueueId, usize>,
     earliest: Tournament,
+    /// The banks on whose accounts every hold is due.
+    released: BTreeSet<BankId>,
     len: usize,
     opened_by_banks: usize,
 }
@@ -88,6 +93,7 @@ impl ExpiryQueues {
             hasher: Hasher::new(seed),
             ordered: BTreeMap::new(),
             earliest: Tournament::default(),
+            released: BTreeSet::new(),
             len: 0,
             opened_by_banks: 0,
         }
@@ -125,12 +131,13 @@ impl ExpiryQueues {
             .find(expiry_key.queue)
             .unwrap_or_else(|| self.add_queue(expiry_key.queue));
         self.queues[number].1.insert(expiry_key.key(), slot);
+        let due_at = self.due_at(expiry_key.queue, expiry_key.deadline);
         if self
             .earliest
             .get(number)
-            .is_none_or(|earliest| expiry_key.deadline < earliest)
+            .is_none_or(|earliest| due_at < earliest)
         {
-            self.earliest.set(number, Some(expiry_key.deadline));
+            self.earliest.set(number, Some(due_at));
         }
         self.len += 1;
         self.opened_by_banks += usize::from(!expiry_key.queue.is_operators());
@@ -142,17 +149,60 @@ impl ExpiryQueues {
             .find(expiry_key.queue)
             .expect("an open hold has a queue");
         self.queues[number].1.remove(expiry_key.key());
-        if self.earliest.get(number) == Some(expiry_key.deadline) {
-            self.earliest.set(
-                number,
-                self.queue(number).first().map(|(deadline, _)| deadline),
-            );
+        if self.earliest.get(number) == Some(self.due_at(expiry_key.queue, expiry_key.deadline)) {
+            self.update_earliest(number);
         }
         self.len -= 1;
         self.opened_by_banks -= usize::from(!expiry_key.queue.is_operators());
     }
 
-    /// Returns the earliest deadline of any open hold.
+    /// Makes every hold on a bank's accounts due at once, or stops doing so.
+    pub fn set_released(&mut self, bank: BankId, is_released: bool) {
+        if is_released {
+            self.released.insert(bank);
+        } else {
+            self.released.remove(&bank);
+        }
+        for number in self.queues_on(bank).into_iter().flatten() {
+            self.update_earliest(number);
+        }
+    }
+
+    /// Whether the operator has released the holds in this queue.
+    #[inline]
+    pub fn is_released(&self, queue: QueueId) -> bool {
+        self.released.contains(&queue.bank())
+    }
+
+    /// Whether any open hold debits an account of `bank`, whoever opened it.
+    pub fn has_any_on(&self, bank: BankId) -> bool {
+        let mut numbers = self.queues_on(bank).into_iter().flatten();
+        numbers.any(|number| self.queue(number).len() > 0)
+    }
+
+    fn queues_on(&self, bank: BankId) -> [Option<usize>; 2] {
+        [Caller::Bank(bank), Caller::Operator].map(|sender| self.find(QueueId::of(sender, bank)))
+    }
+
+    /// When a hold with this deadline in this queue is due to expire.
+    #[inline]
+    fn due_at(&self, queue: QueueId, deadline: Timestamp) -> Timestamp {
+        if self.is_released(queue) {
+            Timestamp(0)
+        } else {
+            deadline
+        }
+    }
+
+    fn update_earliest(&mut self, number: usize) {
+        let (id, queue) = &self.queues[number];
+        let due_at = queue
+            .first()
+            .map(|(deadline, _)| self.due_at(*id, deadline));
+        self.earliest.set(number, due_at);
+    }
+
+    /// Returns the earliest time at which any open hold is due.
     pub fn next_deadline(&self) -> Option<Timestamp> {
         self.earliest.earliest()
     }
@@ -165,14 +215,17 @@ impl ExpiryQueues {
         overdue.truncate(limit);
         let mut queues: Vec<_> = overdue
             .into_iter()
-            .map(|(_, number)| self.queue(number).after(Key::default()))
+            .map(|(_, number)| {
+                let (id, queue) = &self.queues[number];
+                let is_due =
+                    move |((deadline, _), _): &&(Key, Slot)| self.due_at(*id, *deadline) <= now;
+                queue.after(Key::default()).take_while(is_due)
+            })
             .collect();
         let mut chosen = Vec::<(Key, Slot)>::new();
         while !queues.is_empty() {
             queues.retain_mut(|queue| {
-                let next = queue
-                    .next()
-                    .filter(|((deadline, _), _)| *deadline <= now && chosen.len() < limit);
+                let next = queue.next().filter(|_| chosen.len() < limit);
                 chosen.extend(next);
                 next.is_some()
             });

@@ -2,6 +2,7 @@
 
 mod lists;
 mod rules;
+mod scheme;
 mod snapshot;
 
 use std::sync::Arc;
@@ -14,7 +15,9 @@ use self::rules::EntryContext;
 use self::snapshot::Scans;
 pub use self::snapshot::{ScanId, SnapshotLoader};
 use crate::accounts::Accounts;
+use crate::banks::Banks;
 use crate::holds::Holds;
+use crate::returns::Returns;
 use crate::{
     AccountHead, AccountId, BankId, Caller, Control, Limits, Operation, Outcome, Posting,
     Reference, Restores, Transfer, TransferId, TransferKind, WindowState,
@@ -24,10 +27,13 @@ use crate::{
 /// stay in cache.
 const WINDOW: usize = 32;
 
-/// The in-memory state that transfers act on: the accounts, the open holds and the banks' limits.
+/// The in-memory state that transfers act on: the accounts, the open holds, the totals returned, and
+/// the banks' positions and limits.
 pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) holds: Holds,
+    pub(crate) banks: Banks,
+    pub(crate) returns: Returns,
     /// Copied on write, so that a scan or the primary can keep a version.
     pub(crate) limits: Arc<Limits>,
     /// Copied on write, like the limits.
@@ -45,6 +51,8 @@ impl Ledger {
         Self {
             accounts: Accounts::new(seed),
             holds: Holds::new(seed),
+            banks: Banks::new(seed),
+            returns: Returns::default(),
             limits: Arc::default(),
             restores: Arc::default(),
             window: WindowState::default(),
@@ -84,6 +92,7 @@ impl Ledger {
         for created_at in transfers.filter_map(|transfer| transfer.created_at) {
             self.window.note_date(created_at, time);
         }
+        self.returns.forget_old(time);
         // Skip prefetching for a single operation: there is nothing to overlap it with, and the
         // caller may already have prefetched it along with other requests.
         let mut prefetched = usize::from(operations.len() == 1);
@@ -101,7 +110,7 @@ impl Ledger {
             }
             match chain {
                 [Operation::Account(account)] => {
-                    out.push(self.open_account(caller, *account).into())
+                    out.push(outcome_of(self.open_account(caller, *account)).into())
                 }
                 [Operation::Transfer(transfer)] => {
                     out.push(self.run_unlinked(context, transfer, taken[done]))
@@ -298,6 +307,10 @@ impl Ledger {
     pub fn next_deadline(&self) -> Option<Timestamp> {
         self.holds.queues().next_deadline()
     }
+}
+
+fn outcome_of(result: Result<(), Outcome>) -> Outcome {
+    result.err().unwrap_or(Outcome::Accepted)
 }
 
 fn are_linked(operation: &Operation, next: &Operation) -> bool {

@@ -1,7 +1,7 @@
-//! The rules for applying accounts, transfers and controls, as `ledger.proto` states them.
+//! The rules for applying transfers and controls, as `ledger.proto` states them.
 //!
 //! A transfer is applied in two steps. `check_transfer` changes nothing, and tests for each refusal
-//! in the order of their numbers. If none applies, it returns a [`Change`], which `apply_change`
+//! in the API's order. If none applies, it returns a [`Change`], which `apply_change`
 //! carries out without further checks and `undo` can reverse exactly.
 
 use std::sync::Arc;
@@ -10,12 +10,15 @@ use std::time::Duration;
 use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp};
 
+use super::outcome_of;
 use crate::accounts::{Balances, Record};
+use crate::banks::Flow;
 use crate::expiry::{ExpiryKey, QueueId};
 use crate::holds::Hold;
+use crate::returns::Refund;
 use crate::{
-    Account, BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Operation, Outcome, Posting,
-    Side, Transfer, TransferId, TransferKind,
+    BankId, Caller, Control, Ledger, Limit, MAX_BANK_AMOUNT, Operation, Outcome, Posting, Side,
+    Transfer, TransferId, TransferKind,
 };
 
 /// Who sent an entry, and the time and position at which it was logged.
@@ -35,28 +38,10 @@ pub(crate) struct Change {
     moved: u64,
     opened: Option<Hold>,
     pub closed: Option<Hold>,
+    refund: Option<Refund>,
 }
 
 impl Ledger {
-    /// Opens an account. Only the operator may.
-    pub(crate) fn open_account(&mut self, caller: Caller, account: Account) -> Outcome {
-        match caller {
-            Caller::Bank(_) if self.accounts.find(account.id).is_some() => Outcome::DuplicateId,
-            Caller::Bank(_) => Outcome::NotPermitted,
-            Caller::Operator => {
-                let added = self.accounts.add(Record {
-                    account,
-                    balances: Balances::default(),
-                });
-                if added {
-                    Outcome::Accepted
-                } else {
-                    Outcome::DuplicateId
-                }
-            }
-        }
-    }
-
     /// Applies a control. Only the operator may send one.
     pub(crate) fn run_control(&mut self, context: EntryContext, control: Control) -> Outcome {
         if context.caller != Caller::Operator {
@@ -82,6 +67,40 @@ impl Ledger {
                 return Outcome::NotPermitted;
             }
             Control::MoveHorizon(to) => self.window.horizon = to,
+            Control::FreezeAccount {
+                account,
+                debits,
+                credits,
+            } => {
+                return outcome_of(self.amend_account(account, |amendment, _| {
+                    amendment.status.debits_frozen = debits;
+                    amendment.status.credits_frozen = credits;
+                    Ok(())
+                }));
+            }
+            Control::CloseAccount(account) => {
+                return outcome_of(self.amend_account(account, |amendment, balances| {
+                    let is_empty = balances.balance == 0 && balances.held == 0;
+                    refuse_if(!is_empty, Outcome::AccountNotEmpty)?;
+                    amendment.status.closed = true;
+                    Ok(())
+                }));
+            }
+            Control::SetOverdraftLimit { account, limit } => {
+                return outcome_of(self.amend_account(account, |amendment, _| {
+                    amendment.overdraft_limit = limit;
+                    Ok(())
+                }));
+            }
+            Control::SetBankStatus { bank, status } => {
+                return outcome_of(self.set_bank_status(bank, status));
+            }
+            Control::SetNetDebitCap {
+                bank,
+                currency,
+                cap,
+            } => self.banks.position_mut(bank, currency).cap = cap,
+            Control::CloseCycle { cycle } => return outcome_of(self.close_cycle(context, cycle)),
         }
         Outcome::Accepted
     }
@@ -181,7 +200,7 @@ impl Ledger {
             Outcome::CurrencyMismatch,
         )?;
 
-        let moves = matches!(kind, TransferKind::Immediate | TransferKind::Post { .. });
+        let moves = kind.moves_money();
         let closed = kind
             .closes()
             .map(|hold| self.hold_to_close(context, kind, hold, debit, credit))
@@ -193,7 +212,14 @@ impl Ledger {
                 amount == hold.amount
             };
             refuse_if(!fits, Outcome::HoldMismatch)?;
-        } else {
+        }
+        if moves || closed.is_none() {
+            self.check_unblocked(context.caller, payer, payee)?;
+        }
+        if let TransferKind::Return { original, .. } = &transfer.kind {
+            self.check_return(context.time, transfer, original)?;
+        }
+        if closed.is_none() {
             refuse_if(
                 i128::from(amount) > payer.available(),
                 Outcome::InsufficientFunds,
@@ -238,6 +264,22 @@ impl Ledger {
             }
             _ => None,
         };
+        // A post is never refused here, since the cap has already counted its hold.
+        if closed.is_none() && payer.row != payee.row {
+            let position = &self.banks.row(payer.row).position;
+            refuse_if(
+                position.would_pass_cap(amount),
+                Outcome::NetDebitCapExceeded,
+            )?;
+        }
+        let refund = match &transfer.kind {
+            TransferKind::Return { original, .. } => {
+                let has_room = self.has_room_for_return(context.caller, original);
+                refuse_if(!has_room, Outcome::TooManyReturns)?;
+                Some(Refund::new(original, context.caller, amount))
+            }
+            _ => None,
+        };
         let debit = (debit, payer.balances);
         let credit = (credit, payee.balances);
         Ok(Change {
@@ -246,6 +288,7 @@ impl Ledger {
             moved,
             opened,
             closed: closed.copied(),
+            refund,
         })
     }
 
@@ -289,6 +332,7 @@ impl Ledger {
     ) -> Result<&Hold, Outcome> {
         let is_expiry = matches!(kind, TransferKind::Expire { .. });
         match self.hold_between(id, debit, credit) {
+            Some(hold) if self.holds.queues().is_released(hold.expiry_key.queue) => Ok(hold),
             // This is not the hold that was due. That one has been closed, and the other possible
             // sender has since placed a hold with the same ID.
             Some(hold) if is_expiry && hold.expiry_key.deadline > context.time => {
@@ -314,13 +358,20 @@ impl Ledger {
             && (open < limit(Limit::ReservedHolds) || total < limit(Limit::TotalOpenHolds))
     }
 
-    /// Carries out a change. No sum here can overflow: `balance - held` stays at or above
-    /// `-overdraft_limit`, and both fit in 63 bits.
+    /// Carries out a change. No sum here can overflow: `balance - held` only falls to minus an
+    /// overdraft limit, and that fits in 63 bits.
     #[inline(always)]
     fn apply_change(&mut self, change: &Change, position: Position) -> Posting {
+        if let Some(flow) = self.flow_of(change) {
+            self.banks.add(flow);
+        }
+        if let Some(refund) = change.refund {
+            self.returns.add(refund);
+        }
         let Record {
             account,
             balances: payer,
+            ..
         } = &mut self.accounts.records[change.debit.0];
         if let Some(hold) = change.opened {
             payer.held += hold.amount;
@@ -336,6 +387,7 @@ impl Ledger {
         let Record {
             account,
             balances: payee,
+            ..
         } = &mut self.accounts.records[change.credit.0];
         payee.balance += change.moved.cast_signed();
         let credit = Some(payee.extend(position, Side::Credit, account.bank));
@@ -347,7 +399,26 @@ impl Ledger {
         }
     }
 
+    /// What a change does to the banks' positions. One between a bank's own accounts does nothing.
+    #[inline(always)]
+    fn flow_of(&self, change: &Change) -> Option<Flow> {
+        let (from, to) = self.rows_between(change.debit.0, change.credit.0)?;
+        Some(Flow {
+            from,
+            to,
+            moved: change.moved,
+            reserved: change.opened.as_ref().map_or(0, |hold| hold.amount),
+            released: change.closed.as_ref().map_or(0, |hold| hold.amount),
+        })
+    }
+
     fn undo(&mut self, change: &Change) {
+        if let Some(flow) = self.flow_of(change) {
+            self.banks.undo(flow);
+        }
+        if let Some(refund) = change.refund {
+            self.returns.undo(refund);
+        }
         for (slot, before) in [change.debit, change.credit] {
             self.accounts.records[slot].balances = before;
         }
@@ -375,9 +446,10 @@ fn exceeds_bank_range(transfer: &Transfer, payer: &Record, chain_total: u64) -> 
 
 fn moved_or_held(transfer: &Transfer) -> u64 {
     match transfer.kind {
-        TransferKind::Immediate | TransferKind::Hold { .. } | TransferKind::Post { .. } => {
-            transfer.amount
-        }
+        TransferKind::Immediate
+        | TransferKind::Hold { .. }
+        | TransferKind::Post { .. }
+        | TransferKind::Return { .. } => transfer.amount,
         TransferKind::Void { .. } | TransferKind::Expire { .. } => 0,
     }
 }
@@ -387,6 +459,6 @@ fn is_duplicate(transfer: &Transfer, taken: bool) -> bool {
     taken && !matches!(transfer.kind, TransferKind::Expire { .. })
 }
 
-fn refuse_if(condition: bool, refusal: Outcome) -> Result<(), Outcome> {
+pub(super) fn refuse_if(condition: bool, refusal: Outcome) -> Result<(), Outcome> {
     if condition { Err(refusal) } else { Ok(()) }
 }

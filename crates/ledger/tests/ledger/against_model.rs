@@ -23,6 +23,10 @@ fn the_ledger_agrees_with_the_model_and_its_scans_ignore_what_happens_meanwhile(
     for seed in 0..300 {
         let mut run = Run::new(seed);
         (0..150).for_each(|_| run.step());
+        for _ in 0..60 {
+            run.scheme_step();
+            run.step();
+        }
         outcomes.append(&mut run.outcomes);
         scans_finished += run.scans_finished;
     }
@@ -104,7 +108,105 @@ impl Run {
                 "seed {}",
                 self.seed
             );
+            if let Some(position) = self.model.position(id) {
+                let state = self.busy.ledger.bank_state(position.totals.bank);
+                assert!(
+                    state.positions.contains(&position),
+                    "seed {}: {state:?}, not {position:?}",
+                    self.seed
+                );
+            }
         }
+    }
+
+    /// Applies a control, returns a payment, or has a bank open an account.
+    fn scheme_step(&mut self) {
+        let id = self.rng.u64(1..=ACCOUNTS);
+        let account = AccountId(id);
+        let bank = BankId(id as u32);
+        let control = match self.rng.u8(..16) {
+            0 => Control::FreezeAccount {
+                account,
+                debits: self.rng.bool(),
+                credits: self.rng.bool(),
+            },
+            1 => Control::CloseAccount(account),
+            2 => Control::SetOverdraftLimit {
+                account,
+                limit: [0, 50, MAX_AMOUNT][self.rng.usize(..3)],
+            },
+            3..6 => Control::SetBankStatus {
+                bank: BankId(self.rng.u32(2..5)),
+                status: BankStatus::from_number(self.rng.u8(..4).max(1)).unwrap(),
+            },
+            6 | 7 => Control::SetNetDebitCap {
+                bank,
+                currency: Currency(*b"GBP"),
+                cap: self.rng.choice([0, 40, 200]).filter(|_| self.rng.bool()),
+            },
+            8 => Control::CloseCycle { cycle: 0 },
+            9 => {
+                let limit = [Limit::OwnAccounts, Limit::ReturnedPayments][self.rng.usize(..2)];
+                let change = SetLimit {
+                    bank: None,
+                    limit,
+                    value: Some(self.rng.u64(..3)),
+                };
+                self.model.set_limit(Caller::Operator, change);
+                Control::SetLimit(change)
+            }
+            10 | 11 => return self.open_own_account(bank),
+            _ => return self.return_payment(),
+        };
+        let expected = self.model.control(self.busy.next, control);
+        self.apply(
+            Caller::Operator,
+            &[Operation::Control(control)],
+            &[expected.into()],
+        );
+    }
+
+    /// Sometimes the account is one that the random transfers name, so that some stay within a bank.
+    fn open_own_account(&mut self, bank: BankId) {
+        let account = Account {
+            bank,
+            ..account(self.rng.u64(1..2 * ACCOUNTS), self.rng.u64(..5) / 4)
+        };
+        let expected = self.model.open(Caller::Bank(bank), account);
+        self.apply(
+            Caller::Bank(bank),
+            &[Operation::Account(account)],
+            &[expected.into()],
+        );
+    }
+
+    fn return_payment(&mut self) {
+        let Some((position, time, payment)) = self.rng.choice(self.model.payments()) else {
+            return;
+        };
+        if self.rng.u8(..20) == 0 {
+            self.busy.wait(20 * 86_400);
+            self.calm.wait(20 * 86_400);
+        }
+        let mut original = self.busy.ledger.original(&payment, position, time);
+        if self.rng.u8(..10) == 0 {
+            original.position = position + 1;
+        }
+        let mut returns = [(); 2].map(|()| {
+            return_of(
+                payment,
+                original,
+                payment.amount.div_ceil(self.rng.u64(1..4)),
+            )
+        });
+        returns[0].linked = self.rng.bool();
+        let payee = Caller::Bank(self.busy.ledger.bank_of(payment.credit).unwrap());
+        let caller = if self.rng.bool() {
+            payee
+        } else {
+            self.caller()
+        };
+        self.send(caller, &returns);
     }
 
     fn open_account(&mut self) {
@@ -253,7 +355,11 @@ impl Run {
         let now = self.busy.time;
         assert_eq!(
             self.busy.ledger.next_deadline(),
-            self.model.holds().first().map(|&(deadline, _)| deadline)
+            self.model
+                .holds()
+                .iter()
+                .map(|(deadline, hold)| self.model.due_at(*deadline, hold))
+                .min()
         );
         let expected = Vec::from_iter(self.model.due(now, limit).into_iter().map(expire));
         let due = self.busy.ledger.due(now, limit);

@@ -23,10 +23,17 @@ fn transfers(transfers: &[Transfer]) -> Vec<Operation> {
 fn one_of_each() -> Vec<Operation> {
     let held = hold(1, u64::MAX, 300, 2_592_000);
     let reference = Reference::new(&("é".repeat(17) + "!")).unwrap();
+    let original = Original {
+        id: held.id,
+        position: mendlog_base::Position(7),
+        time: mendlog_base::Timestamp(8),
+        amount: MAX_AMOUNT,
+        seal: 9,
+    };
     let longest = Transfer {
         reference,
         created_at: Some(mendlog_base::Timestamp(u64::MAX)),
-        ..post(held, MAX_AMOUNT)
+        ..return_of(held, original, MAX_AMOUNT)
     };
     let mut all = transfers(&[
         pay(1, 2, 1),
@@ -34,8 +41,41 @@ fn one_of_each() -> Vec<Operation> {
         longest,
         void(held),
         expire(held),
+        post(held, MAX_AMOUNT),
+        Transfer {
+            kind: TransferKind::Void {
+                hold: held.id,
+                reason: Reason::new("X1").unwrap(),
+            },
+            ..void(held)
+        },
     ]);
     all.push(Operation::Account(account(1, MAX_AMOUNT)));
+    let account = AccountId(1);
+    let bank = BankId(900);
+    let controls = [
+        Control::FreezeAccount {
+            account,
+            debits: true,
+            credits: false,
+        },
+        Control::CloseAccount(account),
+        Control::SetOverdraftLimit {
+            account,
+            limit: 300,
+        },
+        Control::SetBankStatus {
+            bank,
+            status: BankStatus::Releasing,
+        },
+        Control::SetNetDebitCap {
+            bank,
+            currency: Currency(*b"GBP"),
+            cap: Some(300),
+        },
+        Control::CloseCycle { cycle: 300 },
+    ];
+    all.extend(controls.map(Operation::Control));
     all
 }
 
@@ -239,5 +279,5 @@ fn a_request_from_a_peer_is_checked_like_one_from_a_client() {
 fn outcomes_are_numbered_as_in_the_api() {
     let numbers =
         (0..=u8::MAX).filter_map(|number| Some((number, Outcome::from_number(number)? as u8)));
-    assert!(numbers.eq((1..=12).chain([15]).map(|number| (number, number))));
+    assert!(numbers.eq((1..=12).chain(15..=27).map(|number| (number, number))));
 }

@@ -155,10 +155,20 @@ fn a_snapshot_with_impossible_limits_is_refused() {
         (&[1, 99, 0, 1, 5], "garbled"),
         (&[2, 1, 0, 1, 5], "ends before"),
     ] {
-        let error = restore(&[&[0, 0, 0], &UNTOUCHED_WINDOW[..], limits].concat(), 5, 1)
-            .err()
-            .unwrap()
-            .to_string();
+        let error = restore(
+            &[
+                &[0, 0, 0],
+                &UNTOUCHED_SCHEME[..],
+                &UNTOUCHED_WINDOW[..],
+                limits,
+            ]
+            .concat(),
+            5,
+            1,
+        )
+        .err()
+        .unwrap()
+        .to_string();
         assert!(error.contains(why), "{limits:?}: {error}");
     }
 }
@@ -193,7 +203,7 @@ fn a_control_has_one_encoding_and_a_request_to_itself() {
 #[test]
 fn an_unknown_kind_is_told_from_a_malformed_entry() {
     for unknown in [
-        &[7][..],
+        &[128][..],
         &[13],
         &[14, 0],
         &[200, 1, 2],

@@ -8,6 +8,7 @@ mod id_window;
 mod limits;
 mod model;
 mod rules;
+mod scheme;
 mod snapshots;
 mod transfer_ids;
 mod world;

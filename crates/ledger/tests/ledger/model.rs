@@ -15,18 +15,214 @@ pub struct Model {
     owned: BTreeSet<(Caller, TransferId)>,
     /// Every accepted change of a limit.
     changes: Vec<SetLimit>,
+    /// Every other accepted control, with its position.
+    controls: Vec<(Position, Control)>,
+    /// The bank of each account that a bank opened for itself.
+    self_opened: Vec<BankId>,
 }
 
 impl Model {
     pub fn open(&mut self, caller: Caller, account: Account) -> Outcome {
         if self.account_head(account.id).is_some() {
-            DuplicateId
-        } else if caller != Caller::Operator {
-            NotPermitted
-        } else {
-            self.accounts.insert(account.id, account);
-            Accepted
+            return DuplicateId;
         }
+        if let Caller::Bank(bank) = caller {
+            let is_admitted = self
+                .accounts
+                .values()
+                .any(|it| (it.bank, it.currency) == (bank, account.currency));
+            let opened = self.self_opened.iter().filter(|&&it| it == bank).count();
+            if account.bank != bank || account.overdraft_limit > 0 || !is_admitted {
+                return NotPermitted;
+            } else if self.status(bank) != BankStatus::Active {
+                return BankSuspended;
+            } else if opened >= self.limit(bank, Limit::OwnAccounts) {
+                return TooManyAccounts;
+            }
+            self.self_opened.push(bank);
+        }
+        self.accounts.insert(account.id, account);
+        Accepted
+    }
+
+    /// Applies one of the operator's controls on accounts, banks and cycles.
+    pub fn control(&mut self, position: Position, control: Control) -> Outcome {
+        let state = control
+            .account()
+            .map(|id| self.account_head(id).map(|it| it.state));
+        match (control, state) {
+            (_, Some(None)) => return AccountNotFound,
+            (_, Some(Some(state))) if state.status.closed => return AccountClosed,
+            (Control::CloseAccount(_), Some(Some(state)))
+                if state.balance != 0 || state.held != 0 =>
+            {
+                return AccountNotEmpty;
+            }
+            (Control::SetBankStatus { bank, status }, _) => {
+                let has_holds = self
+                    .holds()
+                    .iter()
+                    .any(|(_, it)| self.accounts[&it.debit].bank == bank);
+                if has_holds
+                    && self.status(bank) == BankStatus::Releasing
+                    && status != BankStatus::Releasing
+                {
+                    return ReleaseInProgress;
+                }
+            }
+            _ => {}
+        }
+        self.controls.push((position, control));
+        Accepted
+    }
+
+    fn status(&self, of: BankId) -> BankStatus {
+        let last = self
+            .controls
+            .iter()
+            .rev()
+            .find_map(|&(_, control)| match control {
+                Control::SetBankStatus { bank, status } if bank == of => Some(status),
+                _ => None,
+            });
+        last.unwrap_or(BankStatus::Active)
+    }
+
+    /// The position of an account's bank, in that account's currency.
+    pub fn position(&self, id: AccountId) -> Option<BankPosition> {
+        let Account { bank, currency, .. } = *self.accounts.get(&id)?;
+        let mut start = Position(0);
+        let mut cap = None;
+        for &(position, control) in &self.controls {
+            match control {
+                Control::CloseCycle { .. } => start = position,
+                Control::SetNetDebitCap {
+                    bank: of,
+                    currency: unit,
+                    cap: new,
+                } if (of, unit) == (bank, currency) => cap = new,
+                _ => {}
+            }
+        }
+        let is_own =
+            |id| self.accounts[&id].bank == bank && self.accounts[&id].currency == currency;
+        let mut totals = Totals::zero(bank, currency);
+        for (.., it) in self
+            .history
+            .iter()
+            .filter(|it| it.0 > start && moves(&it.3))
+        {
+            if is_own(it.debit) && !is_own(it.credit) {
+                totals.sent += u128::from(it.amount);
+                totals.sent_count += 1;
+            } else if is_own(it.credit) && !is_own(it.debit) {
+                totals.received += u128::from(it.amount);
+                totals.received_count += 1;
+            }
+        }
+        let holds = self
+            .holds()
+            .into_iter()
+            .filter(|(_, it)| is_own(it.debit) && !is_own(it.credit));
+        let held = holds.map(|(_, it)| u128::from(it.amount)).sum();
+        Some(BankPosition { totals, held, cap })
+    }
+
+    /// The accepted immediate transfers and posts, with their positions and times.
+    pub fn payments(&self) -> Vec<(Position, Timestamp, Transfer)> {
+        let payments = self
+            .history
+            .iter()
+            .filter(|it| moves(&it.3) && original_of(&it.3).is_none());
+        payments
+            .map(|&(position, time, _, it)| (position, time, it))
+            .collect()
+    }
+
+    /// When a hold is due: at its deadline, or at once if it has been released.
+    pub fn due_at(&self, deadline: Timestamp, hold: &Transfer) -> Timestamp {
+        match self.status(self.accounts[&hold.debit].bank) {
+            BankStatus::Releasing => Timestamp(0),
+            _ => deadline,
+        }
+    }
+
+    /// The refusals that the operator's controls give to moving or holding money.
+    fn blocks(&self, caller: Caller, payer: AccountState, payee: AccountState) -> Vec<Outcome> {
+        let mut refusals = Vec::new();
+        for (state, is_frozen) in [
+            (payer, payer.status.debits_frozen),
+            (payee, payee.status.credits_frozen),
+        ] {
+            let bank = state.account.bank;
+            let is_own = caller == Caller::Operator || caller == Caller::Bank(bank);
+            let is_suspended = self.status(bank) != BankStatus::Active;
+            for (refusal, applies) in [
+                (AccountClosed, state.status.closed),
+                (AccountFrozen, is_frozen),
+                (BankSuspended, is_suspended),
+            ] {
+                refusals.extend(applies.then_some(if is_own {
+                    refusal
+                } else {
+                    CounterpartyUnavailable
+                }));
+            }
+        }
+        refusals
+    }
+
+    /// The refusals that only a return can get. Its seal is taken to be the one that the ledger gave.
+    fn refusals_of_return(
+        &self,
+        caller: Caller,
+        time: Timestamp,
+        transfer: &Transfer,
+    ) -> Vec<Outcome> {
+        let Some(original) = original_of(transfer) else {
+            return Vec::new();
+        };
+        let is_old = |it: Original| it.time.0 + 30 * 86_400_000_000_000 < time.0;
+        let is_real = self.payments().iter().any(|&(position, time, it)| {
+            (position, time, it.id, it.amount)
+                == (
+                    original.position,
+                    original.time,
+                    original.id,
+                    original.amount,
+                )
+                && (it.debit, it.credit) == (transfer.credit, transfer.debit)
+        });
+        let mut returned = 0;
+        let mut first_senders = BTreeMap::new();
+        for (.., sender, earlier) in &self.history {
+            if let Some(of) = original_of(earlier).filter(|&of| !is_old(of)) {
+                first_senders.entry(of.position).or_insert(*sender);
+                returned += if of == original {
+                    u128::from(earlier.amount)
+                } else {
+                    0
+                };
+            }
+        }
+        let counted = first_senders
+            .values()
+            .filter(|&&sender| sender == caller)
+            .count();
+        let is_at_limit = matches!(caller, Caller::Bank(bank) if counted >= self.limit(bank, Limit::ReturnedPayments));
+        let refusals = [
+            (ReturnTooLate, is_old(original)),
+            (OriginalNotFound, !is_real),
+            (
+                ReturnExceedsOriginal,
+                returned + u128::from(transfer.amount) > original.amount.into(),
+            ),
+            (TooManyReturns, returned == 0 && is_at_limit),
+        ];
+        refusals
+            .into_iter()
+            .filter_map(|(refusal, applies)| applies.then_some(refusal))
+            .collect()
     }
 
     pub fn set_limit(&mut self, caller: Caller, change: SetLimit) -> Outcome {
@@ -73,7 +269,7 @@ impl Model {
         for (deadline, sender, hold) in self
             .holds_with_senders()
             .into_iter()
-            .filter(|&(deadline, ..)| deadline <= now)
+            .filter(|(deadline, _, hold)| self.due_at(*deadline, hold) <= now)
         {
             let &(position, ..) = self
                 .history
@@ -89,10 +285,9 @@ impl Model {
         let mut ranked = Vec::new();
         for (queue, holds) in &queues {
             ranked.extend(
-                holds
-                    .iter()
-                    .enumerate()
-                    .map(|(round, hold)| ((round, holds[0].0, queue), hold)),
+                holds.iter().enumerate().map(|(round, hold)| {
+                    ((round, self.due_at(holds[0].0, &holds[0].2), queue), hold)
+                }),
             );
         }
         ranked.sort_by_key(|&(rank, _)| rank);
@@ -122,7 +317,7 @@ impl Model {
                         TooOld
                     }
                     (_, true) => ChainFailed,
-                    _ => self.check_transfer(caller, transfer, &self.history[before.len()..]),
+                    _ => self.check_transfer(caller, time, transfer, &self.history[before.len()..]),
                 };
                 let moved = match transfer.kind {
                     TransferKind::Hold { .. }
@@ -167,6 +362,7 @@ impl Model {
     fn check_transfer(
         &self,
         caller: Caller,
+        time: Timestamp,
         transfer: &Transfer,
         chain: &[(Position, Timestamp, Caller, Transfer)],
     ) -> Outcome {
@@ -204,7 +400,16 @@ impl Model {
         let chain = chain.iter().map(|(.., it)| it).chain([transfer]);
         let not_voids = chain.filter(|it| !matches!(it.kind, TransferKind::Void { .. }));
         let total: i128 = not_voids.map(|it| i128::from(it.amount)).sum();
+        let position = self.position(transfer.debit).unwrap();
+        let owed = (position.totals.sent + position.held).cast_signed()
+            - position.totals.received.cast_signed();
+        let passes_cap = position.cap.is_some_and(|cap| owed + amount > cap.into());
+        let blocks = self.blocks(caller, payer, payee);
         let refusals = [
+            (
+                NetDebitCapExceeded,
+                !closes && payer.account.bank != payee.account.bank && passes_cap,
+            ),
             (NotPermitted, !(owns(payer) || closes && owns(payee))),
             (
                 CurrencyMismatch,
@@ -237,7 +442,12 @@ impl Model {
             .into_iter()
             .filter(|&(_, applies)| applies)
             .map(|(refusal, _)| refusal)
-            .min()
+            .chain(blocks.into_iter().filter(|_| !closes || moves(transfer)))
+            .chain(self.refusals_of_return(caller, time, transfer))
+            .min_by_key(|&refusal| match refusal as u8 {
+                number @ 16..=22 => (HoldMismatch as u8, number),
+                number => (number, 0),
+            })
             .unwrap_or(Accepted)
     }
 
@@ -248,11 +458,24 @@ impl Model {
             .filter(|(_, hold)| hold.debit == id)
             .map(|(_, hold)| hold.amount)
             .sum();
-        let state = AccountState {
+        let mut state = AccountState {
             account: *self.accounts.get(&id)?,
             balance: 0,
             held,
+            status: AccountStatus::default(),
         };
+        for (_, control) in self.controls.iter().filter(|it| it.1.account() == Some(id)) {
+            match *control {
+                Control::FreezeAccount {
+                    debits, credits, ..
+                } => {
+                    state.status.debits_frozen = debits;
+                    state.status.credits_frozen = credits;
+                }
+                Control::SetOverdraftLimit { limit, .. } => state.account.overdraft_limit = limit,
+                _ => state.status.closed = true,
+            }
+        }
         let mut account_head = AccountHead {
             state,
             newest: None,
@@ -313,9 +536,16 @@ fn is_closed_by(hold: &Transfer, closing: &Transfer) -> bool {
         == (closing.kind.closes(), closing.debit, closing.credit)
 }
 
+fn original_of(transfer: &Transfer) -> Option<Original> {
+    match transfer.kind {
+        TransferKind::Return { original, .. } => Some(original),
+        _ => None,
+    }
+}
+
 fn moves(transfer: &Transfer) -> bool {
     matches!(
         transfer.kind,
-        TransferKind::Immediate | TransferKind::Post { .. }
+        TransferKind::Immediate | TransferKind::Post { .. } | TransferKind::Return { .. }
     )
 }

@@ -7,7 +7,7 @@ use mendlog_ledger::*;
 use crate::world::*;
 
 #[test]
-fn an_account_is_opened_once_and_only_by_the_operator() {
+fn an_account_is_opened_once_and_a_banks_first_only_by_the_operator() {
     let mut world = World::new(1);
     assert_eq!(
         world.open([account(1, 10), account(1, 99)]),

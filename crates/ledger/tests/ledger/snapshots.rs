@@ -6,6 +6,10 @@ use mendlog_ledger::*;
 use crate::world::*;
 
 /// Two accounts, a payment and a hold.
+/// The scheme's part of [`small_world`]: cycle 1, no key, and two banks' totals of one payment of 3.
+const SMALL_SCHEME: [u8; 30] =
+    *b"\x01\x01\0\0\0\x02\0\0\x01GBP\x03\0\0\0\x01\0\0\x02GBP\0\0\x03\0\0\x01\0";
+
 fn small_world() -> World {
     let mut world = World::with_limits([100, 0]);
     world.accept(pay(1, 2, 3));
@@ -26,13 +30,20 @@ fn the_bytes_are_as_documented() {
         &[2, 0, 2 * 4 + 1, 6, 2],
         &0xab_u128.to_be_bytes(),
         &[0, 1, 9, 0, 0x80, 0x94, 0xeb, 0xdc, 0x03, 4],
+        &SMALL_SCHEME,
         &UNTOUCHED_WINDOW,
         &[0],
     ];
     assert_eq!(small_world().snapshot(), expected.concat());
     assert_eq!(
         World::new(1).snapshot(),
-        [&[0, 0, 0], &UNTOUCHED_WINDOW[..], &[0]].concat()
+        [
+            &[0, 0, 0],
+            &UNTOUCHED_SCHEME[..],
+            &UNTOUCHED_WINDOW[..],
+            &[0]
+        ]
+        .concat()
     );
 }
 
@@ -64,7 +75,7 @@ fn an_untouched_account_takes_one_byte_and_as_much_of_the_budget_as_any_other() 
     let mut world = World::with_limits([5; 10_000]);
     assert_eq!(
         world.snapshot_after(10_000).len(),
-        5 + 10_000 + 8 + UNTOUCHED_WINDOW.len() + 1
+        5 + 10_000 + 8 + UNTOUCHED_SCHEME.len() + UNTOUCHED_WINDOW.len() + 1
     );
     let slices = |world: &mut World| {
         let scan = world.ledger.begin_scan(10_000);
@@ -216,7 +227,7 @@ fn a_snapshot_with_a_hold_on_an_account_that_holds_nothing_is_refused() {
 fn a_snapshot_with_a_hold_in_it_twice_is_refused() {
     let mut good = small_world().snapshot();
     good[2] = 2;
-    let limits = good.split_off(good.len() - UNTOUCHED_WINDOW.len() - 1);
+    let limits = good.split_off(good.len() - SMALL_SCHEME.len() - UNTOUCHED_WINDOW.len() - 1);
     for (id, later, why) in [
         (0xab_u128, 1, "two holds have one ID"),
         (0xcd, 0, "out of order"),

@@ -9,6 +9,9 @@ use mendlog_ledger::*;
 /// In a snapshot: the default policy of the ID window, no horizon and no lead of dates.
 pub const UNTOUCHED_WINDOW: [u8; 12] = [0x80, 0xa3, 5, 0x80, 0xd0, 0xac, 0xf3, 14, 0, 0, 0, 0];
 
+/// In a snapshot: cycle 1, no key of seals, and no standings, positions, amendments or returns.
+pub const UNTOUCHED_SCHEME: [u8; 8] = [1, 1, 0, 0, 0, 0, 0, 0];
+
 pub struct World {
     pub ledger: Ledger,
     pub caller: Caller,
@@ -93,6 +96,14 @@ impl World {
             [Outcome::Accepted.into()]
         );
         self.caller = caller;
+    }
+
+    /// Applies a control as the operator, whoever the caller is.
+    pub fn control(&mut self, control: Control) -> Outcome {
+        let caller = std::mem::replace(&mut self.caller, Caller::Operator);
+        let outcome = self.apply(&[Operation::Control(control)])[0].outcome;
+        self.caller = caller;
+        outcome
     }
 
     pub fn wait(&mut self, seconds: u64) {
@@ -198,8 +209,20 @@ pub fn post(hold: Transfer, amount: u64) -> Transfer {
 
 pub fn void(hold: Transfer) -> Transfer {
     Transfer {
-        kind: TransferKind::Void { hold: hold.id },
+        kind: TransferKind::Void {
+            hold: hold.id,
+            reason: Reason::NONE,
+        },
         ..post(hold, hold.amount)
+    }
+}
+
+/// A return of `amount`, between the accounts of `payment`.
+pub fn return_of(payment: Transfer, original: Original, amount: u64) -> Transfer {
+    let reason = Reason::new("AC04").unwrap();
+    Transfer {
+        kind: TransferKind::Return { original, reason },
+        ..pay(payment.credit.0, payment.debit.0, amount)
     }
 }
 

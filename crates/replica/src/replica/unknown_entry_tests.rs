@@ -53,8 +53,8 @@ fn log(replica: &mut Replica, payload: &[u8]) {
 fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
     // An entry's first byte says who wrote it, and 2 means the cluster itself. The next byte is the
     // operation. Each of these payloads has a value that this version does not know.
-    let new_mark = [3, 0];
-    let new_operation = [2, 7];
+    let new_mark = [4, 0];
+    let new_operation = [2, 128];
     let new_control = [2, 6, 1];
     let new_limit = [2, 6, 0, 99, 0, 0];
     for unknown in [&new_mark[..], &new_operation, &new_control, &new_limit] {

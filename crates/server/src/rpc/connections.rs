@@ -174,6 +174,7 @@ impl Connections {
             caller,
             quota,
             limits: own.limits.clone(),
+            certificate: None,
         };
 
         if caller != Caller::Operator && own.open.len() >= MAX_BANK_CONNECTIONS {

@@ -2,7 +2,9 @@
 //! between the ledger's types and the API's messages. The calls that use them are in `ledger.rs`.
 
 use mendlog_api as api;
-use mendlog_ledger::{BankId, Control, Horizon, IdWindow, Limit, Operation, SetLimit};
+use mendlog_ledger::{
+    AccountId, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit, Operation, SetLimit,
+};
 use mendlog_state::BankLimits;
 
 /// Decodes one control. An error starts with the rest of the field's path, as in `decode.rs`.
@@ -37,7 +39,41 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
         api::control::KindView::SetIdWindow(_) | api::control::KindView::MoveHorizon(_) => {
             return Err(".kind must not be one that only the cluster logs");
         }
-        _ => return Err(".kind must be one that this version knows"),
+        api::control::KindView::FreezeAccount(freeze) => Control::FreezeAccount {
+            account: AccountId(freeze.account),
+            debits: freeze.debits,
+            credits: freeze.credits,
+        },
+        api::control::KindView::CloseAccount(close) => {
+            Control::CloseAccount(AccountId(close.account))
+        }
+        api::control::KindView::SetOverdraftLimit(change) => Control::SetOverdraftLimit {
+            account: AccountId(change.account),
+            limit: change.overdraft_limit,
+        },
+        api::control::KindView::SetBankStatus(change) => {
+            let status = u8::try_from(change.status.to_i32())
+                .ok()
+                .and_then(BankStatus::from_number);
+            Control::SetBankStatus {
+                bank: BankId(change.bank),
+                status: status
+                    .ok_or(".set_bank_status.status must be one that this version knows")?,
+            }
+        }
+        api::control::KindView::SetNetDebitCap(change) => {
+            let Ok(currency) = change.currency.as_bytes().try_into() else {
+                return Err(
+                    ".set_net_debit_cap.currency must be three capital letters, such as GBP",
+                );
+            };
+            Control::SetNetDebitCap {
+                bank: BankId(change.bank),
+                currency: Currency(currency),
+                cap: change.cap,
+            }
+        }
+        api::control::KindView::CloseCycle(close) => Control::CloseCycle { cycle: close.cycle },
     };
     Ok(Operation::Control(control))
 }
@@ -88,6 +124,50 @@ pub fn encode(control: Control) -> api::Control {
             position: position.0,
             time: time.0,
             epochs,
+            ..Default::default()
+        }
+        .into(),
+        Control::FreezeAccount {
+            account,
+            debits,
+            credits,
+        } => api::FreezeAccount {
+            account: account.0,
+            debits,
+            credits,
+            ..Default::default()
+        }
+        .into(),
+        Control::CloseAccount(account) => api::CloseAccount {
+            account: account.0,
+            ..Default::default()
+        }
+        .into(),
+        Control::SetOverdraftLimit { account, limit } => api::SetOverdraftLimit {
+            account: account.0,
+            overdraft_limit: limit,
+            ..Default::default()
+        }
+        .into(),
+        Control::SetBankStatus { bank, status } => api::SetBankStatus {
+            bank: bank.0,
+            status: i32::from(status as u8).into(),
+            ..Default::default()
+        }
+        .into(),
+        Control::SetNetDebitCap {
+            bank,
+            currency,
+            cap,
+        } => api::SetNetDebitCap {
+            bank: bank.0,
+            currency: String::from_utf8_lossy(&currency.0).into_owned(),
+            cap,
+            ..Default::default()
+        }
+        .into(),
+        Control::CloseCycle { cycle } => api::CloseCycle {
+            cycle,
             ..Default::default()
         }
         .into(),

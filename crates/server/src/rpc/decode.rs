@@ -10,8 +10,8 @@ use connectrpc::ConnectError;
 use mendlog_api as api;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Reference,
-    Request, RequestId, Transfer, TransferId, TransferKind,
+    Account, AccountId, BankId, Caller, ClientId, Currency, MAX_ITEMS, Operation, Original, Reason,
+    Reference, Request, RequestId, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::Query;
 
@@ -196,6 +196,8 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
             .map(TransferId)
             .ok_or(".hold_id must be the UUID of the hold to close")
     };
+    let reason = Reason::new(transfer.reason)
+        .ok_or(".reason must be up to four capital letters or digits, such as AC04")?;
     let kind = match transfer
         .kind
         .as_known()
@@ -206,8 +208,15 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
             timeout_seconds: transfer.timeout_seconds,
         },
         TRANSFER_KIND_POST => TransferKind::Post { hold: hold()? },
-        TRANSFER_KIND_VOID => TransferKind::Void { hold: hold()? },
-        TRANSFER_KIND_RETURN => return Err(".kind is not one that this version knows"),
+        TRANSFER_KIND_VOID => TransferKind::Void {
+            hold: hold()?,
+            reason,
+        },
+        TRANSFER_KIND_RETURN => TransferKind::Return {
+            original: original(&transfer.original)
+                .ok_or(".original must be what GetReturnable gave for the payment")?,
+            reason,
+        },
         TRANSFER_KIND_EXPIRE => {
             return Err(".kind must not be an expiry, which only the cluster logs");
         }
@@ -216,7 +225,22 @@ fn kind(transfer: &api::TransferView) -> std::result::Result<TransferKind, Flaw>
         Err(".hold_id must be set only on a post or a void")
     } else if !matches!(kind, TransferKind::Hold { .. }) && transfer.timeout_seconds != 0 {
         Err(".timeout_seconds must be set only on a hold")
+    } else if !matches!(kind, TransferKind::Return { .. }) && transfer.original.is_set() {
+        Err(".original must be set only on a return")
+    } else if kind.reason() != reason {
+        Err(".reason must be set only on a void or a return")
     } else {
         Ok(kind)
     }
+}
+
+/// Decodes the payment that a return names. `None` if it has no valid ID.
+fn original(original: &api::OriginalView) -> Option<Original> {
+    Some(Original {
+        id: TransferId(api::id::parse(original.id)?),
+        position: Position(original.position),
+        time: Timestamp(original.time),
+        amount: original.amount,
+        seal: original.seal,
+    })
 }

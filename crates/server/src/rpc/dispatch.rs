@@ -252,6 +252,9 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::PositionAt(_)) => (CallKind::Read, size_of::<Answer>()),
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
+        Call::Read(_, Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_)) => {
+            (CallKind::Read, entries(1))
+        }
         Call::Tail(_) | Call::Read(_, Query::Restores) => (CallKind::Feed, 0),
         Call::StateHash | Call::Scrub => (CallKind::Admin, 0),
     }

@@ -7,8 +7,8 @@ use connectrpc::{ConnectError, ErrorCode};
 use mendlog_api as api;
 use mendlog_base::Position;
 use mendlog_ledger::{
-    Account, AccountState, Caller, Horizon, Operation, Outcome, RequestId, Transfer, TransferId,
-    TransferKind,
+    Account, AccountState, Caller, Horizon, Operation, Original, Outcome, RequestId, Transfer,
+    TransferId, TransferKind,
 };
 use mendlog_replica::{Rejection, Reply};
 use mendlog_state::Entry;
@@ -57,6 +57,9 @@ pub fn account_state(state: AccountState) -> api::AccountState {
         account: account(state.account).into(),
         balance,
         held,
+        debits_frozen: state.status.debits_frozen,
+        credits_frozen: state.status.credits_frozen,
+        closed: state.status.closed,
         ..Default::default()
     }
 }
@@ -112,6 +115,10 @@ pub fn entry(entry: Entry) -> api::Entry {
             message.sender_bank = bank.0;
         }
     }
+    if let Some(serial) = entry.certificate {
+        let digits: String = serial.0.iter().map(|byte| format!("{byte:02X}")).collect();
+        message.certificate_serial = format!("{:0>1}", digits.trim_start_matches('0'));
+    }
     if let Some((operation, result)) = entry.result {
         message.outcome = outcome(result);
         message.operation = match operation {
@@ -145,6 +152,11 @@ fn transfer(transfer: Transfer) -> api::Transfer {
         TransferKind::Post { .. } => (TRANSFER_KIND_POST, 0),
         TransferKind::Void { .. } => (TRANSFER_KIND_VOID, 0),
         TransferKind::Expire { .. } => (TRANSFER_KIND_EXPIRE, 0),
+        TransferKind::Return { .. } => (TRANSFER_KIND_RETURN, 0),
+    };
+    let original = match transfer.kind {
+        TransferKind::Return { original, .. } => self::original(original).into(),
+        _ => Default::default(),
     };
     let spell = |id: TransferId| {
         if id == TransferId::NIL {
@@ -163,7 +175,21 @@ fn transfer(transfer: Transfer) -> api::Transfer {
         timeout_seconds,
         linked: transfer.linked,
         created_at: transfer.created_at.map_or(0, |date| date.0),
+        original,
+        reason: transfer.kind.reason().as_str().to_owned(),
         reference: transfer.reference.as_str().to_owned(),
+        ..Default::default()
+    }
+}
+
+/// Encodes the payment that a return names.
+pub fn original(original: Original) -> api::Original {
+    api::Original {
+        id: api::id::format(original.id.0),
+        position: original.position.0,
+        time: original.time.0,
+        amount: original.amount,
+        seal: original.seal,
         ..Default::default()
     }
 }

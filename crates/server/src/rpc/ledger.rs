@@ -14,7 +14,7 @@ use connectrpc::{
 };
 use futures::StreamExt;
 use mendlog_api as api;
-use mendlog_base::Timestamp;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::Request;
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query};
@@ -24,7 +24,7 @@ use super::feed::Feed;
 use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
-use super::{CallerContext, controls, decode, encode, enquiries};
+use super::{CallerContext, controls, decode, encode, enquiries, settlement};
 use crate::config::OFFLOAD_ITEMS;
 
 /// One client thread's instance of `LedgerService`.
@@ -83,7 +83,7 @@ impl api::LedgerService for Ledger {
         context: RequestContext,
         request: ServiceRequest<'_, api::CreateAccountsRequest>,
     ) -> ServiceResult<api::WriteResponse> {
-        let caller_context = CallerContext::operator(&context, "open accounts")?;
+        let caller_context = CallerContext::of(&context)?;
         self.write(
             caller_context,
             decode::accounts(caller_context.caller, request.view())?,
@@ -132,9 +132,10 @@ impl api::LedgerService for Ledger {
         request: ServiceRequest<'_, api::ApplyControlsRequest>,
     ) -> ServiceResult<api::WriteResponse> {
         let caller_context = CallerContext::operator(&context, "apply controls, such as limits")?;
+        let request = decode::controls(caller_context.caller, request.view())?;
         self.write(
             caller_context,
-            decode::controls(caller_context.caller, request.view())?,
+            request.with_certificate(caller_context.certificate),
         )
         .await
     }
@@ -159,32 +160,38 @@ impl api::LedgerService for Ledger {
 
     async fn get_positions(
         &self,
-        _: RequestContext,
-        _: ServiceRequest<'_, api::GetPositionsRequest>,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetPositionsRequest>,
     ) -> ServiceResult<api::GetPositionsResponse> {
-        Err(ConnectError::unimplemented(
-            "this version does not have this call",
-        ))
+        let bank =
+            settlement::asked_bank(CallerContext::of(&context)?.caller, request.view().bank)?;
+        let answer = self.read(&context, Query::Positions(bank)).await?;
+        Response::ok(settlement::positions(answer)?)
     }
 
     async fn get_cycle(
         &self,
-        _: RequestContext,
-        _: ServiceRequest<'_, api::GetCycleRequest>,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetCycleRequest>,
     ) -> ServiceResult<api::GetCycleResponse> {
-        Err(ConnectError::unimplemented(
-            "this version does not have this call",
-        ))
+        let bank =
+            settlement::asked_bank(CallerContext::of(&context)?.caller, request.view().bank)?;
+        let asked = request.view().cycle;
+        let number = Some(asked).filter(|&number| number != 0);
+        let answer = self.read(&context, Query::Cycle { number, bank }).await?;
+        Response::ok(settlement::cycle(asked, answer)?)
     }
 
     async fn get_returnable(
         &self,
-        _: RequestContext,
-        _: ServiceRequest<'_, api::GetReturnableRequest>,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetReturnableRequest>,
     ) -> ServiceResult<api::GetReturnableResponse> {
-        Err(ConnectError::unimplemented(
-            "this version does not have this call",
-        ))
+        let asked = request.view().payment_position;
+        let answer = self
+            .read(&context, Query::Returnable(Position(asked)))
+            .await?;
+        Response::ok(settlement::returnable(asked, answer)?)
     }
 
     async fn get_accounts(

@@ -32,6 +32,7 @@ mod subscribers;
 mod replica;
 mod request_body;
 mod session;
+mod settlement;
 mod stall;
 mod time_slice;
 mod wake_queue;
@@ -46,7 +47,7 @@ use connectrpc::{
     CompressionRegistry, ConnectError, ConnectRpcService, Limits, RequestContext, Router,
 };
 use connectrpc_reflection::Reflector;
-use mendlog_ledger::Caller;
+use mendlog_ledger::{Caller, CertificateSerial};
 use mendlog_replica::Config;
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
@@ -105,6 +106,8 @@ struct CallerContext {
     caller: Caller,
     quota: Arc<MemoryQuota>,
     limits: Arc<BankLimits>,
+    /// The certificate that the connection was made with. `None` without TLS.
+    certificate: Option<CertificateSerial>,
 }
 
 impl CallerContext {
@@ -128,6 +131,7 @@ impl CallerContext {
             caller,
             quota: MemoryQuota::alone(),
             limits: Arc::default(),
+            certificate: None,
         }
     }
 
@@ -276,7 +280,10 @@ impl ClientThread {
         };
         let session = Arc::new(Session {
             thread: self.clone(),
-            caller_context: slot.caller_context.clone(),
+            caller_context: CallerContext {
+                certificate: grant.certificate,
+                ..slot.caller_context.clone()
+            },
             time_slicer,
             offload_thread,
         });

@@ -143,6 +143,7 @@ impl Subscribers {
             caller: Caller::Operator,
             quota,
             limits,
+            certificate: None,
         };
         loop {
             while self.feeds.lock().followed.is_empty() {

@@ -413,6 +413,7 @@ impl Replay<'_> {
                 "no client sent the request at position {first}"
             ));
         };
+        self.model.note_request(id, rest[0].time);
         let outcomes = self.run(id.caller, &operations, coverage);
         if outcomes.contains(&Outcome::ChainFailed) {
             coverage.reach(Mark::ChainUndone);

@@ -14,6 +14,7 @@ mod id_window;
 mod model;
 mod reads;
 mod real_time;
+mod scheme;
 mod truth;
 
 use std::fmt::Arguments;

@@ -8,12 +8,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, AccountState, BankId, Caller, Control, Limit, Operation, Outcome, SetLimit,
-    Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountState, AccountStatus, BankId, BankPosition, BankState, BankStatus,
+    Caller, Control, Currency, Cycle, CycleStart, Limit, Operation, Original, Outcome, RequestId,
+    SealKey, SetLimit, Transfer, TransferId, TransferKind,
 };
-use mendlog_state::{BankLimits, LimitValue};
+use mendlog_state::{BankLimits, LimitValue, Returnable};
 
 use super::id_window::WindowModel;
+use super::scheme::{SchemeModel, is_too_late};
 use crate::seconds;
 
 /// The ledger's expected state after some prefix of the log.
@@ -26,6 +28,11 @@ pub(crate) struct Model {
     /// The deadlines of the holds that have ever been accepted under each name.
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
     pub(crate) opened_at: BTreeMap<AccountId, Position>,
+    cycles: Vec<Cycle>,
+    /// Each accepted immediate transfer and post, with its time and the log's incarnation then.
+    payments: BTreeMap<Position, (Transfer, Timestamp, u64)>,
+    /// Seals are the one thing that the model computes with the product's code.
+    seal_key: Option<SealKey>,
 }
 
 /// What identifies a hold to a post, void or expiry: its ID, debit account and credit account.
@@ -53,6 +60,7 @@ struct Money {
     /// The incarnation that the last restore began, and whether it has yet to be opened.
     incarnation: u64,
     closed: bool,
+    scheme: SchemeModel,
 }
 
 impl Model {
@@ -126,6 +134,156 @@ impl Model {
         }
     }
 
+    pub(crate) fn open_cycle(&self) -> CycleStart {
+        self.cycles
+            .last()
+            .map_or(CycleStart::FIRST, |last| CycleStart {
+                number: last.start.number + 1,
+                position: last.last + 1,
+                time: last.closed_at,
+            })
+    }
+
+    /// The expected answer to a read of positions.
+    pub(crate) fn banks(&self, caller: Caller, asked: Option<BankId>) -> Vec<BankState> {
+        let Money {
+            accounts, scheme, ..
+        } = &self.money;
+        let view = |bank| {
+            let mut currencies = self.money.currencies(bank);
+            currencies.extend(scheme.caps.keys().filter(|it| it.0 == bank).map(|it| it.1));
+            BankState {
+                bank,
+                status: scheme.status(bank),
+                own_accounts: scheme.own_accounts.get(&bank).copied().unwrap_or(0),
+                positions: currencies
+                    .into_iter()
+                    .map(|it| self.money.position(bank, it))
+                    .collect(),
+            }
+        };
+        match (caller, asked) {
+            (Caller::Bank(own), _) if asked.is_some_and(|asked| asked != own) => Vec::new(),
+            (Caller::Bank(bank), _) | (Caller::Operator, Some(bank)) => vec![view(bank)],
+            (Caller::Operator, None) => {
+                let mut banks: BTreeSet<_> = accounts.values().map(|it| it.account.bank).collect();
+                banks.extend(scheme.caps.keys().map(|it| it.0));
+                banks.extend(
+                    scheme
+                        .statuses
+                        .keys()
+                        .filter(|&&it| scheme.status(it) != BankStatus::Active),
+                );
+                banks.into_iter().map(view).collect()
+            }
+        }
+    }
+
+    /// The expected answer to a read of a cycle.
+    pub(crate) fn cycle(
+        &self,
+        caller: Caller,
+        number: Option<u64>,
+        asked: Option<BankId>,
+    ) -> Option<Cycle> {
+        let is_wanted = |cycle: &&Cycle| number.is_none_or(|number| number == cycle.start.number);
+        let mut cycle = self.cycles.iter().rfind(is_wanted)?.clone();
+        cycle
+            .totals
+            .retain(|it| asked.is_none_or(|asked| asked == it.bank));
+        cycle
+            .totals
+            .retain(|it| caller == Caller::Operator || caller == Caller::Bank(it.bank));
+        Some(cycle)
+    }
+
+    /// The expected answer to a read of a payment to return.
+    pub(crate) fn returnable(
+        &self,
+        caller: Caller,
+        position: Position,
+        now: Timestamp,
+    ) -> Option<Returnable> {
+        let &(payment, time, incarnation) = self.payments.get(&position)?;
+        let mut original = Original {
+            id: payment.id,
+            position,
+            time,
+            amount: payment.amount,
+            seal: 0,
+        };
+        original.seal = self
+            .seal_key?
+            .seal(&original, payment.debit, payment.credit, incarnation);
+        let remaining = payment.amount - self.money.scheme.returned(original) as u64;
+        let is_party = self.may_see(caller, payment.debit) || self.may_see(caller, payment.credit);
+        is_party.then_some(Returnable {
+            original,
+            debit: payment.credit,
+            credit: payment.debit,
+            remaining: if is_too_late(original, now) {
+                0
+            } else {
+                remaining
+            },
+        })
+    }
+
+    /// Whether a transfer is a return that states a real payment, and reverses its accounts.
+    fn is_genuine_return(&self, transfer: Transfer, now: Timestamp) -> bool {
+        let TransferKind::Return { original, .. } = transfer.kind else {
+            return false;
+        };
+        self.returnable(Caller::Operator, original.position, now)
+            .is_some_and(|real| {
+                (real.original, real.debit, real.credit)
+                    == (original, transfer.debit, transfer.credit)
+            })
+    }
+
+    /// Takes note of a request that is about to run.
+    pub(crate) fn note_request(&mut self, id: RequestId, time: Timestamp) {
+        if id.caller == Caller::Operator {
+            self.seal_key
+                .get_or_insert_with(|| SealKey::derive(id, time));
+        }
+    }
+
+    fn control(
+        &mut self,
+        caller: Caller,
+        position: Position,
+        time: Timestamp,
+        control: Control,
+    ) -> Outcome {
+        let start = self.open_cycle();
+        let outcome = self.money.control(caller, time, control);
+        match control {
+            _ if outcome != Outcome::Accepted => {}
+            Control::CloseCycle { cycle } if cycle != 0 && cycle != start.number => {
+                return Outcome::NotPermitted;
+            }
+            Control::CloseCycle { .. } => self.cycles.push(Cycle {
+                start,
+                last: position,
+                closed_at: time,
+                totals: std::mem::take(&mut self.money.scheme.totals)
+                    .into_values()
+                    .collect(),
+            }),
+            Control::SetBankStatus {
+                status: BankStatus::Releasing,
+                ..
+            } => {
+                for (&name, &(.., deadline)) in &self.money.open_holds {
+                    self.timeouts.entry(name).or_default().push(deadline);
+                }
+            }
+            _ => {}
+        }
+        outcome
+    }
+
     /// Runs one request, or one expiry, whose entries start at position `first`. Returns their
     /// outcomes.
     pub(crate) fn run(
@@ -154,12 +312,16 @@ impl Model {
             for operation in chain {
                 let outcome = match *operation {
                     Operation::Account(account) => {
-                        self.opened_at
-                            .entry(account.id)
-                            .or_insert(first + outcomes.len() as u64);
-                        self.money.open(account)
+                        let outcome = self.money.open(caller, account);
+                        if outcome == Outcome::Accepted {
+                            self.opened_at
+                                .insert(account.id, first + outcomes.len() as u64);
+                        }
+                        outcome
                     }
-                    Operation::Control(control) => self.money.control(caller, control),
+                    Operation::Control(control) => {
+                        self.control(caller, first + outcomes.len() as u64, time, control)
+                    }
                     Operation::Transfer(transfer)
                         if held.contains(&transfer.id)
                             || !self.claim(caller, transfer, first + outcomes.len() as u64) =>
@@ -176,7 +338,9 @@ impl Model {
                         if !matches!(transfer.kind, TransferKind::Void { .. }) {
                             chain_total += i128::from(transfer.amount);
                         }
-                        self.money.transfer(caller, time, transfer, chain_total)
+                        let is_genuine = self.is_genuine_return(transfer, time);
+                        self.money
+                            .transfer(caller, time, transfer, chain_total, is_genuine)
                     }
                 };
                 failed |= outcome != Outcome::Accepted;
@@ -190,7 +354,16 @@ impl Model {
                 undone.for_each(|outcome| *outcome = Outcome::ChainFailed);
             }
         }
-        for (operation, &outcome) in operations.iter().zip(&outcomes) {
+        for (nth, (operation, &outcome)) in operations.iter().zip(&outcomes).enumerate() {
+            if let (&Operation::Transfer(payment), Outcome::Accepted) = (operation, outcome)
+                && matches!(
+                    payment.kind,
+                    TransferKind::Immediate | TransferKind::Post { .. }
+                )
+            {
+                self.payments
+                    .insert(first + nth as u64, (payment, time, self.money.incarnation));
+            }
             if let (&Operation::Transfer(hold), Outcome::Accepted) = (operation, outcome)
                 && let TransferKind::Hold { timeout_seconds } = hold.kind
             {
@@ -223,22 +396,104 @@ fn owns(caller: Caller, state: AccountState) -> bool {
 }
 
 impl Money {
-    fn open(&mut self, account: Account) -> Outcome {
+    fn open(&mut self, caller: Caller, account: Account) -> Outcome {
         if self.accounts.contains_key(&account.id) {
             return Outcome::DuplicateId;
         }
-        self.accounts.insert(
-            account.id,
-            AccountState {
-                account,
-                balance: 0,
-                held: 0,
-            },
-        );
+        if let Caller::Bank(bank) = caller {
+            let is_admitted = self.currencies(bank).contains(&account.currency);
+            if account.bank != bank || account.overdraft_limit > 0 || !is_admitted {
+                return Outcome::NotPermitted;
+            }
+            if self.scheme.status(bank) != BankStatus::Active {
+                return Outcome::BankSuspended;
+            }
+            let quota = self.limit(Some(bank), Limit::OwnAccounts);
+            let opened = self.scheme.own_accounts.entry(bank).or_default();
+            if *opened >= quota {
+                return Outcome::TooManyAccounts;
+            }
+            *opened += 1;
+        }
+        let state = AccountState {
+            account,
+            balance: 0,
+            held: 0,
+            status: AccountStatus::default(),
+        };
+        self.accounts.insert(account.id, state);
         Outcome::Accepted
     }
 
-    fn control(&mut self, caller: Caller, control: Control) -> Outcome {
+    /// The currencies in which a bank has an account.
+    fn currencies(&self, bank: BankId) -> BTreeSet<Currency> {
+        let accounts = self.accounts.values().map(|state| state.account);
+        accounts
+            .filter(|it| it.bank == bank)
+            .map(|it| it.currency)
+            .collect()
+    }
+
+    fn position(&self, bank: BankId, currency: Currency) -> BankPosition {
+        let counts = |hold: &Transfer| {
+            let [debit, credit] = [hold.debit, hold.credit].map(|id| self.accounts[&id].account);
+            debit.bank == bank && credit.bank != bank && debit.currency == currency
+        };
+        let holds = self
+            .open_holds
+            .values()
+            .map(|(_, hold, _)| hold)
+            .filter(|hold| counts(hold));
+        BankPosition {
+            totals: self.scheme.totals(bank, currency),
+            held: holds.map(|hold| u128::from(hold.amount)).sum(),
+            cap: self.scheme.caps.get(&(bank, currency)).copied(),
+        }
+    }
+
+    /// Whether `amount` more from `debit` to `credit` would pass a net debit cap.
+    fn passes_cap(&self, debit: Account, credit: Account, amount: i128) -> bool {
+        let Some(&cap) = self.scheme.caps.get(&(debit.bank, debit.currency)) else {
+            return false;
+        };
+        let BankPosition { totals, held, .. } = self.position(debit.bank, debit.currency);
+        let owed = totals.sent + held + amount as u128;
+        debit.bank != credit.bank && owed > totals.received + u128::from(cap)
+    }
+
+    fn amend(&mut self, id: AccountId, change: impl FnOnce(&mut AccountState)) -> Outcome {
+        let Some(&(mut state)) = self.accounts.get(&id) else {
+            return Outcome::AccountNotFound;
+        };
+        if state.status.closed {
+            return Outcome::AccountClosed;
+        }
+        change(&mut state);
+        if state.status.closed && (state.balance != 0 || state.held != 0) {
+            return Outcome::AccountNotEmpty;
+        }
+        self.accounts.insert(id, state);
+        Outcome::Accepted
+    }
+
+    /// A release brings forward the deadline of every hold on the bank's accounts.
+    fn set_status(&mut self, bank: BankId, status: BankStatus, time: Timestamp) -> Outcome {
+        let was_releasing = self.scheme.status(bank) == BankStatus::Releasing;
+        for (_, hold, deadline) in self.open_holds.values_mut() {
+            if self.accounts[&hold.debit].account.bank != bank {
+                continue;
+            }
+            if status == BankStatus::Releasing {
+                *deadline = time.min(*deadline);
+            } else if was_releasing {
+                return Outcome::ReleaseInProgress;
+            }
+        }
+        self.scheme.statuses.insert(bank, status);
+        Outcome::Accepted
+    }
+
+    fn control(&mut self, caller: Caller, time: Timestamp, control: Control) -> Outcome {
         if caller != Caller::Operator {
             return Outcome::NotPermitted;
         }
@@ -249,7 +504,34 @@ impl Money {
                 self.closed = true;
             }
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
-            Control::AcceptArchiveLoss { .. } => {}
+            Control::AcceptArchiveLoss { .. } | Control::CloseCycle { .. } => {}
+            Control::FreezeAccount {
+                account,
+                debits,
+                credits,
+            } => {
+                return self.amend(account, |state| {
+                    state.status.debits_frozen = debits;
+                    state.status.credits_frozen = credits;
+                });
+            }
+            Control::CloseAccount(account) => {
+                return self.amend(account, |state| state.status.closed = true);
+            }
+            Control::SetOverdraftLimit { account, limit } => {
+                return self.amend(account, |state| state.account.overdraft_limit = limit);
+            }
+            Control::SetBankStatus { bank, status } => return self.set_status(bank, status, time),
+            Control::SetNetDebitCap {
+                bank,
+                currency,
+                cap,
+            } => {
+                self.scheme.caps.remove(&(bank, currency));
+                self.scheme
+                    .caps
+                    .extend(cap.map(|cap| ((bank, currency), cap)));
+            }
             Control::Archived { .. } | Control::SetIdWindow(_) | Control::MoveHorizon(_) => {
                 unreachable!("no request has {control:?}")
             }
@@ -298,13 +580,14 @@ impl Money {
     }
 
     /// Applies one transfer. `chain_total` is what its chain moves or holds, up to and including
-    /// this transfer.
+    /// this transfer. `is_genuine` says whether it is a return of a real payment.
     fn transfer(
         &mut self,
         caller: Caller,
         time: Timestamp,
         transfer: Transfer,
         chain_total: i128,
+        is_genuine: bool,
     ) -> Outcome {
         let accounts = (
             self.accounts.get(&transfer.debit),
@@ -313,7 +596,14 @@ impl Money {
         let (Some(&(mut debit)), Some(&(mut credit))) = accounts else {
             return Outcome::AccountNotFound;
         };
-        if let Some(refusal) = self.refusal((caller, time), transfer, debit, credit, chain_total) {
+        if let Some(refusal) = self.refusal(
+            (caller, time),
+            transfer,
+            debit,
+            credit,
+            chain_total,
+            is_genuine,
+        ) {
             return refusal;
         }
         if let Some((_, hold, _)) = transfer
@@ -333,6 +623,16 @@ impl Money {
         if moves_money(transfer) {
             debit.balance -= transfer.amount as i64;
             credit.balance += transfer.amount as i64;
+            let Account { bank, currency, .. } = debit.account;
+            if bank != credit.account.bank {
+                self.scheme
+                    .pay(bank, credit.account.bank, currency, transfer.amount);
+            }
+        }
+        if let TransferKind::Return { original, .. } = transfer.kind {
+            self.scheme
+                .returns
+                .push((original, caller, transfer.amount));
         }
         self.accounts
             .extend([(transfer.debit, debit), (transfer.credit, credit)]);
@@ -348,6 +648,7 @@ impl Money {
         debit: AccountState,
         credit: AccountState,
         chain_total: i128,
+        is_genuine: bool,
     ) -> Option<Outcome> {
         let closes = transfer.kind.closes();
         let amount = i128::from(transfer.amount);
@@ -358,7 +659,9 @@ impl Money {
                 .find(|(sender, hold, _)| (*sender, Some(hold.id)) == (caller, closes))
         };
         let hold = match transfer.kind {
-            TransferKind::Immediate | TransferKind::Hold { .. } => None,
+            TransferKind::Immediate | TransferKind::Hold { .. } | TransferKind::Return { .. } => {
+                None
+            }
             TransferKind::Post { .. } | TransferKind::Void { .. } => named.or_else(own),
             TransferKind::Expire { .. } => named.filter(|&&(.., deadline)| deadline <= time),
         };
@@ -373,6 +676,22 @@ impl Money {
         let room = i128::from(i64::MAX) - i128::from(credit.balance);
         let overdrawn = amount + i128::from(debit.held) - i128::from(debit.balance);
         let beyond_banks = chain_total > BANK_RANGE || closes.is_none() && overdrawn > BANK_RANGE;
+        let is_release = closes.is_some() && !moves_money(transfer);
+        let block = self
+            .scheme
+            .block(caller, debit, credit)
+            .filter(|_| !is_release);
+        let original = match transfer.kind {
+            TransferKind::Return { original, .. } => Some(original),
+            _ => None,
+        };
+        let is_at_return_limit = |original| match caller {
+            Caller::Bank(bank) if self.scheme.returned(original) == 0 => {
+                self.scheme.returned_payments(caller, time)
+                    >= self.limit(Some(bank), Limit::ReturnedPayments)
+            }
+            _ => false,
+        };
         let refusals = [
             (
                 Outcome::NotPermitted,
@@ -384,6 +703,17 @@ impl Money {
             ),
             (Outcome::HoldNotOpen, closes.is_some() && hold.is_none()),
             (Outcome::HoldMismatch, hold.is_some_and(|hold| !fits(hold))),
+            (block.unwrap_or(Outcome::Accepted), block.is_some()),
+            (
+                Outcome::ReturnTooLate,
+                original.is_some_and(|it| is_too_late(it, time)),
+            ),
+            (Outcome::OriginalNotFound, original.is_some() && !is_genuine),
+            (
+                Outcome::ReturnExceedsOriginal,
+                original
+                    .is_some_and(|it| self.scheme.returned(it) + amount as u128 > it.amount.into()),
+            ),
             (
                 Outcome::InsufficientFunds,
                 closes.is_none() && amount > available,
@@ -401,6 +731,14 @@ impl Money {
                 Outcome::HoldIdInUse,
                 matches!(transfer.kind, TransferKind::Hold { .. }) && named.is_some(),
             ),
+            (
+                Outcome::NetDebitCapExceeded,
+                closes.is_none() && self.passes_cap(debit.account, credit.account, amount),
+            ),
+            (
+                Outcome::TooManyReturns,
+                original.is_some_and(is_at_return_limit),
+            ),
         ];
         refusals
             .into_iter()
@@ -411,6 +749,6 @@ impl Money {
 pub(crate) fn moves_money(transfer: Transfer) -> bool {
     matches!(
         transfer.kind,
-        TransferKind::Immediate | TransferKind::Post { .. }
+        TransferKind::Immediate | TransferKind::Post { .. } | TransferKind::Return { .. }
     )
 }

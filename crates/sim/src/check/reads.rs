@@ -98,6 +98,16 @@ pub(crate) fn is_right(
             is_a_page && feed(model, &log[after.0 as usize..through.0 as usize], caller) == *entries
         }
         (&Query::Limits(bank), Found::Limits(found)) => model.limits(caller, bank) == *found,
+        (&Query::Positions(bank), Found::Positions(cycle, banks)) => {
+            model.open_cycle() == *cycle && model.banks(caller, bank) == *banks
+        }
+        (&Query::Cycle { number, bank }, Found::Cycle(cycle)) => {
+            model.cycle(caller, number, bank) == *cycle
+        }
+        (&Query::Returnable(payment), Found::Returnable(found)) => {
+            let now = log.last().map_or(Timestamp(0), |entry| entry.time);
+            model.returnable(caller, payment, now) == *found
+        }
         (Query::Restores, Found::Restores(restores)) => restores.is_closed() == model.is_closed(),
         _ => false,
     }
@@ -240,7 +250,7 @@ fn look_up(
 }
 
 /// An entry as `caller` may see it. A bank sees who sent another's entry, but not its client ID or
-/// request number.
+/// request number, nor which of the scheme's restrictions refused it.
 fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     let request = entry.request.map(
         |id| match caller == Caller::Operator || caller == id.caller {
@@ -252,8 +262,16 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
             },
         },
     );
+    let is_own = caller == Caller::Operator || entry.sender() == Some(caller);
+    let result = entry
+        .result
+        .map(|(operation, outcome)| match outcome as u8 {
+            16..=18 | 23 | 24 if !is_own => (operation, Outcome::CounterpartyUnavailable),
+            _ => (operation, outcome),
+        });
     Entry {
         request,
+        result,
         ..entry.clone()
     }
 }

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
-use mendlog_ledger::{Operation, Outcome, RequestId, TransferKind};
+use mendlog_ledger::{BankStatus, Control, Operation, Outcome, RequestId, TransferKind};
 use mendlog_state::Entry;
 
-use super::model::hold_name;
+use super::model::{HoldName, hold_name};
 use super::{Guarantee, ensure};
 use crate::{Clock, Coverage, Mark, Setup, millis, seconds};
 
@@ -64,9 +64,11 @@ impl RealTimeChecker {
         self.committed.split_off(&lost);
     }
 
-    /// Checks that no entry's time is too far ahead of real time, and that no hold expired early.
+    /// Checks that no entry's time is too far ahead of real time, and that no hold expired early
+    /// unless the operator released it.
     pub(crate) fn check(&self, log: &[Entry], coverage: &mut Coverage) {
-        let mut deadlines = BTreeMap::new();
+        let mut deadlines = BTreeMap::<HoldName, Duration>::new();
+        let mut banks = BTreeMap::new();
         for entry in log {
             let Some((_, &committed)) = self.committed.range(entry.position..).next() else {
                 return;
@@ -78,8 +80,26 @@ impl RealTimeChecker {
                 "{entry:?} is {lead:?} ahead of real time"
             );
 
-            let Some((Operation::Transfer(transfer), Outcome::Accepted)) = entry.result else {
-                continue;
+            let transfer = match entry.result {
+                Some((Operation::Transfer(transfer), Outcome::Accepted)) => transfer,
+                Some((Operation::Account(account), Outcome::Accepted)) => {
+                    banks.insert(account.id, account.bank);
+                    continue;
+                }
+                Some((
+                    Operation::Control(Control::SetBankStatus {
+                        bank,
+                        status: BankStatus::Releasing,
+                    }),
+                    Outcome::Accepted,
+                )) => {
+                    let released = deadlines
+                        .iter_mut()
+                        .filter(|((_, debit, _), _)| banks[debit] == bank);
+                    released.for_each(|(_, deadline)| *deadline = Duration::ZERO);
+                    continue;
+                }
+                _ => continue,
             };
             match (transfer.kind, entry.request) {
                 (TransferKind::Hold { timeout_seconds }, Some(request)) => {

@@ -9,6 +9,15 @@ use mendlog_state::Query;
 use super::workload::BANKS;
 use crate::Rng;
 
+/// The limits that are changed here. The scheme's traffic changes the others.
+const CHANGED: [Limit; 5] = [
+    Limit::OpenHolds,
+    Limit::ReservedHolds,
+    Limit::TotalOpenHolds,
+    Limit::TransfersPerSecond,
+    Limit::NewClientsPerHour,
+];
+
 /// Builds the operator's requests, under a client ID of its own.
 pub(super) struct LimitChanges {
     rng: Rng,
@@ -59,13 +68,11 @@ impl LimitChanges {
     }
 
     fn change(&mut self) -> SetLimit {
-        let limit = self.rng.of(&Limit::ALL);
+        let limit = self.rng.of(&CHANGED);
         let value = match limit {
-            Limit::OpenHolds | Limit::ReservedHolds | Limit::TotalOpenHolds => {
-                self.rng.scale(0..=12)
-            }
             Limit::TransfersPerSecond => self.rng.of(&[0, 3, 20, 200, u64::MAX]),
             Limit::NewClientsPerHour => self.rng.of(&[0, 1, 3600, u64::MAX]),
+            _ => self.rng.scale(0..=12),
         };
         let bank = self.bank().filter(|_| limit != Limit::TotalOpenHolds);
         SetLimit {

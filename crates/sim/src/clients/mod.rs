@@ -4,6 +4,7 @@
 mod enquiries;
 mod late_traffic;
 mod limits;
+mod scheme;
 mod workload;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use mendlog_state::{Found, Query};
 use crate::{Clock, Fault, Response, Rng, World, micros, millis, seconds};
 pub(crate) use late_traffic::LateTraffic;
 use limits::LimitChanges;
+use scheme::SchemeTraffic;
 use workload::Workload;
 
 /// With this many calls waiting or in flight, the clients start no new ones.
@@ -37,6 +39,8 @@ pub(crate) struct Clients {
     tasks: u64,
     /// The operator who changes limits, in the runs that have one.
     limits: Option<LimitChanges>,
+    /// Those who run the scheme, in the runs that have them.
+    scheme: Option<SchemeTraffic>,
 }
 
 /// A call, and what to do once it is answered.
@@ -46,6 +50,8 @@ enum ClientTask {
     Write(Request),
     /// A change of limits. It is sent until it is answered, and only then is the next one made.
     Limits(Request),
+    /// A call of the scheme's traffic. A write is sent until it is answered.
+    Scheme(Call),
     /// A call that is made once, and not retried.
     Once(Call),
     /// A reader of the log that has reached this position. The call reads the next page, or waits
@@ -64,6 +70,7 @@ impl Clients {
             answered: Vec::new(),
             tasks: 0,
             limits: None,
+            scheme: None,
             rng,
         };
         if clients.rng.one_in(2) {
@@ -77,6 +84,12 @@ impl Clients {
         let mut limits = LimitChanges::new(rng);
         self.plan(Duration::ZERO, ClientTask::Limits(limits.next_change()));
         self.limits = Some(limits);
+    }
+
+    /// Adds controls on accounts and banks, settlement cycles and returns.
+    pub(crate) fn run_scheme(&mut self, rng: Rng) {
+        self.scheme = Some(SchemeTraffic::new(rng));
+        self.plan_next_of_scheme(Duration::ZERO);
     }
 
     /// Adds the traffic that tests the ID window.
@@ -163,7 +176,9 @@ impl Clients {
                 ClientTask::Write(request) | ClientTask::Limits(request) => {
                     Call::Write(request.clone())
                 }
-                ClientTask::Once(call) | ClientTask::Feed(call, _) => call.clone(),
+                ClientTask::Once(call) | ClientTask::Scheme(call) | ClientTask::Feed(call, _) => {
+                    call.clone()
+                }
             };
             let replica = frontend.unwrap_or(ReplicaId(self.rng.below(world.machines.len()) as u8));
             let token = world.call(replica, call);
@@ -234,6 +249,13 @@ impl Clients {
         }
     }
 
+    fn plan_next_of_scheme(&mut self, now: Duration) {
+        if let Some(scheme) = self.scheme.as_mut().filter(|_| self.next.is_some()) {
+            let task = ClientTask::Scheme(scheme.next_call());
+            self.plan(now + 2 * self.gap, task);
+        }
+    }
+
     fn page_after(after: Position) -> ClientTask {
         ClientTask::Feed(
             Call::Read(Caller::Operator, Query::Log { after, limit: 500 }),
@@ -268,6 +290,16 @@ impl Clients {
             (ClientTask::Limits(_), Ok(_)) => self.plan_next_limits(now, later),
             (task @ (ClientTask::Write(_) | ClientTask::Limits(_)), Err(_)) => {
                 self.plan(later, task)
+            }
+            (ClientTask::Scheme(Call::Write(_)), Err(Rejection::NumberUsed)) => {
+                self.plan_next_of_scheme(now)
+            }
+            (task @ ClientTask::Scheme(Call::Write(_)), Err(_)) => self.plan(later, task),
+            (ClientTask::Scheme(_), response) => {
+                if let (Some(scheme), Ok(reply)) = (&mut self.scheme, &response) {
+                    scheme.observe(reply);
+                }
+                self.plan_next_of_scheme(now);
             }
             (ClientTask::Feed(..), _) if self.next.is_none() => {}
             (ClientTask::Feed(_, after), Ok(Reply::Read(answer))) => match answer.found {

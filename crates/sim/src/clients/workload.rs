@@ -4,7 +4,7 @@
 use mendlog_base::Position;
 use mendlog_ledger::{
     Account, AccountId, BankId, Caller, ClientId, Currency, MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_ITEMS,
-    Operation, Reference, Request, RequestId, Transfer, TransferId, TransferKind,
+    Operation, Reason, Reference, Request, RequestId, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::Query;
 
@@ -282,11 +282,17 @@ impl Workload {
         };
         match self.rng.below(10) {
             0..=2 => Transfer {
-                kind: TransferKind::Void { hold: hold.id },
+                kind: TransferKind::Void {
+                    hold: hold.id,
+                    reason: Reason::new("CUST").expect("it is well-formed"),
+                },
                 ..hold
             },
             3 => Transfer {
-                kind: TransferKind::Void { hold: hold.id },
+                kind: TransferKind::Void {
+                    hold: hold.id,
+                    reason: Reason::NONE,
+                },
                 amount: 1,
                 ..hold
             },

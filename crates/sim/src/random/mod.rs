@@ -105,6 +105,9 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     if seed % 7 < 3 {
         clients.change_limits(Rng::new(seed.rotate_left(32) ^ u64::from(replicas)));
     }
+    if seed % 11 < 4 {
+        clients.run_scheme(Rng::new(seed.rotate_left(16) ^ (u64::from(replicas) << 8)));
+    }
     if let Some(window) = setup.id_window {
         cluster.world.trace(format_args!("{window:?}"));
         clients.send_late_traffic(Rng::new(seed.rotate_left(17)));

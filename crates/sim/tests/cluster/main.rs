@@ -37,6 +37,7 @@ mod rules;
 mod scrub;
 mod sealing;
 mod seeds;
+mod settlement;
 mod sites;
 mod splicing;
 mod startup;

@@ -279,7 +279,10 @@ fn a_primary_that_replays_its_log_does_not_expire_a_hold_that_it_has_yet_to_see_
     let held = cluster.commit(hold(1, 2, 100, 5)).transfer;
     cluster.commit_blocks(600);
     cluster.commit(Transfer {
-        kind: TransferKind::Void { hold: held.id },
+        kind: TransferKind::Void {
+            hold: held.id,
+            reason: mendlog_ledger::Reason::NONE,
+        },
         ..transfer(1, 2, 100)
     });
     let entries = cluster.run_for(seconds(6)).read_log().len();

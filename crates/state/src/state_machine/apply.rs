@@ -149,6 +149,7 @@ impl StateMachine {
         open.claim(&results.keys, |_| {});
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
+        open.append_cycles(&state.ledger.take_closed_cycles());
         self.0.change_trackers.note_changes(&decoded.operations);
         state.position = head.position;
         let horizon = state.ledger.window().horizon.epochs;
@@ -295,6 +296,9 @@ impl StateMachine {
             if let [Operation::Control(Control::MoveHorizon(to))] = *operations {
                 taken[0] = !id_window::is_sound(to, catalog, ledger.window(), *archive);
             }
+            if let Some(id) = group.request {
+                ledger.note_request(id, time);
+            }
             postings.clear();
             ledger.apply(caller, time, group.first, operations, taken, &mut postings);
             if caller == Caller::Operator && matches!(operations[0], Operation::Control(_)) {
@@ -360,6 +364,7 @@ impl StateMachine {
             state.last_due = now;
         }
         let archive = state.archive;
+        let cycle = state.ledger.open_cycle().number;
         drop(state);
 
         let scan = (due
@@ -369,7 +374,7 @@ impl StateMachine {
                 .lock()
                 .admit_checkpoint(head.position, ends_epoch))
         .then(|| Scan::begin(&self.0, account_tables));
-        let next = OpenSegment::new(segments, head, self.0.seed);
+        let next = OpenSegment::new(segments, head, cycle, self.0.seed);
         self.0.maintenance.lock().begin_segment(next, scan, archive);
     }
 }

@@ -44,7 +44,7 @@ impl ChangeTrackers {
                     Operation::Transfer(transfer) => {
                         named.extend([transfer.debit, transfer.credit])
                     }
-                    Operation::Control(_) => {}
+                    Operation::Control(control) => named.extend(control.account()),
                 }
             }
         }

@@ -21,6 +21,7 @@ mod maintenance;
 mod queries;
 mod resolve;
 mod retry_lookup;
+mod settlement;
 mod snapshot;
 
 use std::sync::Arc;
@@ -246,7 +247,12 @@ impl StateMachine {
             })
             .unwrap_or_default();
         let last_due = CheckpointMark::new(head, &ledger, &clients);
-        let open_segments = vec![Arc::new(OpenSegment::new(written, head, seed))];
+        let open_segments = vec![Arc::new(OpenSegment::new(
+            written,
+            head,
+            ledger.open_cycle().number,
+            seed,
+        ))];
         let shared = Shared {
             maintenance: Mutex::new(Maintenance::new(
                 store.geometry(),

@@ -96,6 +96,9 @@ impl StateMachine {
                 })?;
                 (position, Found::Log { entries, through })
             }
+            Query::Positions(bank) => self.positions(caller, bank),
+            Query::Cycle { number, bank } => self.cycle(caller, number, bank)?,
+            Query::Returnable(payment) => self.returnable(caller, payment)?,
             Query::Restores => {
                 self.with_ledger(|ledger| Found::Restores(ledger.restores().clone()))
             }

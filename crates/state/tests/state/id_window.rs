@@ -359,6 +359,7 @@ fn a_hold_owns_its_id_for_as_long_as_it_is_open() {
     // In one batch: the ID is free from the request after the one that closes the hold.
     let void = Transfer {
         kind: TransferKind::Void {
+            reason: mendlog_ledger::Reason::NONE,
             hold: TransferId(7),
         },
         ..transfer(8, 1, 2)

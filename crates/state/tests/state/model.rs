@@ -130,6 +130,7 @@ impl Model {
             time,
             request,
             result,
+            certificate: None,
         });
     }
 
@@ -204,6 +205,9 @@ impl Model {
                     }
                 }
                 Found::Transfers(found, self.horizon())
+            }
+            Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_) => {
+                unreachable!("the simulator's model checks {query:?}")
             }
             Query::Restores => Found::Restores(Default::default()),
             Query::Accounts(ref ids) => {

@@ -5,7 +5,7 @@ mod section;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use mendlog_client::{Account, AccountId, Client, Transfer};
+use mendlog_client::{AccountId, Client, Control, Transfer};
 
 use crate::cluster::{Cluster, eventually};
 use crate::curl;
@@ -87,8 +87,8 @@ async fn the_reference_lists_every_metric() {
         let hold = Transfer::hold(AccountId(1), AccountId(2), 1, Duration::from_secs(3600));
         let receipts = bank.submit(vec![hold]).await.map_err(|it| it.to_string())?;
         receipts.all_accepted().map_err(|it| it.to_string())?;
-        let forbidden = vec![Account::new(AccountId(9), 1, "GBP")];
-        bank.create_accounts(forbidden).await.unwrap_err();
+        let forbidden = vec![Control::CloseCycle { cycle: None }];
+        bank.apply_controls(forbidden).await.unwrap_err();
 
         let (_, page) = curl::get(&format!("http://{}/metrics", cluster.http_address(0)))?;
         let metrics = parse(&page);

@@ -1,5 +1,5 @@
-//! Encodes accounts' attributes for an account table. Attributes never change, so unlike a snapshot
-//! this needs no consistent view.
+//! Encodes the attributes that accounts were opened with, for an account table. Those never change,
+//! so unlike a snapshot this needs no consistent view.
 
 use std::ops::Range;
 
@@ -15,7 +15,7 @@ impl Ledger {
         while page.len() + MAX_ATTRIBUTES_SIZE <= room
             && let Some(place) = places.next()
         {
-            self.accounts.records[place].account.encode(&mut page);
+            self.accounts.as_opened(place).encode(&mut page);
         }
         page
     }

@@ -1,8 +1,8 @@
 //! Loads a ledger from account tables and a snapshot.
 //!
-//! Every invariant that `rules.rs` relies on is checked here, such as that no account is beyond its
-//! overdraft limit, and that each account's held amount is the sum of its holds. So it is safe to
-//! apply entries to any ledger that loads.
+//! Every invariant that `rules.rs` relies on is checked here, such as that no account is beyond an
+//! overdraft limit that was never changed, and that each account's held amount is the sum of its
+//! holds. So it is safe to apply entries to any ledger that loads.
 
 use std::sync::Arc;
 
@@ -10,7 +10,8 @@ use mendlog_base::hash_table::Slot;
 use mendlog_base::memory::Burst;
 
 use super::records::{Counts, Digest, take_balances, take_hold, take_window};
-use crate::accounts::{Balances, Record};
+use super::scheme::SchemeReader;
+use crate::accounts::Balances;
 use crate::chunks::{BadSnapshot, ChunkBuffer, require};
 use crate::codec::take_u32;
 use crate::expiry::ExpiryKey;
@@ -19,6 +20,8 @@ use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetL
 
 /// How many accounts are added to the index together, so that their buckets can be prefetched.
 const WINDOW: usize = 64;
+
+const BEYOND_LIMIT: &str = "an account is beyond its overdraft limit";
 
 /// Loads a ledger. Give it the pages from [`Ledger::account_table_page`] first, and then the bytes
 /// from [`Ledger::scan`], in chunks of any size.
@@ -39,6 +42,8 @@ impl SnapshotLoader {
             held: Vec::new(),
             held_in_all: 0,
             last_hold: ExpiryKey::default(),
+            overdrawn: Vec::new(),
+            scheme: SchemeReader::default(),
             settings_left: None,
             last_setting: None,
             forks_left: None,
@@ -57,13 +62,8 @@ impl SnapshotLoader {
         );
         while !page.is_empty() {
             let account = take_attributes(&mut page)?;
-            self.reader.add(
-                Record {
-                    account,
-                    balances: Balances::default(),
-                },
-                page.is_empty(),
-            )?;
+            self.reader
+                .add(account, Balances::default(), page.is_empty())?;
         }
         Ok(())
     }
@@ -87,12 +87,15 @@ struct Reader {
     left: Option<Counts>,
     next_account: Slot,
     last_newest: PackedLink,
-    waiting: Vec<Record>,
+    waiting: Vec<(Account, Balances)>,
     /// The held amounts that the accounts' records state. The ledger's own amounts start at 0 and
     /// are summed from the holds, and the two are compared at the end.
     held: Vec<(Slot, u64)>,
     held_in_all: u128,
     last_hold: ExpiryKey,
+    /// The accounts that are beyond the overdraft limits that they were opened with.
+    overdrawn: Vec<Slot>,
+    scheme: SchemeReader,
     /// How many settings of limits are still to come. `None` until their count has been read.
     settings_left: Option<u32>,
     last_setting: Option<(Option<BankId>, Limit)>,
@@ -133,7 +136,7 @@ impl Reader {
                 let last = *left == 0;
                 let account = take_attributes(bytes)?;
                 let balances = self.read_balances(bytes, account)?;
-                self.add(Record { account, balances }, last)
+                self.add(account, balances, last)
             }
             Some(Counts {
                 holds: left @ 1.., ..
@@ -141,6 +144,7 @@ impl Reader {
                 *left -= 1;
                 self.read_hold(bytes)
             }
+            Some(_) if !self.scheme.is_done() => self.scheme.read(&mut self.ledger, bytes),
             Some(_) if self.settings_left == Some(0) => self.read_restores(bytes),
             Some(_) => self.read_limits(bytes),
         }
@@ -207,10 +211,11 @@ impl Reader {
     ) -> Result<Balances, BadSnapshot> {
         let mut balances =
             take_balances(bytes, &mut self.last_newest).ok_or(BadSnapshot::UNREADABLE)?;
-        require(
-            Record { account, balances }.available() >= 0,
-            "an account is beyond its overdraft limit",
-        )?;
+        let overdraft = i128::from(balances.held) - i128::from(balances.balance);
+        require(overdraft <= i128::from(MAX_AMOUNT), BEYOND_LIMIT)?;
+        if overdraft > i128::from(account.overdraft_limit) {
+            self.overdrawn.push(self.next_account);
+        }
         let newest = balances.newest.position();
         require(
             balances.count <= newest.0,
@@ -229,8 +234,8 @@ impl Reader {
     /// Queues an account for insertion. The queue is flushed when it is full, or if this account is
     /// the `last` for now.
     #[inline]
-    fn add(&mut self, record: Record, last: bool) -> Result<(), BadSnapshot> {
-        self.waiting.push(record);
+    fn add(&mut self, account: Account, balances: Balances, last: bool) -> Result<(), BadSnapshot> {
+        self.waiting.push((account, balances));
         if last || self.waiting.len() == WINDOW {
             self.add_waiting()
         } else {
@@ -239,13 +244,16 @@ impl Reader {
     }
 
     fn add_waiting(&mut self) -> Result<(), BadSnapshot> {
-        let accounts = &mut self.ledger.accounts;
+        let ledger = &mut self.ledger;
         Burst::of(|burst| {
             self.waiting
                 .iter()
-                .for_each(|record| accounts.prefetch_index(record.account.id, burst))
+                .for_each(|(account, _)| ledger.accounts.prefetch_index(account.id, burst))
         });
-        let all_new = self.waiting.drain(..).all(|record| accounts.add(record));
+        let all_new = self
+            .waiting
+            .drain(..)
+            .all(|(account, balances)| ledger.add_account(account, balances));
         require(all_new, "two accounts have one ID")
     }
 
@@ -291,6 +299,9 @@ impl Reader {
         let held = &mut self.ledger.accounts.records[hold.debit].balances.held;
         *held = held.saturating_add(hold.amount);
         self.held_in_all += u128::from(hold.amount);
+        if let Some((row, _)) = self.ledger.rows_between(hold.debit, hold.credit) {
+            self.ledger.banks.rows[row as usize].position.held += u128::from(hold.amount);
+        }
         self.last_hold = hold.expiry_key;
         self.ledger.holds.open(hold);
         Ok(())
@@ -314,6 +325,12 @@ impl Reader {
             each && no_other,
             "what an account holds is not the sum of its holds",
         )?;
+        let records = &self.ledger.accounts.records;
+        require(
+            self.overdrawn.iter().all(|&slot| records[slot].is_amended),
+            BEYOND_LIMIT,
+        )?;
+        SchemeReader::check_positions(&self.ledger)?;
         Ok(self.ledger)
     }
 }

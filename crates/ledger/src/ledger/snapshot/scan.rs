@@ -16,6 +16,7 @@ use mendlog_base::hash_table::Slot;
 use super::records::{
     ACCOUNT_WEIGHT, Counts, Digest, USUAL_HOLD_SIZE, put_balances, put_hold, put_limits, put_window,
 };
+use super::scheme::{SchemeScan, USUAL_RECORD_SIZE};
 use crate::accounts::{Accounts, Balances};
 use crate::expiry::ExpiryKey;
 use crate::holds::{Hold, Holds};
@@ -61,6 +62,7 @@ impl Ledger {
             tabled_accounts,
             holds: self.holds.len() as u32,
         };
+        let scheme = SchemeScan::begin(self);
         self.scans.open.push(Scan {
             id,
             frozen: self.applied,
@@ -75,6 +77,7 @@ impl Ledger {
             last_written: ExpiryKey::default(),
             holds_left: counts.holds,
             closed_holds: BTreeMap::new(),
+            scheme,
             window: self.window,
             limits: Some(self.limits.clone()),
             restores: self.restores.clone(),
@@ -117,7 +120,9 @@ impl Ledger {
             end,
             arrived + budget / USUAL_HOLD_SIZE + 1,
         );
-        let ended = scan.next_account == scan.counts.accounts && scan.holds_left == 0;
+        let ended = scan.next_account == scan.counts.accounts
+            && scan.holds_left == 0
+            && scan.scheme.write(out, end);
         if let Some(limits) = scan.limits.take_if(|_| ended) {
             put_window(out, scan.window);
             put_limits(out, &limits);
@@ -133,7 +138,10 @@ impl Ledger {
 
     /// Roughly how much of a budget a whole scan would take. The same on every replica.
     pub fn scan_size_hint(&self) -> u64 {
-        self.account_count() as u64 * ACCOUNT_WEIGHT + self.hold_count() as u64 * USUAL_HOLD_SIZE
+        let others = self.accounts.amendments.len() + self.returns.totals.len();
+        self.account_count() as u64 * ACCOUNT_WEIGHT
+            + self.hold_count() as u64 * USUAL_HOLD_SIZE
+            + others as u64 * USUAL_RECORD_SIZE
     }
 }
 
@@ -156,6 +164,7 @@ struct Scan {
     last_written: ExpiryKey,
     holds_left: u32,
     closed_holds: BTreeMap<ExpiryKey, Hold>,
+    scheme: SchemeScan,
     window: WindowState,
     /// The limits as they were when the scan began. `None` once they have been written.
     limits: Option<Arc<Limits>>,
@@ -196,10 +205,11 @@ impl Scan {
                 balances.newest.position() <= self.frozen,
                 "an account changed and was not put aside"
             );
+            let account = accounts.as_opened(self.next_account);
             if self.next_account < self.counts.tabled_accounts {
-                self.digest.add(&record.account);
+                self.digest.add(&account);
             } else {
-                record.account.encode(out);
+                account.encode(out);
             }
             put_balances(out, balances, &mut self.last_newest);
             self.next_account += 1;

@@ -19,7 +19,7 @@ use crate::net::security::Transport;
 const MAGIC: [u8; 7] = *b"mendlog";
 /// The peer protocol's version. Increase it whenever the layout of a frame or a message changes.
 /// The layout of the hello itself must never change.
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]

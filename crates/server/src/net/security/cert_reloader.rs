@@ -14,6 +14,7 @@ use std::time::SystemTime;
 use std::{fs, future, io, mem, thread};
 
 use mendlog_base::ReplicaId;
+use mendlog_ledger::CertificateSerial;
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
 use tokio::sync::oneshot;
@@ -27,12 +28,16 @@ use crate::config::TLS_RELOAD_PERIOD;
 /// A connection's permission to stay open. The default, which is used without TLS, is never
 /// withdrawn.
 #[derive(Default)]
-pub struct ConnectionGrant(Option<oneshot::Receiver<()>>);
+pub struct ConnectionGrant {
+    held: Option<oneshot::Receiver<()>>,
+    /// The certificate that it was granted to.
+    pub certificate: Option<CertificateSerial>,
+}
 
 impl ConnectionGrant {
     /// Completes when the permission is withdrawn. The connection must then be closed.
     pub async fn withdrawn(self) {
-        match self.0 {
+        match self.held {
             Some(grant) => drop(grant.await),
             None => future::pending().await,
         }
@@ -118,13 +123,20 @@ impl CertReloader {
         let chain = chain.unwrap_or_default().to_vec();
         let claim = trust.keys.claim(&chain).ok_or(io::ErrorKind::InvalidData)?;
         let (identity, (grant, held)) = (claim.identity, oneshot::channel());
+        let certificate = Some(claim.serial.to_bytes());
         self.grants.lock().push(GrantEntry {
             claim,
             chain,
             verified_by: trust.keys.clone(),
             grant,
         });
-        Ok((identity, ConnectionGrant(Some(held))))
+        Ok((
+            identity,
+            ConnectionGrant {
+                held: Some(held),
+                certificate,
+            },
+        ))
     }
 
     fn reload_forever(&self, reader: &Reader, mut pems: [Vec<u8>; 3]) -> ! {

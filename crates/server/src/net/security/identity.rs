@@ -10,7 +10,7 @@ use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::BankId;
+use mendlog_ledger::{BankId, CertificateSerial};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
@@ -82,6 +82,20 @@ impl FromStr for Identity {
 /// A certificate's serial number, in hex without leading zeros.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Serial(String);
+
+impl Serial {
+    /// The number as it is logged. Of one that is longer than X.509 allows, the low bytes are kept.
+    pub fn to_bytes(&self) -> CertificateSerial {
+        let mut bytes = [0; 20];
+        for (byte, digits) in bytes.iter_mut().rev().zip(self.0.as_bytes().rchunks(2)) {
+            let values = digits
+                .iter()
+                .filter_map(|&digit| char::from(digit).to_digit(16));
+            *byte = values.fold(0, |high, low| high << 4 | low as u8);
+        }
+        CertificateSerial(bytes)
+    }
+}
 
 impl FromStr for Serial {
     type Err = String;

@@ -1,0 +1,141 @@
+//! Sends the operator's controls for the commands that freeze accounts, suspend banks and so on, and
+//! reports what became of each.
+
+use mendlog_client::{Control, Limit, Outcome};
+use serde::Serialize;
+
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::output::{self, Format};
+
+/// The flags of every command that only sends controls.
+#[derive(clap::Args)]
+pub struct Controlling {
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Serialize)]
+struct Applied {
+    #[serde(flatten)]
+    control: Control,
+    position: u64,
+    outcome: Outcome,
+}
+
+impl Controlling {
+    /// Sends the controls in one request, and prints each one's result. Fails if any was refused.
+    pub async fn send(self, controls: impl IntoIterator<Item = Control>) -> Result {
+        let controls: Vec<Control> = controls.into_iter().collect();
+        let receipts = self
+            .cluster
+            .client()?
+            .apply_controls(controls.clone())
+            .await?;
+        let applied = controls
+            .into_iter()
+            .zip(receipts.iter())
+            .map(|(control, receipt)| Applied {
+                control,
+                position: receipt.position,
+                outcome: receipt.outcome,
+            });
+        let applied: Vec<_> = applied.collect();
+        self.format.print(&applied, |all| {
+            all.iter()
+                .map(Applied::sentence)
+                .collect::<Vec<_>>()
+                .join("\n")
+        })?;
+        let Some(refused) = applied.iter().find(|it| it.outcome != Outcome::Accepted) else {
+            return Ok(());
+        };
+        let help = match refused.outcome {
+            Outcome::AccountNotEmpty => "move its balance out, and void the holds that debit it",
+            Outcome::ReleaseInProgress => "the holds expire within seconds; run this again",
+            _ => "see `mendlog account show`",
+        };
+        Err(Error::new(format!("refused: {}", refused.outcome))
+            .help(help)
+            .exit(Exit::Refused))
+    }
+}
+
+impl Applied {
+    fn sentence(&self) -> String {
+        let change = describe(&self.control);
+        match self.outcome {
+            Outcome::Accepted => format!("set {change} at position {}", self.position),
+            refusal => format!("did not set {change}: {refusal}"),
+        }
+    }
+}
+
+/// Describes a control in a few words, to follow the word "set".
+pub fn describe(control: &Control) -> String {
+    match *control {
+        Control::SetLimit { bank, limit, value } => describe_limit(bank, limit, value),
+        Control::Restored {
+            incarnation,
+            parent_incarnation,
+            ..
+        } => {
+            format!(
+                "the ledger closed: restored from incarnation {parent_incarnation} as {incarnation}"
+            )
+        }
+        Control::Archived { epochs } => format!("the first {epochs} epochs as archived"),
+        Control::AcceptArchiveLoss { epochs } => {
+            format!("losses in the first {epochs} archived epochs as accepted")
+        }
+        Control::SetIdWindow { seconds, entries } => {
+            format!("the ID window to at least {seconds} s and {entries} entries")
+        }
+        Control::MoveHorizon { position, time, .. } => {
+            format!(
+                "the ID window to begin after position {position} and {}",
+                output::time(time)
+            )
+        }
+        Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
+        Control::FreezeAccount {
+            account,
+            debits,
+            credits,
+        } => match (debits, credits) {
+            (true, true) => format!("account {account} frozen"),
+            (true, false) => format!("account {account} frozen for debits only"),
+            (false, true) => format!("account {account} frozen for credits only"),
+            (false, false) => format!("account {account} unfrozen"),
+        },
+        Control::CloseAccount { account } => format!("account {account} closed"),
+        Control::SetOverdraftLimit {
+            account,
+            overdraft_limit,
+        } => {
+            format!("account {account}'s overdraft limit to {overdraft_limit}")
+        }
+        Control::SetBankStatus { bank, status } => format!("bank {bank} {status}"),
+        Control::SetNetDebitCap {
+            bank,
+            ref currency,
+            cap,
+        } => {
+            let cap = cap.map_or("none".to_owned(), |cap| cap.to_string());
+            format!("bank {bank}'s net debit cap in {currency} to {cap}")
+        }
+        Control::CloseCycle { cycle: Some(cycle) } => format!("cycle {cycle} closed"),
+        Control::CloseCycle { cycle: None } => "the open cycle closed".to_owned(),
+    }
+}
+
+fn describe_limit(bank: Option<u32>, limit: Limit, value: Option<u64>) -> String {
+    match (bank, value) {
+        (Some(bank), Some(value)) => format!("bank {bank}'s limit of {limit} to {value}"),
+        (Some(bank), None) => format!("bank {bank}'s limit of {limit} to the default"),
+        (None, Some(value)) => format!("the default limit of {limit} to {value}"),
+        (None, None) => format!("the default limit of {limit} to its built-in value"),
+    }
+}

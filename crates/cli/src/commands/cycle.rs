@@ -1,0 +1,144 @@
+//! `mendlog cycle`: closes settlement cycles, and shows their totals.
+
+use mendlog_client::{Control, Cycle, Outcome};
+
+use super::account::parse_bank;
+use crate::connect::Cluster;
+use crate::error::{Error, Exit, Result};
+use crate::output::{self, Format};
+
+/// Close a settlement cycle, or read one that has been closed
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Close(Close),
+    Show(Show),
+}
+
+/// Close the open cycle, and show its totals; only the operator may
+#[derive(clap::Args)]
+#[command(after_help = "\
+Payments do not pause. With a cycle's number, the command can be run again and
+never closes a second cycle.
+
+Examples:
+  mendlog cycle close
+  mendlog cycle close 12")]
+struct Close {
+    /// The cycle to close [default: the open one]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    cycle: Option<u64>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Show a closed cycle's bounds, and what banks sent and received in it
+#[derive(clap::Args)]
+#[command(after_help = "\
+A bank sees its own totals. The operator sees every bank's. For the open cycle,
+see `mendlog bank show`.
+
+Examples:
+  mendlog cycle show
+  mendlog cycle show 12 --bank 7 --json")]
+struct Show {
+    /// The cycle's number [default: the last one that was closed]
+    #[arg(value_parser = clap::value_parser!(u64).range(1..))]
+    cycle: Option<u64>,
+    /// Only this bank's totals
+    #[arg(long, value_parser = parse_bank)]
+    bank: Option<u32>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Runs `mendlog cycle`.
+pub async fn run(args: Args) -> Result {
+    match args.action {
+        Action::Close(args) => close(args).await,
+        Action::Show(args) => {
+            let cycle = args.cluster.client()?.cycle(args.cycle, args.bank).await?;
+            args.format.print_one(&cycle, || table(&cycle))
+        }
+    }
+}
+
+async fn close(args: Close) -> Result {
+    let client = args.cluster.client()?;
+    let open = client.positions(None).await?.cycle;
+    let number = args.cycle.unwrap_or(open);
+    if number > open {
+        return Err(Error::new(format!("cycle {number} has not begun"))
+            .help(format!("the open cycle is {open}"))
+            .exit(Exit::NotFound));
+    }
+    if number == open {
+        let control = Control::CloseCycle {
+            cycle: Some(number),
+        };
+        let receipts = client
+            .apply_controls(vec![control])
+            .await
+            .map_err(|error| {
+                let is_unknown = matches!(error, mendlog_client::Error::Unknown(_));
+                let error = Error::from(error);
+                match is_unknown {
+                    true => error.help(format!(
+                        "run `mendlog cycle close {number}`, which cannot close two"
+                    )),
+                    false => error,
+                }
+            })?;
+        // It is refused only if another operator has just closed the same cycle.
+        if receipts.outcomes != [Outcome::Accepted] {
+            eprintln!("cycle {number} was already closed");
+        }
+    } else {
+        eprintln!("cycle {number} was already closed");
+    }
+    let cycle = client.cycle(Some(number), None).await?;
+    args.format.print_one(&cycle, || table(&cycle))
+}
+
+fn table(cycle: &Cycle) -> String {
+    let bounds = format!(
+        "cycle {}, from position {} to {}, closed at {}",
+        cycle.cycle,
+        cycle.first_position,
+        cycle.last_position,
+        output::time(cycle.closed_at)
+    );
+    if cycle.totals.is_empty() {
+        return format!("{bounds}\nnothing was sent or received");
+    }
+    let rows = cycle.totals.iter().map(|totals| {
+        [
+            totals.bank.to_string(),
+            totals.currency.clone(),
+            totals.sent_count.to_string(),
+            totals.sent.to_string(),
+            totals.received_count.to_string(),
+            totals.received.to_string(),
+            totals.net.to_string(),
+        ]
+    });
+    let headings = [
+        ">BANK",
+        "CURRENCY",
+        ">PAYMENTS OUT",
+        ">SENT",
+        ">PAYMENTS IN",
+        ">RECEIVED",
+        ">NET",
+    ];
+    format!("{bounds}\n{}", output::table(headings, rows))
+}

@@ -1,0 +1,216 @@
+//! The rules of the scheme: who may open accounts, the operator's controls on accounts and banks,
+//! and the checks that those and returns add to a transfer. `rules.rs` calls them.
+
+use mendlog_base::hash_table::Slot;
+use mendlog_base::{Position, Timestamp};
+
+use super::rules::{EntryContext, refuse_if};
+use crate::accounts::{Amendment, Balances, Record};
+use crate::banks::Standing;
+use crate::{
+    Account, AccountId, BankId, BankState, BankStatus, Caller, Cycle, CycleStart, Ledger, Limit,
+    Original, Outcome, RequestId, SealKey, Transfer,
+};
+
+impl Ledger {
+    /// Returns one bank's status and positions.
+    pub fn bank_state(&self, bank: BankId) -> BankState {
+        self.banks.state(bank)
+    }
+
+    /// Returns the state of every bank that has an account or a cap, or is not active.
+    pub fn bank_states(&self) -> Vec<BankState> {
+        self.banks.states()
+    }
+
+    /// Returns where the open settlement cycle began.
+    pub fn open_cycle(&self) -> CycleStart {
+        self.banks.cycle
+    }
+
+    /// Hands over the cycles that have been closed since the last call. Snapshots leave them out.
+    pub fn take_closed_cycles(&mut self) -> Vec<Cycle> {
+        std::mem::take(&mut self.banks.closed)
+    }
+
+    /// Takes note of a request that is about to be applied. The operator's first gives the key of
+    /// the seals.
+    #[inline]
+    pub fn note_request(&mut self, id: RequestId, time: Timestamp) {
+        if self.returns.key.is_none() && id.caller == Caller::Operator {
+            self.returns.key = Some(SealKey::derive(id, time));
+        }
+    }
+
+    /// Returns what a return of `payment` must state. The caller must know that it was accepted at
+    /// this position and time.
+    pub fn original(&self, payment: &Transfer, position: Position, time: Timestamp) -> Original {
+        let mut original = Original {
+            id: payment.id,
+            position,
+            time,
+            amount: payment.amount,
+            seal: 0,
+        };
+        original.seal = self.seal(&original, payment.debit, payment.credit);
+        original
+    }
+
+    /// Returns how much of a payment has been returned, unless it [is too
+    /// old](Original::is_too_old).
+    pub fn returned(&self, original: &Original) -> u64 {
+        self.returns.returned(original)
+    }
+
+    fn seal(&self, original: &Original, payer: AccountId, payee: AccountId) -> u64 {
+        let incarnation = self.restores.incarnation_at(original.position);
+        let key = self.returns.key.unwrap_or_default();
+        key.seal(original, payer, payee, incarnation)
+    }
+
+    /// Opens an account.
+    pub(super) fn open_account(&mut self, caller: Caller, account: Account) -> Result<(), Outcome> {
+        refuse_if(
+            self.accounts.find(account.id).is_some(),
+            Outcome::DuplicateId,
+        )?;
+        if let Caller::Bank(bank) = caller {
+            // A bank would otherwise have no cap in a currency of its own choosing.
+            let is_admitted = self.banks.has_account(bank, account.currency);
+            let is_permitted = account.bank == bank && account.overdraft_limit == 0 && is_admitted;
+            refuse_if(!is_permitted, Outcome::NotPermitted)?;
+            let mut standing = self.banks.standing(bank);
+            refuse_if(
+                standing.status != BankStatus::Active,
+                Outcome::BankSuspended,
+            )?;
+            let quota = self.limits.get(Some(bank), Limit::OwnAccounts);
+            refuse_if(standing.own_accounts >= quota, Outcome::TooManyAccounts)?;
+            standing.own_accounts += 1;
+            self.banks.set_standing(bank, standing);
+        }
+        self.add_account(account, Balances::default());
+        Ok(())
+    }
+
+    /// Adds an account to the table and to its bank. Returns false if its ID is in use.
+    #[inline(always)]
+    pub(crate) fn add_account(&mut self, account: Account, balances: Balances) -> bool {
+        let row = self.banks.slot_of(account.bank, account.currency);
+        self.banks.rows[row as usize].has_account = true;
+        self.accounts.add(Record::new(account, balances, row))
+    }
+
+    /// Changes the status or the overdraft limit of an account that is open.
+    pub(super) fn amend_account(
+        &mut self,
+        id: AccountId,
+        change: impl FnOnce(&mut Amendment, &Balances) -> Result<(), Outcome>,
+    ) -> Result<(), Outcome> {
+        let slot = self.accounts.find(id).ok_or(Outcome::AccountNotFound)?;
+        let record = &self.accounts.records[slot];
+        refuse_if(record.status.closed, Outcome::AccountClosed)?;
+        let mut amendment = self.accounts.amendment(slot);
+        change(&mut amendment, &record.balances)?;
+        self.accounts.amend(slot, amendment);
+        Ok(())
+    }
+
+    /// Suspends or resumes a bank, or begins to release its holds.
+    pub(crate) fn set_bank_status(
+        &mut self,
+        bank: BankId,
+        status: BankStatus,
+    ) -> Result<(), Outcome> {
+        let standing = self.banks.standing(bank);
+        let ends_release = standing.status == BankStatus::Releasing && status != standing.status;
+        refuse_if(
+            ends_release && self.holds.queues().has_any_on(bank),
+            Outcome::ReleaseInProgress,
+        )?;
+        self.banks
+            .set_standing(bank, Standing { status, ..standing });
+        self.holds
+            .set_released(bank, status == BankStatus::Releasing);
+        Ok(())
+    }
+
+    /// Closes the open cycle, if `number` is that cycle's or 0.
+    pub(super) fn close_cycle(
+        &mut self,
+        context: EntryContext,
+        number: u64,
+    ) -> Result<(), Outcome> {
+        refuse_if(
+            number != 0 && number != self.banks.cycle.number,
+            Outcome::NotPermitted,
+        )?;
+        self.banks.close_cycle(context.position, context.time);
+        Ok(())
+    }
+
+    /// Refuses to move or hold money if either account is closed or frozen, or its bank suspended.
+    /// A bank is told which only of its own accounts.
+    #[inline(always)]
+    pub(super) fn check_unblocked(
+        &self,
+        caller: Caller,
+        payer: &Record,
+        payee: &Record,
+    ) -> Result<(), Outcome> {
+        let block = |record: &Record, is_frozen: bool| {
+            let refusal = if record.status.closed {
+                Outcome::AccountClosed
+            } else if is_frozen {
+                Outcome::AccountFrozen
+            } else if self.banks.row(record.row).is_suspended {
+                Outcome::BankSuspended
+            } else {
+                return None;
+            };
+            let may_know = [Caller::Operator, Caller::Bank(record.account.bank)].contains(&caller);
+            Some(if may_know {
+                refusal
+            } else {
+                Outcome::CounterpartyUnavailable
+            })
+        };
+        let blocks = [
+            block(payer, payer.status.debits_frozen),
+            block(payee, payee.status.credits_frozen),
+        ];
+        blocks.into_iter().flatten().min().map_or(Ok(()), Err)
+    }
+
+    /// Refuses a return unless it pays back what is left of a real payment. The total is consulted
+    /// only after the seal, so no bank can learn about a payment that it had no part in.
+    pub(super) fn check_return(
+        &self,
+        time: Timestamp,
+        transfer: &Transfer,
+        original: &Original,
+    ) -> Result<(), Outcome> {
+        refuse_if(original.is_too_old(time), Outcome::ReturnTooLate)?;
+        let is_genuine = original.seal == self.seal(original, transfer.credit, transfer.debit);
+        refuse_if(!is_genuine, Outcome::OriginalNotFound)?;
+        let remaining = original.amount.saturating_sub(self.returned(original));
+        refuse_if(transfer.amount > remaining, Outcome::ReturnExceedsOriginal)
+    }
+
+    /// Whether the caller may have this payment among those that it has returned.
+    pub(super) fn has_room_for_return(&self, caller: Caller, original: &Original) -> bool {
+        let Caller::Bank(bank) = caller else {
+            return true;
+        };
+        let limit = self.limits.get(Some(bank), Limit::ReturnedPayments);
+        self.returned(original) > 0 || self.returns.count(bank) < limit
+    }
+
+    /// The slots of the positions of two accounts' banks, if those differ.
+    #[inline(always)]
+    pub(crate) fn rows_between(&self, debit: Slot, credit: Slot) -> Option<(Slot, Slot)> {
+        let from = self.accounts.records[debit].row;
+        let to = self.accounts.records[credit].row;
+        (from != to).then_some((from, to))
+    }
+}

@@ -1,0 +1,246 @@
+//! The part of a snapshot that follows the holds: the open cycle, the key of the seals, banks'
+//! standings and positions, amended accounts, and the totals of returned payments.
+//!
+//! What a bank holds, and whether it has an account in a currency, are left out. The loader works
+//! them out from the holds and the accounts.
+
+use std::collections::BTreeMap;
+
+use mendlog_base::hash_table::Slot;
+use mendlog_base::{Position, Timestamp, varint};
+
+use crate::accounts::Amendment;
+use crate::banks::{Standing, take_count};
+use crate::chunked_map::ChunkedMap;
+use crate::chunks::{BadSnapshot, require};
+use crate::codec::{put_optional, take_array, take_flag, take_optional, take_u32};
+use crate::returns::{PaymentKey, Returned};
+use crate::{
+    AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger, MAX_AMOUNT, SealKey,
+    Totals,
+};
+
+/// The typical size of the record of an amendment or of a returned payment, in bytes.
+pub(super) const USUAL_RECORD_SIZE: u64 = 16;
+
+/// Writes this part as it was when the scan began.
+pub(super) struct SchemeScan {
+    /// The counts and the banks' records. There are few, so they are encoded at once.
+    header: Vec<u8>,
+    amendments: ChunkedMap<Slot, Amendment>,
+    last_amendment: Option<Slot>,
+    returns: ChunkedMap<PaymentKey, Returned>,
+    last_return: Option<PaymentKey>,
+}
+
+impl SchemeScan {
+    /// Takes a consistent view of the ledger as it is now.
+    pub fn begin(ledger: &Ledger) -> Self {
+        let banks = &ledger.banks;
+        let positions: Vec<_> = banks
+            .positions()
+            .filter(|position| !position.totals.is_zero() || position.cap.is_some())
+            .collect();
+        let amendments = ledger.accounts.amendments.clone();
+        let returns = ledger.returns.totals.clone();
+
+        let mut header = Vec::new();
+        banks.cycle.encode(&mut header);
+        header.push(ledger.returns.key.is_some().into());
+        header.extend(ledger.returns.key.iter().flat_map(|key| key.0));
+        for count in [
+            banks.standings.len(),
+            positions.len(),
+            amendments.len(),
+            returns.len(),
+        ] {
+            varint::put(&mut header, count as u64);
+        }
+        for (bank, standing) in &banks.standings {
+            varint::put(&mut header, bank.0.into());
+            header.push(standing.status as u8);
+            varint::put(&mut header, standing.own_accounts);
+        }
+        for position in positions {
+            position.totals.encode(&mut header);
+            put_optional(&mut header, position.cap);
+        }
+        Self {
+            header,
+            amendments,
+            last_amendment: None,
+            returns,
+            last_return: None,
+        }
+    }
+
+    /// Appends records until `out` is longer than `end`. Returns true when all have been written.
+    pub fn write(&mut self, out: &mut Vec<u8>, end: usize) -> bool {
+        out.append(&mut self.header);
+        for (slot, amendment) in self.amendments.after(self.last_amendment) {
+            varint::put(out, slot.into());
+            out.push(amendment.status.to_bits());
+            varint::put(out, amendment.overdraft_limit);
+            self.last_amendment = Some(slot);
+            if out.len() > end {
+                return false;
+            }
+        }
+        for ((time, position), returned) in self.returns.after(self.last_return) {
+            varint::put(out, time.0 - self.last_return.map_or(0, |(last, _)| last.0));
+            varint::put(out, position.0);
+            varint::put(out, returned.amount);
+            varint::put(out, returned.sender.number());
+            self.last_return = Some((time, position));
+            if out.len() > end {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+/// How many records of each kind are still to be read.
+struct Left {
+    standings: u32,
+    positions: u32,
+    amendments: u32,
+    returns: u32,
+}
+
+/// Reads this part into a ledger that has all its accounts and holds.
+#[derive(Default)]
+pub(super) struct SchemeReader {
+    /// `None` until the header has been read.
+    left: Option<Left>,
+    last_bank: Option<BankId>,
+    last_position: Option<(BankId, Currency)>,
+    last_amendment: Option<Slot>,
+    last_return: Option<PaymentKey>,
+}
+
+impl SchemeReader {
+    /// Whether the last record has been read.
+    pub fn is_done(&self) -> bool {
+        matches!(
+            self.left,
+            Some(Left {
+                standings: 0,
+                positions: 0,
+                amendments: 0,
+                returns: 0
+            })
+        )
+    }
+
+    /// Reads the next record.
+    pub fn read(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
+        let read = match &mut self.left {
+            None => self.read_header(ledger, bytes),
+            Some(Left {
+                standings: left @ 1..,
+                ..
+            }) => {
+                *left -= 1;
+                self.read_standing(ledger, bytes)
+            }
+            Some(Left {
+                positions: left @ 1..,
+                ..
+            }) => {
+                *left -= 1;
+                self.read_position(ledger, bytes)
+            }
+            Some(Left {
+                amendments: left @ 1..,
+                ..
+            }) => {
+                *left -= 1;
+                self.read_amendment(ledger, bytes)
+            }
+            Some(left) => {
+                left.returns -= 1;
+                self.read_return(ledger, bytes)
+            }
+        };
+        read.ok_or(BadSnapshot::UNREADABLE)
+    }
+
+    /// Checks that the banks' net figures sum to zero in each currency.
+    pub fn check_positions(ledger: &Ledger) -> Result<(), BadSnapshot> {
+        let mut sums = BTreeMap::<Currency, i128>::new();
+        for position in ledger.banks.positions() {
+            let sum = sums.entry(position.totals.currency).or_default();
+            *sum = sum.wrapping_add(position.totals.net());
+        }
+        require(
+            sums.values().all(|&sum| sum == 0),
+            "the banks' positions do not sum to zero",
+        )
+    }
+
+    fn read_header(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        ledger.banks.cycle = CycleStart::take(bytes)?;
+        if take_flag(bytes)? {
+            ledger.returns.key = Some(SealKey(take_array(bytes)?));
+        }
+        self.left = Some(Left {
+            standings: take_u32(bytes)?,
+            positions: take_u32(bytes)?,
+            amendments: take_u32(bytes)?,
+            returns: take_u32(bytes)?,
+        });
+        Some(())
+    }
+
+    fn read_standing(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        let bank = BankId(take_u32(bytes)?);
+        let standing = Standing {
+            status: BankStatus::from_number(*bytes.split_off_first()?)?,
+            own_accounts: take_count(bytes)?,
+        };
+        advance(&mut self.last_bank, bank).filter(|()| standing != Standing::default())?;
+        ledger.banks.set_standing(bank, standing);
+        ledger.set_bank_status(bank, standing.status).ok()
+    }
+
+    fn read_position(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        let totals = Totals::take(bytes)?;
+        let cap = take_optional(bytes)?;
+        advance(&mut self.last_position, (totals.bank, totals.currency))?;
+        let position = ledger.banks.position_mut(totals.bank, totals.currency);
+        position.totals = totals;
+        position.cap = cap;
+        (!totals.is_zero() || cap.is_some()).then_some(())
+    }
+
+    fn read_amendment(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        let slot = take_u32(bytes).filter(|&slot| slot < ledger.accounts.records.len())?;
+        advance(&mut self.last_amendment, slot)?;
+        let amendment = Amendment {
+            status: AccountStatus::from_bits(*bytes.split_off_first()?)?,
+            overdraft_limit: varint::take(bytes).filter(|&limit| limit <= MAX_AMOUNT)?,
+            ..ledger.accounts.amendment(slot)
+        };
+        ledger.accounts.amend(slot, amendment);
+        Some(())
+    }
+
+    fn read_return(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
+        let last_time = self.last_return.map_or(0, |(time, _)| time.0);
+        let time = Timestamp(last_time.checked_add(varint::take(bytes)?)?);
+        let payment = (time, Position(varint::take(bytes)?));
+        let returned = Returned {
+            amount: varint::take(bytes).filter(|amount| (1..=MAX_AMOUNT).contains(amount))?,
+            sender: Caller::from_number(varint::take(bytes)?)?,
+        };
+        advance(&mut self.last_return, payment)?;
+        ledger.returns.insert(payment, returned);
+        Some(())
+    }
+}
+
+/// Makes `next` the last key read. Returns `None` if it is out of order.
+fn advance<K: Copy + Ord>(last: &mut Option<K>, next: K) -> Option<()> {
+    (last.replace(next) < Some(next)).then_some(())
+}

@@ -1,0 +1,169 @@
+//! Returns: transfers that pay back an earlier payment, and together cannot exceed it.
+//!
+//! Applying an entry must not read history, which a replica may have pruned. So a return restates
+//! its [`Original`], with a *seal*: a message authentication code that the ledger gives to whoever
+//! may read that payment. Ordinary payments therefore cost nothing more to store or to apply.
+//!
+//! The total returned is kept in memory, only for payments that have had a return, and only until
+//! they are too old for another. A limit for each bank bounds how many those are.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use mendlog_base::{Position, Timestamp};
+
+use crate::chunked_map::{ChunkedKey, ChunkedMap};
+use crate::{AccountId, BankId, Caller, Original, RequestId};
+
+/// For how long a payment can be returned. Changing it changes what an existing log means.
+pub const RETURN_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
+
+/// The totals are in chunks of 2^36 nanoseconds, which is about a minute of payments.
+const CHUNK_BITS: u32 = 36;
+
+impl Original {
+    /// Whether it is too late, at `now`, to return the payment.
+    pub fn is_too_old(&self, now: Timestamp) -> bool {
+        now - self.time > RETURN_PERIOD
+    }
+
+    fn key(&self) -> PaymentKey {
+        (self.time, self.position)
+    }
+}
+
+/// The key of the seals. It is replicated state that no bank can read.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct SealKey(pub(crate) [u8; 32]);
+
+impl SealKey {
+    /// Derives the key from the operator's first request. Its client ID is random, and is never
+    /// shown to a bank.
+    pub fn derive(first: RequestId, time: Timestamp) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("mendlog seals of returnable payments");
+        hasher.update(&first.client.0.to_le_bytes());
+        hasher.update(&first.number.to_le_bytes());
+        hasher.update(&time.0.to_le_bytes());
+        Self(hasher.finalize().into())
+    }
+
+    /// Computes the seal of a payment from `payer` to `payee`, ignoring the one in `original`.
+    /// `incarnation` is the log's at the payment's position, so that the seal of a payment which a
+    /// restore gave up is void.
+    pub fn seal(
+        &self,
+        original: &Original,
+        payer: AccountId,
+        payee: AccountId,
+        incarnation: u64,
+    ) -> u64 {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(&original.id.0.to_le_bytes());
+        for word in [original.position.0, original.time.0, original.amount] {
+            hasher.update(&word.to_le_bytes());
+        }
+        for word in [payer.0, payee.0, incarnation] {
+            hasher.update(&word.to_le_bytes());
+        }
+        let hash = hasher.finalize();
+        u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("eight of 32"))
+    }
+}
+
+/// The time and position of a payment.
+pub(crate) type PaymentKey = (Timestamp, Position);
+
+impl ChunkedKey for PaymentKey {
+    fn chunk(self) -> u64 {
+        self.0.0 >> CHUNK_BITS
+    }
+}
+
+/// How much of one payment has been returned.
+#[derive(Clone, Copy)]
+pub(crate) struct Returned {
+    pub amount: u64,
+    /// The sender of the first return, toward whose limit the payment counts.
+    pub sender: Caller,
+}
+
+/// The effect of an accepted return on the total for its payment.
+#[derive(Clone, Copy)]
+pub(crate) struct Refund {
+    payment: PaymentKey,
+    returned: Returned,
+}
+
+impl Refund {
+    /// Describes a return of `amount` by `sender`.
+    pub fn new(original: &Original, sender: Caller, amount: u64) -> Self {
+        Self {
+            payment: original.key(),
+            returned: Returned { amount, sender },
+        }
+    }
+}
+
+/// The totals of all payments that have had a return, and can still have another.
+#[derive(Default)]
+pub(crate) struct Returns {
+    /// `None` until the operator's first request.
+    pub key: Option<SealKey>,
+    pub totals: ChunkedMap<PaymentKey, Returned>,
+    counts: BTreeMap<Caller, u64>,
+}
+
+impl Returns {
+    /// How much of a payment has been returned.
+    pub fn returned(&self, original: &Original) -> u64 {
+        self.totals.get(original.key()).map_or(0, |it| it.amount)
+    }
+
+    /// How many payments count toward a bank's limit.
+    pub fn count(&self, bank: BankId) -> u64 {
+        self.counts.get(&Caller::Bank(bank)).copied().unwrap_or(0)
+    }
+
+    /// Adds an accepted return to its payment's total.
+    pub fn add(&mut self, refund: Refund) {
+        match self.totals.get(refund.payment) {
+            Some(mut total) => {
+                total.amount += refund.returned.amount;
+                self.totals.insert(refund.payment, total);
+            }
+            None => self.insert(refund.payment, refund.returned),
+        }
+    }
+
+    /// Reverses [`Self::add`].
+    pub fn undo(&mut self, refund: Refund) {
+        let mut total = self.totals.get(refund.payment).expect("it was added");
+        total.amount -= refund.returned.amount;
+        if total.amount == 0 {
+            self.remove(refund.payment);
+        } else {
+            self.totals.insert(refund.payment, total);
+        }
+    }
+
+    /// Records the total of a payment that has none.
+    pub fn insert(&mut self, payment: PaymentKey, returned: Returned) {
+        self.totals.insert(payment, returned);
+        *self.counts.entry(returned.sender).or_default() += 1;
+    }
+
+    /// Forgets the payments that are too old, at `now`, to be returned.
+    #[inline]
+    pub fn forget_old(&mut self, now: Timestamp) {
+        while let Some(payment) = self.totals.first_key()
+            && now - payment.0 > RETURN_PERIOD
+        {
+            self.remove(payment);
+        }
+    }
+
+    fn remove(&mut self, payment: PaymentKey) {
+        let returned = self.totals.remove(payment).expect("it has a total");
+        *self.counts.entry(returned.sender).or_default() -= 1;
+    }
+}

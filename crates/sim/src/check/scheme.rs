@@ -1,0 +1,107 @@
+//! The model's view of the scheme, as `ledger.proto` describes it: banks' statuses, caps and totals,
+//! and returns. It is part of what a failed chain rolls back.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mendlog_base::Timestamp;
+use mendlog_ledger::{
+    AccountState, BankId, BankStatus, Caller, Currency, Original, Outcome, Totals,
+};
+
+use crate::seconds;
+
+/// For how long a payment can be returned.
+const RETURN_SECONDS: u64 = 30 * 24 * 3600;
+
+#[derive(Clone, Default)]
+pub(super) struct SchemeModel {
+    pub statuses: BTreeMap<BankId, BankStatus>,
+    pub own_accounts: BTreeMap<BankId, u64>,
+    pub caps: BTreeMap<(BankId, Currency), u64>,
+    /// Those of the open cycle.
+    pub totals: BTreeMap<(BankId, Currency), Totals>,
+    /// Every accepted return, with its sender and amount.
+    pub returns: Vec<(Original, Caller, u64)>,
+}
+
+impl SchemeModel {
+    pub fn status(&self, bank: BankId) -> BankStatus {
+        self.statuses
+            .get(&bank)
+            .copied()
+            .unwrap_or(BankStatus::Active)
+    }
+
+    pub fn totals(&self, bank: BankId, currency: Currency) -> Totals {
+        let totals = self.totals.get(&(bank, currency)).copied();
+        totals.unwrap_or(Totals::zero(bank, currency))
+    }
+
+    /// Counts a payment between two different banks.
+    pub fn pay(&mut self, from: BankId, to: BankId, currency: Currency, amount: u64) {
+        let mut payer = self.totals(from, currency);
+        payer.sent += u128::from(amount);
+        payer.sent_count += 1;
+        let mut payee = self.totals(to, currency);
+        payee.received += u128::from(amount);
+        payee.received_count += 1;
+        self.totals
+            .extend([((from, currency), payer), ((to, currency), payee)]);
+    }
+
+    /// The refusal, if any, that the operator's controls give to moving or holding money.
+    pub fn block(
+        &self,
+        caller: Caller,
+        debit: AccountState,
+        credit: AccountState,
+    ) -> Option<Outcome> {
+        let mut refusals = BTreeSet::new();
+        for (state, is_frozen) in [
+            (debit, debit.status.debits_frozen),
+            (credit, credit.status.credits_frozen),
+        ] {
+            let bank = state.account.bank;
+            let is_own = caller == Caller::Operator || caller == Caller::Bank(bank);
+            for (refusal, applies) in [
+                (Outcome::AccountClosed, state.status.closed),
+                (Outcome::AccountFrozen, is_frozen),
+                (
+                    Outcome::BankSuspended,
+                    self.status(bank) != BankStatus::Active,
+                ),
+            ] {
+                let shown = if is_own {
+                    refusal
+                } else {
+                    Outcome::CounterpartyUnavailable
+                };
+                refusals.extend(applies.then_some(shown));
+            }
+        }
+        refusals.first().copied()
+    }
+
+    /// The sum of a payment's returns.
+    pub fn returned(&self, original: Original) -> u128 {
+        let returns = self
+            .returns
+            .iter()
+            .filter(|it| it.0.position == original.position);
+        returns.map(|&(.., amount)| u128::from(amount)).sum()
+    }
+
+    /// How many payments that can still be returned were first returned by `caller`.
+    pub fn returned_payments(&self, caller: Caller, now: Timestamp) -> u64 {
+        let mut seen = BTreeSet::new();
+        let firsts = self.returns.iter().filter(|it| seen.insert(it.0.position));
+        firsts
+            .filter(|it| it.1 == caller && !is_too_late(it.0, now))
+            .count() as u64
+    }
+}
+
+/// Whether a payment is too old to return at `now`.
+pub(super) fn is_too_late(original: Original, now: Timestamp) -> bool {
+    original.time + seconds(RETURN_SECONDS) < now
+}

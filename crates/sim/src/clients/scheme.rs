@@ -1,0 +1,227 @@
+//! A simulated operator and banks who run the scheme during a random run: they freeze and close
+//! accounts, suspend banks, set caps, close cycles, return payments, and read the results.
+//!
+//! They make one call at a time, beside the other clients and on the same accounts. Most controls
+//! lift a restriction, so that most of the other clients' payments still go through.
+
+use mendlog_base::{Position, Timestamp};
+use mendlog_ledger::{
+    Account, AccountId, BankId, BankStatus, Caller, ClientId, Control, Currency, Limit, MAX_AMOUNT,
+    Operation, Original, Reason, Request, RequestId, SetLimit, Transfer, TransferId, TransferKind,
+};
+use mendlog_replica::{Call, Reply};
+use mendlog_state::{Answer, Found, Query, Returnable};
+
+use super::workload::BANKS;
+use crate::Rng;
+
+/// The accounts that banks open here are numbered from this, far above the other clients'.
+const FIRST_OWN_ACCOUNT: u64 = 3_000_000;
+/// The other clients use their lowest few accounts most.
+const BUSY_ACCOUNTS: u64 = 6;
+
+/// Draws the calls, under a client ID of its own.
+pub(super) struct SchemeTraffic {
+    rng: Rng,
+    client: ClientId,
+    requests: u64,
+    cycles: u64,
+    /// Where the last of its writes was logged.
+    last_written: Position,
+    returnable: Vec<Returnable>,
+}
+
+impl SchemeTraffic {
+    pub(super) fn new(mut rng: Rng) -> Self {
+        Self {
+            client: ClientId(rng.uuid()),
+            rng,
+            requests: 0,
+            cycles: 0,
+            last_written: Position(0),
+            returnable: Vec::new(),
+        }
+    }
+
+    /// Learns from the answer to its last call.
+    pub(super) fn observe(&mut self, reply: &Reply) {
+        match reply {
+            Reply::Written(receipt) => self.last_written = receipt.first,
+            Reply::Read(Answer {
+                found: Found::Returnable(found),
+                ..
+            }) => self.returnable.extend(*found),
+            _ => {}
+        }
+    }
+
+    /// Draws the next call.
+    pub(super) fn next_call(&mut self) -> Call {
+        match self.rng.below(12) {
+            0..=2 => {
+                let mut controls = Vec::new();
+                for _ in 0..self.rng.within(1..=4) {
+                    controls.extend(self.controls().into_iter().map(Operation::Control));
+                }
+                self.write(Caller::Operator, &controls)
+            }
+            3 => self.open_accounts(),
+            4..=6 if !self.returnable.is_empty() => self.return_payment(),
+            4..=8 => {
+                let position = self.rng.within(0..=self.last_written.0 + 2);
+                Call::Read(self.caller(), Query::Returnable(Position(position)))
+            }
+            9 => Call::Read(self.caller(), Query::Positions(self.asked_bank())),
+            _ => {
+                let number = (!self.rng.one_in(4)).then(|| self.rng.within(1..=self.cycles + 1));
+                let bank = self.asked_bank();
+                Call::Read(self.caller(), Query::Cycle { number, bank })
+            }
+        }
+    }
+
+    fn controls(&mut self) -> Vec<Control> {
+        let account = self.account();
+        let bank = self.bank();
+        let set_status = |status| Control::SetBankStatus { bank, status };
+        vec![match self.rng.below(12) {
+            0 | 1 => Control::FreezeAccount {
+                account,
+                debits: self.rng.one_in(4),
+                credits: self.rng.one_in(4),
+            },
+            2 => Control::CloseAccount(account),
+            3 => Control::SetOverdraftLimit {
+                account,
+                limit: self.rng.of(&[0, 500, 100_000, MAX_AMOUNT]),
+            },
+            4 if self.rng.one_in(2) => set_status(BankStatus::Suspended),
+            4 => {
+                return vec![
+                    set_status(BankStatus::Releasing),
+                    set_status(BankStatus::Active),
+                ];
+            }
+            5 | 6 => set_status(BankStatus::Active),
+            7 => Control::SetNetDebitCap {
+                bank,
+                currency: self.currency(),
+                cap: self
+                    .rng
+                    .of(&[None, Some(0), Some(300), Some(5000), Some(u64::MAX)]),
+            },
+            8 => Control::SetLimit(SetLimit {
+                bank: Some(bank),
+                limit: self.rng.of(&[Limit::OwnAccounts, Limit::ReturnedPayments]),
+                value: self.rng.of(&[None, Some(0), Some(1), Some(2)]),
+            }),
+            _ => {
+                self.cycles += 1;
+                Control::CloseCycle {
+                    cycle: if self.rng.one_in(4) { self.cycles } else { 0 },
+                }
+            }
+        }]
+    }
+
+    fn open_accounts(&mut self) -> Call {
+        let bank = self.bank();
+        let accounts = [(); 2].map(|()| {
+            Operation::Account(Account {
+                id: AccountId(FIRST_OWN_ACCOUNT + self.rng.scale(0..=20)),
+                bank: if self.rng.one_in(8) {
+                    self.bank()
+                } else {
+                    bank
+                },
+                currency: self.currency(),
+                overdraft_limit: self.rng.one_in(8).into(),
+            })
+        });
+        self.write(Caller::Bank(bank), &accounts)
+    }
+
+    /// Sends a few returns of one payment, some of them chained, and some with a false original.
+    fn return_payment(&mut self) -> Call {
+        let payment = self.returnable[self.rng.below(self.returnable.len())];
+        let count = self.rng.within(1..=3);
+        let returns = (1..=count).map(|nth| {
+            let mut transfer = self.return_of(payment);
+            transfer.linked = nth < count && self.rng.one_in(2);
+            Operation::Transfer(transfer)
+        });
+        let returns: Vec<_> = returns.collect();
+        let caller = if self.rng.one_in(3) {
+            Caller::Operator
+        } else {
+            Caller::Bank(BankId(1 + (payment.debit.0 % BANKS) as u32))
+        };
+        self.write(caller, &returns)
+    }
+
+    fn return_of(&mut self, payment: Returnable) -> Transfer {
+        let real = payment.original;
+        let original = match self.rng.below(16) {
+            0 => Original {
+                amount: MAX_AMOUNT,
+                ..real
+            },
+            1 => Original {
+                position: real.position + 1,
+                ..real
+            },
+            2 => Original {
+                time: Timestamp(1),
+                ..real
+            },
+            _ => real,
+        };
+        let reason = Reason::new(self.rng.of(&["", "AC04", "X"])).expect("it is well-formed");
+        let amount = self.rng.of(&[1, real.amount.div_ceil(2), real.amount]);
+        let is_reversed = self.rng.one_in(16);
+        let [debit, credit] = match is_reversed {
+            true => [payment.credit, payment.debit],
+            false => [payment.debit, payment.credit],
+        };
+        Transfer {
+            id: TransferId(self.rng.uuid()),
+            kind: TransferKind::Return { original, reason },
+            ..crate::transfer(debit.0, credit.0, amount)
+        }
+    }
+
+    fn write(&mut self, caller: Caller, operations: &[Operation]) -> Call {
+        self.requests += 1;
+        let id = RequestId {
+            caller,
+            client: self.client,
+            number: self.requests,
+        };
+        Call::Write(Request::new(id, operations).expect("it is well-formed"))
+    }
+
+    fn account(&mut self) -> AccountId {
+        let first = if self.rng.one_in(5) {
+            FIRST_OWN_ACCOUNT
+        } else {
+            1
+        };
+        AccountId(first + self.rng.within(0..=BUSY_ACCOUNTS - 1))
+    }
+
+    fn currency(&mut self) -> Currency {
+        Currency(if self.rng.one_in(6) { *b"EUR" } else { *b"GBP" })
+    }
+
+    fn bank(&mut self) -> BankId {
+        BankId(self.rng.within(1..=BANKS) as u32)
+    }
+
+    fn asked_bank(&mut self) -> Option<BankId> {
+        self.rng.one_in(3).then(|| self.bank())
+    }
+
+    fn caller(&mut self) -> Caller {
+        self.asked_bank().map_or(Caller::Operator, Caller::Bank)
+    }
+}

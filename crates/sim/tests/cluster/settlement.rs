@@ -1,0 +1,122 @@
+//! Settlement cycles, returns and released holds on a cluster, with history that has been pruned.
+
+use std::time::Duration;
+
+use mendlog_ledger::{
+    Account, BankId, BankStatus, Control, Operation, Outcome, Reason, Transfer, TransferKind,
+};
+use mendlog_sim::{Cluster, account, hold, seconds, transfer};
+use mendlog_state::{Found, MAX_EXPIRIES, Query};
+
+use crate::fixtures::*;
+use crate::pruning::{archived, cut_off_from_archive, pass_epochs, prune};
+
+/// Opens accounts 1001, 1002 and so on, each at the bank with its own number.
+fn open_banks(cluster: &mut Cluster, count: u64) {
+    let of_own_bank = |id| Account {
+        bank: BankId(id as u32),
+        ..account(id)
+    };
+    cluster.commit_all(
+        (1001..=1000 + count)
+            .map(of_own_bank)
+            .map(Operation::Account),
+    );
+}
+
+#[test]
+fn every_cycle_can_be_read_after_pruning_and_a_restart() {
+    const BANKS: u64 = 400;
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    open_banks(&mut cluster, BANKS);
+    let close = Operation::Control(Control::CloseCycle { cycle: 0 });
+    let mut ends = Vec::new();
+    for round in 1..=4 {
+        let payments = (1001..=1000 + BANKS).map(|bank| transfer(bank, 1, round));
+        cluster.commit_all(payments.map(Operation::Transfer));
+        // The first of the two has totals that fill more than a leaf, and the second has none.
+        ends.push(cluster.commit_all([close, close]).first);
+        if round < 4 {
+            pass_epochs(&mut cluster, 1);
+        }
+    }
+    prune(&mut cluster, [A, B, C], ends[2]);
+    cluster.reboot([A, B, C]).assert_converges();
+
+    for number in 1..=8u64 {
+        let query = Query::Cycle {
+            number: Some(number),
+            bank: None,
+        };
+        let Found::Cycle(Some(cycle)) = cluster.read(query) else {
+            panic!("cycle {number} was closed");
+        };
+        let round = number.div_ceil(2);
+        let received: u128 = cycle.totals.iter().map(|totals| totals.received).sum();
+        assert_eq!(cycle.last, ends[round as usize - 1] + (1 - number % 2));
+        assert_eq!(received, u128::from(number % 2 * round * BANKS));
+    }
+    assert!(cluster.status(A).counters.old_reads > 0);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_pruned_payment_is_returned_once_while_the_archive_is_out_of_reach() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    let request = cluster.request(transfer(1, 2, 100));
+    let paid_at = cluster.write(&request).first;
+    prune(&mut cluster, [A, B, C], paid_at + 40);
+    let Found::Returnable(Some(payment)) = cluster.read(Query::Returnable(paid_at)) else {
+        panic!("it was paid");
+    };
+    let back = |amount| {
+        let kind = TransferKind::Return {
+            original: payment.original,
+            reason: Reason::NONE,
+        };
+        Operation::Transfer(Transfer {
+            kind,
+            ..transfer(2, 1, amount)
+        })
+    };
+
+    cut_off_from_archive(&mut cluster, [A, B, C]);
+    assert_eq!(
+        *cluster.commit_all([back(60)]).outcomes,
+        [Outcome::Accepted]
+    );
+    cluster.commit_blocks(600);
+    cluster.reboot([A, B, C]);
+    assert_eq!(
+        *cluster.commit_all([back(41), back(40)]).outcomes,
+        [Outcome::ReturnExceedsOriginal, Outcome::Accepted]
+    );
+    cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
+}
+
+#[test]
+fn a_release_of_more_holds_than_fit_in_a_batch_is_finished_by_the_next_primary() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    open_banks(&mut cluster, 1);
+    let set_status = |cluster: &mut Cluster, status| {
+        let control = Control::SetBankStatus {
+            bank: BankId(1001),
+            status,
+        };
+        cluster.commit_all([Operation::Control(control)]).outcomes[0]
+    };
+    cluster.commit_all(vec![
+        Operation::Transfer(hold(1001, 1, 1, 86_400));
+        2 * MAX_EXPIRIES + 1
+    ]);
+    assert_eq!(
+        set_status(&mut cluster, BankStatus::Releasing),
+        Outcome::Accepted
+    );
+    cluster.reboot([A]).run_for(seconds(10));
+    assert_eq!(
+        set_status(&mut cluster, BankStatus::Active),
+        Outcome::Accepted
+    );
+    cluster.assert_guarantees_hold();
+}
