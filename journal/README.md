@@ -35,7 +35,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [transfer-id-ownership.md](transfer-id-ownership.md) | Giving each bank its own IDs, and a payment sent again its first outcome |
 | [retries.md](retries.md) | Giving a late retry its first answer, with no sessions |
 | [statements.md](statements.md) | A page of an account's history, for the cost of that page |
-| [enquiries.md](enquiries.md) | What became of a hold, running balances and lists, for under two bytes a transfer |
+| [enquiries.md](enquiries.md) | What became of a hold, running balances and lists, for under a byte a transfer |
 | [feeds.md](feeds.md) | 900 banks following their feeds, and catching up on them |
 | [checkpoints.md](checkpoints.md) | Identical checkpoints from replicas that work at their own pace |
 | [reading-beside-apply.md](reading-beside-apply.md) | Answers at exactly one position, while payments go on |

@@ -41,6 +41,18 @@ would need a second queue for every hold, and was left out: the payee has its fe
 Accounts have a linked list for each bank, at 4 bytes each, which loading rebuilds. Sorting by account number would need a tree,
 at several times the memory and a slower start.
 
+## What it cost
+
+Six replicas on a busy machine took the peak's mix at 25,000 transfers a second, on 500,000 accounts. The largest segment had 415,862
+entries and 100,795 annotations, of which 94,545 were closings. They took 3.2 bytes each, or **0.79 bytes for each entry.** In a profile of one
+replica, built with little optimization, `Results::add` and `OpenSegment::annotate` together had 0.2% of the samples, and the first
+of those includes older work. There was no run before and after at the full peak.
+
+## Exporting a cycle
+
+The command line builds the file from the bank's feed, and the server has no part in it. The feed already has paging, fail-over and
+a memory quota. The rows are summed and compared with the totals that `apply` kept, so each export checks one against the other.
+
 ## What was left out
 
 A bank's settlement position at an arbitrary time. It would need either each bank's totals stored with every segment, or a scan of the bank's feed
@@ -48,5 +60,6 @@ from the start of the cycle. Closed cycles have their totals, and the feed betwe
 
 ## What went wrong
 
-The annotations were first encoded in a step of their own, before the table was written. That added a job to every segment, and three
-scripted simulator tests failed. They are now encoded in the table's first step, with the bank index.
+The annotations were first encoded in a step of their own, before the table was written. That added a job to every segment, which shifted the
+simulator's timing, and three scripted tests failed. One of those, a sample of `FileFaults`, also fails for other case numbers without that job:
+it asks a replica whose superblock is unreadable. The annotations are now encoded in the table's first step, with the bank index.

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{AccountHead, AccountId, Link, Operation, Outcome, Side, TransferKind};
+use mendlog_ledger::{AccountHead, AccountId, Link, Operation, Outcome, Side};
 use mendlog_store::Damage;
 
 use crate::Entry;
@@ -175,9 +175,10 @@ fn change_in_balance(entry: &Entry, side: Side) -> i64 {
     let Some((Operation::Transfer(transfer), _)) = &entry.result else {
         return 0;
     };
-    let moved = match transfer.kind {
-        TransferKind::Hold { .. } | TransferKind::Void { .. } | TransferKind::Expire { .. } => 0,
-        _ => transfer.amount.cast_signed(),
+    let moved = if transfer.kind.moves_money() {
+        transfer.amount.cast_signed()
+    } else {
+        0
     };
     match side {
         Side::Debit => -moved,

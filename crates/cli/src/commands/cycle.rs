@@ -3,6 +3,7 @@
 use mendlog_client::{Control, Cycle, Outcome};
 
 use super::account::parse_bank;
+use super::cycle_export;
 use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
@@ -18,6 +19,7 @@ pub struct Args {
 enum Action {
     Close(Close),
     Show(Show),
+    Export(cycle_export::Args),
 }
 
 /// Close the open cycle, and show its totals; only the operator may
@@ -65,6 +67,7 @@ struct Show {
 pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Close(args) => close(args).await,
+        Action::Export(args) => cycle_export::run(args).await,
         Action::Show(args) => {
             let cycle = args.cluster.client()?.cycle(args.cycle, args.bank).await?;
             args.format.print_one(&cycle, || table(&cycle))

@@ -8,6 +8,7 @@ mod certs;
 mod completions;
 mod controls;
 mod cycle;
+mod cycle_export;
 mod demo;
 mod dev;
 mod format;

@@ -1,9 +1,10 @@
 //! Tests of enquiries on real replicas, with each bank's own certificate: the state of a hold, lists
-//! of holds and accounts, reads between two times, and running balances.
+//! of holds and accounts, reads between two times, running balances, and the export of a cycle.
 
+use std::collections::HashMap;
 use std::time::{Duration, UNIX_EPOCH};
 
-use mendlog_client::{Account, AccountId, Error, Feed, HoldState, Period, Transfer};
+use mendlog_client::{Account, AccountId, Control, Error, Feed, HoldState, Period, Transfer};
 use serde_json::json;
 
 use crate::cluster::{Cluster, eventually};
@@ -170,4 +171,89 @@ async fn statements_and_feeds_can_be_read_between_two_times() {
     assert_eq!(lines[0]["balances"], json!([10, 6, 3]));
     let lines = run_as(&cluster, "bank-2", &format!("position-at {until}"));
     assert_eq!(lines, [json!({"position": middle[2]})]);
+}
+
+#[tokio::test]
+async fn an_exported_cycle_has_each_settled_payment_and_adds_up_to_the_totals() {
+    let cluster = Cluster::secure(1).await;
+    let operator = cluster.client();
+    let payee = cluster.client_as("certs/bank-2");
+    let pay = |from, to, amount| Transfer::new(AccountId(from), AccountId(to), amount);
+    let close = async || {
+        let closed = operator
+            .apply_controls(vec![Control::CloseCycle { cycle: None }])
+            .await;
+        closed.unwrap().all_accepted().unwrap()
+    };
+    let accounts = [(11, 1, "GBP"), (12, 1, "EUR"), (22, 2, "EUR")];
+    let accounts = accounts.map(|(id, bank, currency)| {
+        Account::new(AccountId(id), bank, currency).with_overdraft_limit(10_000)
+    });
+    let opened = operator.create_accounts(accounts.to_vec()).await;
+    opened.unwrap().all_accepted().unwrap();
+    let held = hold(40, 600);
+    let earlier = operator.pay(pay(1, 2, 100)).await.unwrap();
+    operator.pay(held.clone()).await.unwrap();
+    close().await;
+
+    let hostile = Transfer {
+        reference: "=1+1,\"x\"\n".to_owned(),
+        ..pay(1, 2, 7)
+    };
+    operator.pay(hostile).await.unwrap();
+    payee.pay(held.post(30)).await.unwrap();
+    let back = payee.returnable(earlier).await.unwrap().pay_back(25);
+    payee.pay(back.with_reason("AC04")).await.unwrap();
+    let not_settled = vec![pay(1, 11, 3), hold(5, 600), pay(3, 1, 1 << 50)];
+    let receipts = operator.submit(not_settled).await.unwrap();
+    assert!(receipts.all_accepted().is_err());
+    let many = operator
+        .submit((0..5000).map(|_| pay(12, 22, 1)).collect())
+        .await;
+    many.unwrap().all_accepted().unwrap();
+    close().await;
+    operator.pay(pay(1, 2, 1)).await.unwrap();
+
+    let export = |holder: &str, line: &str| {
+        let tls = format!(
+            "--tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key"
+        );
+        cluster.run(&format!("cycle export {line} {tls}"))
+    };
+    let file = export("bank-1", "").assert_ok();
+    let rows: Vec<HashMap<String, String>> = csv::Reader::from_reader(file.as_bytes())
+        .deserialize()
+        .map(Result::unwrap)
+        .collect();
+    let columns = [
+        "kind",
+        "direction",
+        "currency",
+        "amount",
+        "reference",
+        "reason",
+    ];
+    let first_four: Vec<_> = rows[..4]
+        .iter()
+        .map(|row| columns.map(|name| &*row[name]))
+        .collect();
+    assert_eq!(
+        first_four,
+        [
+            ["pay", "sent", "GBP", "7", "'=1+1,\"x\"\\n", ""],
+            ["post", "sent", "GBP", "30", "", ""],
+            ["return", "received", "GBP", "25", "", "AC04"],
+            ["pay", "sent", "EUR", "1", "", ""],
+        ]
+    );
+    assert_eq!(rows.len(), 5003);
+    assert_eq!(export("operator", "2 --bank 1").assert_ok(), file);
+    assert_eq!(export("bank-2", "1").assert_ok().lines().count(), 2);
+    assert_eq!(export("bank-3", "").assert_ok().lines().count(), 1);
+    export("operator", "").assert_fails(2, "--bank");
+    export("bank-3", "--bank 1").assert_fails(1, "denied");
+    export("bank-1", "3").assert_fails(4, "cycle");
+
+    let statement = payee.statement(AccountId(2), None, 10).await.unwrap();
+    assert_eq!(statement.balances, [113, 112, 112, 137, 107, 100, 100]);
 }
