@@ -5,7 +5,7 @@ groups:
     rules:
       - alert: MendlogWritesRefused
         expr: max by (cluster) (mendlog_ready) == 0
-        for: 20s
+        for: 10s
         labels: {severity: page}
         annotations:
           summary: "No replica of {{ $labels.cluster }} is ready. Their /readyz says why."
@@ -13,7 +13,7 @@ groups:
 
       - alert: MendlogUnreachable
         expr: absent(up{job="mendlog"} == 1)
-        for: 1m
+        for: 10s
         labels: {severity: page}
         annotations:
           summary: "Prometheus can reach no replica at all."
@@ -187,12 +187,13 @@ groups:
           summary: "{{ $labels.cluster }} is refusing calls because it is overloaded."
           runbook: docs/operations.md#slow-writes
 
+      # Without --bank-metrics, the banks share the label `all`, and the operator's console says which it is.
       - alert: MendlogBankAtLimit
         expr: sum by (cluster, bank, reason) (rate(mendlog_refusals_total{reason=~"open_hold_limit|transfer_rate_limit|new_client_limit"}[5m])) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "Bank {{ $labels.bank }} keeps being refused at its {{ $labels.reason }}."
+          summary: "{{ if eq $labels.bank `all` }}Some bank{{ else }}Bank {{ $labels.bank }}{{ end }} keeps being refused at its {{ $labels.reason }}."
           runbook: docs/limits.md#reading-and-changing-them
 
       - alert: MendlogBankMisbehaving
@@ -202,7 +203,7 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations:
-          summary: "Bank {{ $labels.bank }} keeps being refused by {{ $labels.cluster }}, for {{ $labels.reason }}."
+          summary: "{{ if eq $labels.bank `all` }}Some bank{{ else }}Bank {{ $labels.bank }}{{ end }} keeps being refused by {{ $labels.cluster }}, for {{ $labels.reason }}."
           runbook: docs/operations.md#a-misbehaving-bank
 
       - alert: MendlogBankMemoryShort

@@ -71,6 +71,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [threads.md](threads.md) | Which work shares a thread, when waking one costs more than the work |
 | [rpc.md](rpc.md) | The RPC library, and the one call that goes around it |
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
+| [console-access.md](console-access.md) | Showing the banks to the operator alone, without giving Prometheus a key that moves money |
 | [hostile-callers.md](hostile-callers.md) | Counting all that a bank can make a replica hold or do, and handshakes from strangers |
 | [java-client.md](java-client.md) | A Java client, and one list of cases for three clients |
 | [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |

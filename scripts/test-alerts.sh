@@ -20,3 +20,12 @@ if ! command -v promtool >/dev/null && ! unpack_promtool; then
 fi
 promtool check config --lint-fatal deploy/prometheus.yml
 promtool test rules deploy/alerts.test.yml
+promtool test rules deploy/paging.test.yml
+
+# The test of how soon an outage pages means nothing unless it has the configuration's intervals.
+interval() { sed -n "s/^ *$1: //p" "deploy/$2" | sort -u; }
+if [ "$(interval evaluation_interval prometheus.yml)" != "$(interval evaluation_interval paging.test.yml)" ] ||
+    [ "$(interval scrape_interval prometheus.yml)" != "$(interval interval paging.test.yml)" ]; then
+    echo "error: deploy/prometheus.yml and deploy/paging.test.yml have different intervals" >&2
+    exit 1
+fi

@@ -1,15 +1,14 @@
 //! Generates the API's Rust code from the proto file. It uses `protox`, so building mendlog needs
 //! no `protoc`.
 
-use std::{env, error::Error, fs, path::PathBuf};
+use std::{collections::BTreeSet, env, error::Error, fs, path::PathBuf};
 
 const ROOT: &str = "../../proto";
 const FILE: &str = "mendlog/v1/ledger.proto";
 const STANDARD: &str = "standard";
 const HEALTH: &str = "health.proto";
-/// The messages that reject unknown fields in JSON. Silently ignoring a misspelled `kind` or
-/// `linked` would move money wrongly.
-const STRICT: [&str; 2] = [".mendlog.v1.Transfer", ".mendlog.v1.Account"];
+/// The generated file that holds the messages.
+const MESSAGES: &str = "mendlog.v1.ledger.rs";
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo:rerun-if-changed={ROOT}");
@@ -26,9 +25,12 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(&descriptors, compiler.encode_file_descriptor_set())?;
 
     let mut messages = connectrpc_build::CodeGenConfig::default();
-    messages.message_attributes = STRICT
-        .map(|name| (name.into(), "#[serde(deny_unknown_fields)]".into()))
-        .into();
+    // Ignoring a misspelled field would turn a hold into a payment, remove a cap, or answer another
+    // question than the one that was asked.
+    messages.message_attributes = request_messages(&compiler)
+        .into_iter()
+        .map(|name| (name, "#[serde(deny_unknown_fields)]".into()))
+        .collect();
     connectrpc_build::Config::new()
         .buffa_config(messages)
         .generate_json(true)
@@ -37,5 +39,52 @@ fn main() -> Result<(), Box<dyn Error>> {
         .emit_rerun_directives(false)
         .include_file("_connectrpc.rs")
         .compile()?;
-    Ok(())
+
+    // The generator has no options for these two changes, so they are made to its output.
+    let path = PathBuf::from(env::var("OUT_DIR")?).join(MESSAGES);
+    let code = use_strict_integers(fs::read_to_string(&path)?)?;
+    Ok(fs::write(path, deny_unknown_in_control(&code)?)?)
+}
+
+/// The full name of every message that can be part of a request.
+fn request_messages(compiler: &protox::Compiler) -> BTreeSet<String> {
+    let pool = compiler.descriptor_pool();
+    let file = pool.get_file_by_name(FILE).expect("it was compiled");
+    let mut pending = Vec::new();
+    for service in file.services() {
+        pending.extend(service.methods().map(|method| method.input()));
+    }
+    let mut names = BTreeSet::new();
+    while let Some(message) = pending.pop() {
+        if names.insert(format!(".{}", message.full_name())) {
+            let kinds = message.fields().map(|field| field.kind());
+            pending.extend(kinds.filter_map(|kind| kind.as_message().cloned()));
+        }
+    }
+    names
+}
+
+/// Makes the generated code decode `uint64` fields with `src/json.rs`.
+fn use_strict_integers(mut code: String) -> Result<String, String> {
+    for module in ["uint64", "opt_uint64"] {
+        let lenient = format!("::buffa::json_helpers::{module}");
+        if !code.contains(&lenient) {
+            return Err(format!("the generated code no longer uses {lenient}"));
+        }
+        code = code.replace(&lenient, &format!("crate::json::{module}"));
+    }
+    Ok(code)
+}
+
+/// Makes `Control` refuse unknown fields. It has a `oneof`, so its decoder is not derived and ignores
+/// the attribute. A `debits` that is put beside `freezeAccount`, and not in it, would unfreeze.
+fn deny_unknown_in_control(code: &str) -> Result<String, &'static str> {
+    const DECODER: &str = "Deserialize<'de> for Control {";
+    const SKIP: &str = "map.next_value::<::serde::de::IgnoredAny>()?;";
+    const DENY: &str =
+        r#"return Err(::serde::de::Error::custom(format!("unknown field `{key}`")));"#;
+    let changed = "the generated decoder of Control has changed";
+    let (before, decoder) = code.split_once(DECODER).ok_or(changed)?;
+    let (fields, after) = decoder.split_once(SKIP).ok_or(changed)?;
+    Ok([before, DECODER, fields, DENY, after].concat())
 }

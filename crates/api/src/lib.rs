@@ -2,10 +2,12 @@
 //! `proto/mendlog/v1/ledger.proto`. The server and the client both depend on this crate.
 //!
 //! The code is generated at build time. Each message `M` has an owned struct and an `MView` that
-//! borrows from the encoded bytes, and supports proto3 JSON through `serde`. Only [`id`] is written
-//! by hand: the proto carries UUIDs as text, and both ends must agree on their syntax.
+//! borrows from the encoded bytes, and supports proto3 JSON through `serde`. Two modules are
+//! written by hand. [`id`] is the syntax of UUIDs, which the proto carries as text, and `json`
+//! refuses amounts with a decimal point.
 
 pub mod id;
+mod json;
 
 connectrpc::include_generated!();
 

@@ -97,6 +97,9 @@ impl Error {
             NotFound(_) => self.exit(Exit::NotFound),
             StaleCursor(_) => self.help("if the position was read since the restore, give that incarnation with --incarnation"),
             Denied(why) => self.hint(why).help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),
+            Unavailable(why) if hints::is_from_replica(why) => self
+                .help("a replica answered, and gave that reason; `mendlog status` shows the state of each")
+                .exit(Exit::NoAnswer),
             Unavailable(why) => self
                 .hint(why)
                 .help("check --addresses, and --tls-ca if the cluster uses TLS; `mendlog status` shows what is up")

@@ -26,10 +26,39 @@ const HINTS: [(&[&str], &str); 5] = [
     ),
 ];
 
+/// Fragments that show that a replica was reached: of the client's report of its status, and of the
+/// rejections that a client retries.
+const FROM_REPLICA: [&str; 4] = [
+    "its status says",
+    "send the same request again",
+    "no replica in reach",
+    "the log has used all its positions",
+];
+
+/// Whether the reason why a call had no answer is one that a replica gave. The caller's addresses
+/// and certificate are then not at fault.
+pub fn is_from_replica(message: &str) -> bool {
+    FROM_REPLICA.iter().any(|sign| message.contains(sign))
+}
+
 /// The advice for a library's error message, if there is any.
 pub fn for_message(message: &str) -> Option<&'static str> {
     let (_, hint) = HINTS
         .iter()
         .find(|(signs, _)| signs.iter().any(|sign| message.contains(sign)))?;
     Some(hint)
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_replica::Rejection;
+
+    #[test]
+    fn every_rejection_that_is_retried_is_recognized() {
+        for rejection in Rejection::ALL {
+            let is_retried = rejection != Rejection::NumberUsed;
+            let is_recognized = super::is_from_replica(&rejection.to_string());
+            assert_eq!(is_recognized, is_retried, "{rejection}");
+        }
+    }
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, select_all};
 use mendlog_client::api::{GetStatusResponse, Role};
-use mendlog_client::{Client, Options, Replica};
+use mendlog_client::{Client, Options, Replica, Tls};
 use mendlog_server::ArchiveUrl;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
 use tokio::process::{Child, Command};
@@ -39,6 +39,10 @@ pub struct LocalCluster {
     ports: Vec<Ports>,
     replicas: Vec<Replica>,
     children: Vec<Option<Child>>,
+    /// The directory of the certificates. `None` if the cluster runs without TLS.
+    certs: Option<PathBuf>,
+    /// The options of the operator's clients.
+    options: Options,
     /// The URLs that the replicas are given with `--archive`.
     pub archive: Vec<String>,
 }
@@ -51,12 +55,28 @@ impl LocalCluster {
         let replicas = ports.iter().map(replica).collect::<Result<_, _>>()?;
         Ok(Self {
             archive: Vec::new(),
+            certs: None,
+            options: Options::default(),
             name,
             root,
             children: ports.iter().map(|_| None).collect(),
             ports,
             replicas,
         })
+    }
+
+    /// Makes the cluster use TLS, with the files that `mendlog certs` has put in `certs`.
+    pub fn use_tls(&mut self, certs: PathBuf) -> Result {
+        self.options.tls = Some(Tls::from_files(
+            certs.join("ca.pem"),
+            certs.join("operator.pem"),
+            certs.join("operator.key"),
+        )?);
+        for replica in &mut self.replicas {
+            *replica = Replica::new(replica.address(), &self.options)?;
+        }
+        self.certs = Some(certs);
+        Ok(())
     }
 
     /// A client of each single replica.
@@ -68,7 +88,7 @@ impl LocalCluster {
     pub fn client(&self) -> Result<Client> {
         Ok(Client::new(
             self.replicas.iter().map(Replica::address),
-            Options::default(),
+            self.options.clone(),
         )?)
     }
 
@@ -132,13 +152,15 @@ impl LocalCluster {
             .collect();
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("start").arg("--data").arg(self.data(replica));
-        command.args([
-            "--cluster",
-            self.name,
-            "--replica",
-            &replica.to_string(),
-            "--insecure",
-        ]);
+        command.args(["--cluster", self.name, "--replica", &replica.to_string()]);
+        if let Some(certs) = &self.certs {
+            let own = certs.join(format!("replica-{replica}"));
+            command.arg("--tls-ca").arg(certs.join("ca.pem"));
+            command.arg("--tls-cert").arg(own.with_extension("pem"));
+            command.arg("--tls-key").arg(own.with_extension("key"));
+        } else {
+            command.arg("--insecure");
+        }
         command.args([
             "--peers",
             &peers.join(","),
@@ -161,6 +183,7 @@ impl LocalCluster {
             "TLS_CERT",
             "TLS_KEY",
             "DENY_LIST",
+            "INSECURE",
         ] {
             command.env_remove(format!("MENDLOG_{name}"));
         }

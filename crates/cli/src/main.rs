@@ -27,9 +27,12 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// The package's version and the commit that it was built from, as `build.rs` finds them.
+const VERSION: &str = env!("MENDLOG_VERSION");
+
 /// A replicated ledger that keeps every committed entry, even when disks quietly lie.
 #[derive(Parser)]
-#[command(name = "mendlog", version, max_term_width = 110, after_help = error::EXIT_CODES)]
+#[command(name = "mendlog", version = VERSION, max_term_width = 110, after_help = error::EXIT_CODES)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

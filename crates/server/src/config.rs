@@ -477,8 +477,22 @@ pub const LARGE_METRICS_KEPT: Duration = Duration::from_secs(1);
 /// one that takes this long is stuck.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The largest console sample that is accepted from a peer. Real ones have a few thousand bytes.
-pub const MAX_CONSOLE_SAMPLE: usize = 64 << 10;
+/// The largest console sample that is accepted from a peer. Most have a few thousand bytes. One that
+/// lists [`MAX_LABELLED_BANKS`] banks, each refused for several reasons, has about half of this.
+pub const MAX_CONSOLE_SAMPLE: usize = 1 << 20;
+
+/// How many events the console keeps. Older ones are in the replicas' logs.
+pub const CONSOLE_EVENTS: usize = 100;
+
+/// How far two replicas' clocks may differ before the console misjudges which event caused another.
+/// Synchronized clocks differ by much less.
+pub const CONSOLE_CLOCK_SKEW: Duration = Duration::from_millis(100);
+
+/// How often a console sample lists the banks and all recent events. Those are most of its bytes.
+pub const CONSOLE_DETAIL_PERIOD: Duration = Duration::from_secs(5);
+
+/// How many reasons for a bank's refusals a console sample has: the most frequent.
+pub const CONSOLE_REFUSAL_REASONS: usize = 4;
 
 /// The most banks that get their own `bank` label. Further banks share the label `other`, which
 /// bounds the size of a scrape however many certificates exist.

@@ -10,7 +10,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use mendlog_replica::{Config, OpenError, Replica, StopReason};
+use mendlog_replica::{Config, OpenError, Replica, Status, StopReason};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime;
@@ -20,7 +20,7 @@ use crate::disk::{Writer, spawn_space_keeper};
 use crate::inbox::{Handle, Input};
 use crate::metrics::Metrics;
 use crate::net::peers::{Links, Runtimes};
-use crate::observe::Monitor;
+use crate::observe::{Monitor, Pages};
 use crate::runtime::{Clock, Driver};
 use crate::threads::{ThreadPriority, default_client_threads, spawn_prefaulters, spawn_runtime};
 use crate::{DirectoryError, FileDisk, IoInUse, IoMode, Security, net::handshakes, observe, rpc};
@@ -40,6 +40,11 @@ pub struct Options {
     pub listen: String,
     /// The address on which to serve metrics, probes and the console, if any.
     pub http: Option<String>,
+    /// Whether the metrics on the `http` port have a series for each bank, although that port asks
+    /// for no certificate.
+    pub bank_metrics: bool,
+    /// The version and build of the program, for the status, the metrics and the console.
+    pub version: &'static str,
     /// How connections are authenticated.
     pub security: Security,
     /// How the log and the superblock are written.
@@ -79,6 +84,7 @@ pub struct Server {
     address: SocketAddr,
     boot_id: u64,
     io: IoInUse,
+    send_last_sample: Box<dyn Fn(&Status) + Send + Sync>,
 }
 
 impl Server {
@@ -91,6 +97,8 @@ impl Server {
             peer_listen,
             listen,
             http,
+            bank_metrics,
+            version,
             security,
             io,
             client_threads,
@@ -125,19 +133,25 @@ impl Server {
         })?;
         let connections = rpc::Connections::within(open_files);
         let metrics = Arc::new(Metrics::default());
+        metrics.events.lock().start(&config, version);
         let monitor = Monitor::new(
             config.clone(),
             metrics.clone(),
             handle.clone(),
             security.clone(),
             connections.clone(),
+            version,
+            address,
         );
+        let pages = Pages::new(monitor.clone(), &monitor_runtime, bank_metrics);
         let shared = rpc::Shared::new(
             config.clone(),
             handle.clone(),
             security.clone(),
             metrics.clone(),
             connections.clone(),
+            version,
+            pages.for_operator(),
         );
         let client_threads =
             client_threads.map_or_else(default_client_threads, |threads| threads.get().into());
@@ -164,8 +178,11 @@ impl Server {
             on_sample,
         );
         monitor_runtime.spawn(monitor.clone().sample_forever(links.broadcast_status()));
+        let send_to_peers = links.broadcast_last_status();
+        let send_last_sample =
+            move |status: &Status| monitor.send_last_sample(status, &send_to_peers);
         if let Some(listener) = http_listener {
-            monitor_runtime.spawn(observe::serve(monitor, listener));
+            monitor_runtime.spawn(observe::serve(pages, listener));
         }
         spawn_prefaulters()?;
         spawn_space_keeper(disk, config.tuning.reserve_bytes)?;
@@ -176,7 +193,7 @@ impl Server {
             links,
             replies,
             writer,
-            &metrics.queues,
+            &metrics,
         )
         .spawn(&live)?;
         Ok(Self {
@@ -184,6 +201,7 @@ impl Server {
             address,
             boot_id,
             io,
+            send_last_sample: Box::new(send_last_sample),
         })
     }
 
@@ -221,6 +239,14 @@ impl Server {
     /// Hands over to another primary, if that can be done quickly. The process should then exit.
     pub async fn retire(self) {
         tokio::time::timeout(HANDOVER_TIMEOUT, self.handle.retire())
+            .await
+            .ok();
+        let send_last_sample = async {
+            (self.send_last_sample)(&self.handle.status().await);
+            // The live links share the driver's thread, so they have had a turn when it answers.
+            self.handle.status().await;
+        };
+        tokio::time::timeout(HANDOVER_TIMEOUT, send_last_sample)
             .await
             .ok();
         tokio::time::sleep(SHUTDOWN_LINGER).await;

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -129,6 +130,34 @@ pub fn run(args: Args) -> Result {
         ]);
     }
     print(table(["FILE", "CERTIFICATE", "EXPIRES", "REPLACES"], rows))
+}
+
+/// Makes sure that `dir` has a CA and a certificate for each of `holders`, for a local cluster at
+/// `host`. A replica's is always issued anew, since the host may have changed. A client's is kept,
+/// since it may have been copied elsewhere.
+pub fn provide(dir: &Path, cluster: &str, host: IpAddr, holders: &[Identity]) -> Result {
+    let args = Args {
+        dir: dir.into(),
+        cluster: cluster.into(),
+        replicas: None,
+        hosts: vec![host.to_string(), "localhost".into()],
+        banks: Vec::new(),
+        issue: Vec::new(),
+        valid_for: CA_LIFE,
+    };
+    let is_new = !dir.join("ca.pem").exists();
+    let ca = if is_new {
+        args.create_ca()?
+    } else {
+        args.open_ca()?
+    };
+    for &holder in holders {
+        let path = dir.join(format!("{holder}.pem"));
+        if is_new || matches!(holder, Identity::Replica(_)) || !path.exists() {
+            args.issue(&ca, holder, &path)?;
+        }
+    }
+    Ok(())
 }
 
 impl Args {

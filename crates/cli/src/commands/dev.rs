@@ -6,14 +6,21 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::time::Duration;
 
+use mendlog_base::ReplicaId;
+use mendlog_ledger::BankId;
+use mendlog_server::Identity;
+
+use super::certs;
 use crate::archive::ArchiveFlags;
 use crate::error::{Context, Error, Result};
 use crate::local::{LocalCluster, Ports};
 use crate::output::{print, table};
 use crate::signals;
 
+const CLUSTER: &str = "dev";
 const DEFAULT_LISTEN: &str = "127.0.0.1:7400";
 const DEFAULT_REPLICAS: u8 = 6;
+const DEFAULT_BANKS: u32 = 3;
 const PEER_PORTS_ABOVE: u16 = 100;
 const HTTP_PORTS_ABOVE: u16 = 200;
 
@@ -21,13 +28,15 @@ const HTTP_PORTS_ABOVE: u16 = 200;
 /// it.
 const RESTART_AFTER: Duration = Duration::from_secs(5);
 
-/// Run a cluster on this machine until Ctrl-C, without TLS
+/// Run a cluster on this machine until Ctrl-C
 ///
 /// Its data is kept between runs. A replica that you kill is started again after five seconds.
+/// Without --tls, every client is the operator.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
   mendlog dev
+  mendlog dev --tls
   mendlog dev --replicas 1 --data small")]
 pub struct Args {
     /// How many replicas to run [default: as many as last time, or 6]
@@ -40,6 +49,13 @@ pub struct Args {
     /// and consoles those 200 higher
     #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_LISTEN, value_parser = listen)]
     listen: SocketAddr,
+    /// Use mutual TLS, so that each bank has only its real rights. It writes certificates, and a
+    /// --config file for the operator and for each bank, in --data
+    #[arg(long)]
+    tls: bool,
+    /// With --tls, issue certificates to banks 1 to N [default: 3]
+    #[arg(long, value_name = "N", requires = "tls", value_parser = clap::value_parser!(u32).range(1..=10_000))]
+    banks: Option<u32>,
     #[command(flatten)]
     archive: ArchiveFlags,
     /// Run without an archive. Otherwise it is the directory `archive` in --data, unless --archive is given
@@ -109,7 +125,7 @@ impl Args {
             })
         });
         let mut cluster =
-            LocalCluster::new("dev", self.data.clone(), ports.collect::<Result<_>>()?)?;
+            LocalCluster::new(CLUSTER, self.data.clone(), ports.collect::<Result<_>>()?)?;
         match (self.no_archive, self.archive.urls()?.is_empty()) {
             (true, _) => {}
             (false, true) => cluster.archive_locally()?,
@@ -129,7 +145,43 @@ impl Args {
             let restore = "to get the ledger back from its archive, see `mendlog restore --help`";
             return Err(Error::new(error).help(afresh).help(restore));
         }
+        if self.tls {
+            self.set_up_tls(&mut cluster)?;
+        }
         Ok(cluster)
+    }
+
+    fn banks(&self) -> u32 {
+        self.banks.unwrap_or(DEFAULT_BANKS)
+    }
+
+    /// Issues the certificates that are missing, and writes each client's `--config` file.
+    fn set_up_tls(&self, cluster: &mut LocalCluster) -> Result {
+        // The paths are absolute, so that the files work from any directory.
+        let directory = std::path::absolute(self.data.join("certs"))?;
+        let banks = (1..=self.banks()).map(BankId).map(Identity::Bank);
+        let clients: Vec<_> = banks.chain([Identity::Operator]).collect();
+        let replicas = (0..cluster.replicas().len() as u8).map(ReplicaId);
+        let holders: Vec<_> = replicas
+            .map(Identity::Replica)
+            .chain(clients.clone())
+            .collect();
+        certs::provide(&directory, CLUSTER, self.listen.ip(), &holders)?;
+
+        // A JSON string or array of strings is also valid TOML.
+        let addresses = serde_json::to_string(&addresses(cluster))?;
+        let file = |name: String| serde_json::to_string(&directory.join(name));
+        for client in clients {
+            let settings = format!(
+                "addresses = {addresses}\ntls-ca = {}\ntls-cert = {}\ntls-key = {}\n",
+                file("ca.pem".into())?,
+                file(format!("{client}.pem"))?,
+                file(format!("{client}.key"))?,
+            );
+            let path = self.data.join(format!("{client}.toml"));
+            fs::write(&path, settings).context(format!("cannot write {}", path.display()))?;
+        }
+        cluster.use_tls(directory)
     }
 
     fn port(&self, above: u16) -> Result<SocketAddr> {
@@ -168,12 +220,13 @@ async fn serve(args: &Args, cluster: &mut LocalCluster) -> Result {
     }
 }
 
+fn addresses(cluster: &LocalCluster) -> Vec<&str> {
+    let replicas = cluster.replicas().iter();
+    replicas.map(|replica| replica.address()).collect()
+}
+
 fn welcome(args: &Args, cluster: &LocalCluster) -> String {
-    let addresses: Vec<_> = cluster
-        .replicas()
-        .iter()
-        .map(|replica| replica.address())
-        .collect();
+    let addresses = addresses(cluster);
     let rows = addresses.iter().enumerate().map(|(replica, address)| {
         let process = cluster.process(replica).unwrap_or_default();
         [
@@ -183,25 +236,59 @@ fn welcome(args: &Args, cluster: &LocalCluster) -> String {
             cluster.log(replica).display().to_string(),
         ]
     });
-    let export = match args.listen.to_string() == DEFAULT_LISTEN {
-        true => String::new(),
-        false => format!("  export MENDLOG_ADDRESSES={}\n", addresses.join(",")),
+    let suggestions = match args.tls {
+        true => suggestions_with_tls(args),
+        false => suggestions_without_tls(args, &addresses),
     };
     format!(
         "{}
 
 The cluster is ready, and its console is at {}
-In another terminal, try:
+{suggestions}
+
+Press Ctrl-C to stop it.",
+        table([">REPLICA", "ADDRESS", ">PROCESS", "LOG"], rows),
+        cluster.console(0),
+    )
+}
+
+fn suggestions_without_tls(args: &Args, addresses: &[&str]) -> String {
+    let export = match args.listen.to_string() == DEFAULT_LISTEN {
+        true => String::new(),
+        false => format!("  export MENDLOG_ADDRESSES={}\n", addresses.join(",")),
+    };
+    let listen = args.listen;
+    format!(
+        "In another terminal, try:
 
 {export}  mendlog account create 1 2 --bank 1 --currency GBP --overdraft-limit 10000
   mendlog pay --from 1 --to 2 --amount 2500
   mendlog status
   curl -H 'content-type: application/json' -d '{{\"ids\": [1, 2]}}' \\
-      http://{}/mendlog.v1.LedgerService/GetAccounts
+      http://{listen}/mendlog.v1.LedgerService/GetAccounts"
+    )
+}
 
-Press Ctrl-C to stop it.",
-        table([">REPLICA", "ADDRESS", ">PROCESS", "LOG"], rows),
-        cluster.console(0),
-        args.listen
+fn suggestions_with_tls(args: &Args) -> String {
+    let data = args.data.display();
+    let listen = args.listen;
+    let banks = args.banks();
+    format!(
+        "With the operator's certificate, the console at https://{listen}/ also shows the banks.
+
+Each caller has a file with the addresses and its certificate. Give it as --config, or in MENDLOG_CONFIG:
+{data}/operator.toml for the operator, and {data}/bank-N.toml for bank N, from 1 to {banks}.
+Other clients need ca.pem, and the caller's own .pem and .key, from {data}/certs.
+
+In another terminal in this directory, try:
+
+  export MENDLOG_CONFIG={data}/operator.toml
+  mendlog account create 1 --bank 1 --currency GBP --overdraft-limit 10000
+  mendlog account create 2 --bank 2 --currency GBP
+  export MENDLOG_CONFIG={data}/bank-1.toml
+  mendlog pay --from 1 --to 2 --amount 2500
+  curl --cacert {data}/certs/ca.pem --cert {data}/certs/bank-1.pem --key {data}/certs/bank-1.key \\
+      -H 'content-type: application/json' -d '{{\"ids\": [1]}}' \\
+      https://{listen}/mendlog.v1.LedgerService/GetAccounts"
     )
 }

@@ -47,6 +47,10 @@ pub struct Args {
     /// Where to serve /metrics, /livez, /readyz and the console, to anyone who can reach it
     #[arg(long, value_name = "HOST:PORT", env = "MENDLOG_HTTP", value_parser = address)]
     http: Option<String>,
+    /// Show each bank's series in /metrics on --http, which asks for no certificate. Otherwise they
+    /// are summed there
+    #[arg(long, env = "MENDLOG_BANK_METRICS", value_parser = clap::builder::BoolishValueParser::new())]
+    bank_metrics: bool,
     #[command(flatten)]
     archive: ArchiveFlags,
     /// How long archived history also stays on this disk, unless room is short
@@ -94,7 +98,7 @@ pub async fn run(args: Args) -> Result {
     let server = Server::start(options)
         .await
         .map_err(|error| explain(&args, &cluster, error))?;
-    let version = env!("CARGO_PKG_VERSION");
+    let version = crate::VERSION;
     let listen = server.address();
     let replica = args.member.replica;
     let http = args.http;
@@ -161,6 +165,8 @@ impl Args {
             peer_listen,
             listen: self.listen.clone(),
             http: self.http.clone(),
+            bank_metrics: self.bank_metrics,
+            version: crate::VERSION,
             io: self.tuning.io(),
             client_threads: self.tuning.client_threads,
             security: self.security.open(&self.member)?,

@@ -144,9 +144,26 @@ fn describe(reports: &[Report]) -> String {
         .chain(remarks)
         .chain(archive_lines(reports))
         .chain(disk_forecast(reports))
+        .chain(versions(reports))
         .chain(mismatches(reports))
         .collect::<Vec<_>>()
         .join("\n")
+}
+
+/// One line for each version that replicas run. It names them only if they differ.
+fn versions(reports: &[Report]) -> Vec<String> {
+    let mut versions = BTreeMap::<&str, BTreeSet<u32>>::new();
+    for status in reports.iter().flat_map(|report| &report.status) {
+        versions
+            .entry(&status.version)
+            .or_default()
+            .insert(status.replica);
+    }
+    let line = |(version, replicas)| match versions.len() {
+        1 => format!("version: {version}"),
+        _ => format!("version: {version} on replicas {replicas:?}"),
+    };
+    versions.iter().map(line).collect()
 }
 
 /// One line for each store of the archive, and one for each distinct error that replicas report

@@ -107,6 +107,62 @@ async fn a_malformed_request_is_told_its_field_and_uses_up_nothing() {
 }
 
 #[tokio::test]
+async fn an_amount_with_a_decimal_point_is_refused_and_not_read_as_minor_units() {
+    let cluster = Cluster::of(1).await;
+    open_accounts(&cluster.client()).await;
+    let pay = |amount: Value| {
+        let id = Uuid::new_v4();
+        let transfer = json!({"id": id, "debitAccount": 1, "creditAccount": 2, "amount": amount});
+        let request = json!({"clientId": id, "requestNumber": 1, "transfers": [transfer]});
+        ledger(&cluster, "CreateTransfers", request)
+    };
+    let explanation = "minor units";
+
+    for amount in [json!("25.00"), json!(25.0), json!("2.5e1"), json!("25.50")] {
+        let error = pay(amount);
+        assert!(error.to_string().contains(explanation), "{error}");
+        assert_refused(error, "invalid_argument", "failed to decode JSON");
+    }
+    // A cap is an optional field, which is decoded by other code.
+    let cap = json!({"setNetDebitCap": {"bank": 1, "currency": "GBP", "cap": "25.00"}});
+    let request = json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "controls": [cap]});
+    let error = ledger(&cluster, "ApplyControls", request);
+    assert!(error.to_string().contains(explanation), "{error}");
+
+    for amount in [json!("2500"), json!(2500)] {
+        assert_eq!(pay(amount)["outcomes"], json!(["OUTCOME_ACCEPTED"]));
+    }
+}
+
+#[tokio::test]
+async fn a_misspelt_field_is_refused_in_reads_and_controls_too() {
+    let cluster = Cluster::of(1).await;
+    open_accounts(&cluster.client()).await;
+    let cap = json!({"setNetDebitCap": {"bank": 1, "currency": "GBP", "cpa": 5}});
+    let control = json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "controls": [cap]});
+    let freeze = json!({"freezeAccount": {"account": 1}, "debits": true});
+    let misplaced = json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "controls": [freeze]});
+    let calls = [
+        (
+            "GetStatement",
+            json!({"account": 1, "limit": 5, "afterPositoin": 9}),
+            "afterPositoin",
+        ),
+        ("GetAccounts", json!({"ids": [1], "id": 2}), "id"),
+        ("GetLimits", json!({"bnak": 1}), "bnak"),
+        ("ApplyControls", control, "cpa"),
+        ("ApplyControls", misplaced, "debits"),
+    ];
+    for (method, request, field) in calls {
+        assert_refused(
+            ledger(&cluster, method, request),
+            "invalid_argument",
+            &format!("failed to decode JSON: unknown field `{field}`"),
+        );
+    }
+}
+
+#[tokio::test]
 async fn the_log_is_read_from_anywhere_and_up_to_any_limit_across_pages() {
     let cluster = Cluster::of(1).await;
     let client = cluster.client();

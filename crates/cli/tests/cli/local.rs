@@ -100,6 +100,44 @@ async fn what_dev_suggests_works_and_its_data_outlasts_it() {
 }
 
 #[test]
+fn dev_with_tls_gives_each_bank_only_its_real_rights() {
+    let directory = TempDir::new().unwrap();
+    let listen = format!("{}:{}", host(), ports());
+    let run = |line: &str| Ran::of(mendlog().current_dir(&directory).args(line.split(' ')));
+    let flags = ["--tls", "--replicas", "3", "--listen", &listen];
+    let (mut first, welcome) = dev(directory.path(), &flags);
+
+    let (_, script) = welcome.split_once("try:").unwrap();
+    let script = script.replace("  mendlog", env!("CARGO_BIN_EXE_mendlog"));
+    let mut shell = Command::new("sh");
+    shell.current_dir(&directory).env_clear();
+    shell
+        .env("MENDLOG_DEADLINE", "60s")
+        .env("PATH", std::env::var("PATH").unwrap());
+    let said = Ran::of(shell.args(["-ec", &script])).assert_ok();
+    assert!(said.contains(r#""balance":"-2500""#), "{said}");
+
+    run("pay --from 1 --to 2 --amount 1 --config mendlog-data/bank-2.toml")
+        .assert_fails(3, "the certificate of the account's bank");
+    run("account show 1 --config mendlog-data/bank-3.toml").assert_fails(4, "no account 1");
+    run(&format!("status --addresses {listen}")).assert_fails(5, "want TLS");
+    signal(&first, Signal::INT);
+    assert!(first.wait().unwrap().success());
+
+    // A second run keeps the certificates that were handed out, and adds those of new banks.
+    let certificate = || std::fs::read(directory.path().join("mendlog-data/certs/bank-2.pem"));
+    let before = certificate().unwrap();
+    let flags = ["--tls", "--banks", "4", "--listen", &listen];
+    let (mut second, _) = dev(directory.path(), &flags);
+    assert_eq!(certificate().unwrap(), before);
+    let account = run("account show 2 --config mendlog-data/bank-2.toml").assert_ok();
+    assert!(account.contains("2500"), "{account}");
+    run("status --config mendlog-data/bank-4.toml").assert_ok();
+    signal(&second, Signal::INT);
+    second.wait().unwrap();
+}
+
+#[test]
 fn the_demo_repairs_all_that_it_breaks_and_leaves_nothing_behind() {
     let directory = TempDir::new().unwrap();
     let said = Ran::of(mendlog().arg("demo").env("TMPDIR", directory.path())).assert_ok();

@@ -6,6 +6,7 @@ mod attacks;
 mod bench;
 mod certificates;
 mod cluster;
+mod console;
 mod curl;
 mod directories;
 mod enquiries;

@@ -175,4 +175,20 @@ async fn without_a_quorum_pay_gives_the_replicas_reason() {
         paid.code != Some(0) && paid.stderr.contains(reason),
         "{paid:#?}"
     );
+    assert!(!paid.stderr.contains("--addresses"), "{paid:#?}");
+    assert!(!paid.stderr.contains("mendlog dev"), "{paid:#?}");
+}
+
+#[tokio::test]
+async fn without_a_quorum_a_read_does_not_blame_the_addresses() {
+    let mut cluster = Cluster::of(3).await;
+    cluster.kill([1, 2]);
+    // The replica has not yet noticed, so the reason is not in its first answers.
+    let read = cluster.run("account show 1 --deadline 5s");
+    let read = read.assert_fails(5, "help: a replica answered");
+    assert!(!read.stderr.contains("--addresses"), "{read:#?}");
+
+    cluster.kill([0]);
+    let read = cluster.run("account show 1 --deadline 1s");
+    read.assert_fails(5, "check --addresses");
 }

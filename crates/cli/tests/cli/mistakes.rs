@@ -293,7 +293,7 @@ async fn a_call_that_is_made_in_the_wrong_way_is_told_what_to_change() {
     assert!(
         String::from_utf8(body)
             .unwrap()
-            .contains("the console is on")
+            .contains("<title>mendlog</title>")
     );
 }
 

@@ -121,6 +121,26 @@ async fn the_metrics_count_what_happened_and_have_all_that_the_alerts_ask_for() 
 }
 
 #[tokio::test]
+async fn the_version_names_the_build_wherever_it_is_shown() {
+    let cluster = Cluster::of(1).await;
+    let printed = cluster.run("--version").assert_ok();
+    let version = printed.trim().strip_prefix("mendlog ").unwrap();
+    let build = version.strip_prefix(env!("CARGO_PKG_VERSION")).unwrap();
+    assert!(build.starts_with(" (") && build.ends_with(')'), "{printed}");
+
+    let places = [
+        cluster.run("status").assert_ok(),
+        cluster.run("status --json").assert_ok(),
+        get(&cluster, "/metrics").unwrap().1,
+        get(&cluster, "/console.json").unwrap().1,
+        cluster.log(0),
+    ];
+    for text in places {
+        assert!(text.contains(version), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn a_flag_beats_the_environment_which_beats_the_file() {
     let cluster = Cluster::of(1).await;
     let file = format!(

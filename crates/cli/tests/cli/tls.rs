@@ -10,6 +10,10 @@ use serde_json::Value;
 use crate::cluster::{Cluster, NAME, host};
 use crate::curl;
 
+/// Replicas with TLS are given this flag, so that a test can read each bank's metrics on `--http`,
+/// even while it attacks the client port.
+pub const BANK_METRICS: &str = "--bank-metrics";
+
 /// A *holder* is a certificate's path under the cluster's root, without its extension, such as
 /// `certs/bank-1`.
 impl Cluster {
@@ -32,6 +36,7 @@ impl Cluster {
                 .zip(files.into_iter().chain([format!("{root}/deny-list")]));
             files
                 .map(|(flag, file)| format!("--{flag}={file}"))
+                .chain([BANK_METRICS.to_owned()])
                 .collect()
         });
         cluster.options = cluster.options_of("certs/operator");

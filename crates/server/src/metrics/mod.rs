@@ -4,6 +4,7 @@
 
 mod callers;
 mod calls;
+mod events;
 mod feeds;
 mod growth;
 mod queues;
@@ -22,6 +23,8 @@ pub use callers::CallerMetrics;
 use callers::Callers;
 use calls::Calls;
 pub use calls::{CallKind, latency_histogram};
+use events::EventRecorder;
+pub use events::{ConsoleEvent, EventHistory};
 use feeds::FeedMetrics;
 pub use feeds::PageSource;
 use growth::Growth;
@@ -41,6 +44,8 @@ pub struct Metrics {
     pub refused_connections: AtomicU64,
     /// The growth of the data on the disk.
     pub growth: Mutex<Growth>,
+    /// The replica's recent events, for the console.
+    pub events: Mutex<EventRecorder>,
     log_limiter: Mutex<LogRateLimiter<String>>,
 }
 
@@ -53,6 +58,7 @@ impl Default for Metrics {
             queues: Queues::default(),
             refused_connections: AtomicU64::new(0),
             growth: Mutex::default(),
+            events: Mutex::default(),
             log_limiter: Mutex::new(LogRateLimiter::new(2, Duration::from_secs(30))),
         }
     }

@@ -7,6 +7,8 @@
 use mendlog_replica::{Role, Status};
 use serde::{Deserialize, Serialize};
 
+use super::console_banks::BankTable;
+use crate::metrics::ConsoleEvent;
 use crate::status::{archive_trouble, lag, readiness};
 
 /// One replica's status at one moment, as the console shows it.
@@ -52,10 +54,27 @@ pub struct ConsoleSample {
     /// The latencies of the entries acknowledged in the last second, as pairs of microseconds and a
     /// count.
     pub latencies: Vec<(u64, u64)>,
+    /// The free space below which the disk counts as full.
+    pub reserve_bytes: u64,
+    /// The name of the replica's machine.
+    pub host: String,
+    /// The address on which the replica listens for clients.
+    pub address: String,
+    /// The version and build that the replica runs.
+    pub version: String,
+    /// How long the replica's process has been running.
+    pub uptime_seconds: u64,
+    /// Some of the replica's events: the new ones, and now and then all that it keeps.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<ConsoleEvent>,
+    /// Each caller's figures at this replica. Most samples leave them out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub banks: Option<BankTable>,
 }
 
 impl ConsoleSample {
-    /// Summarizes the core's `status`, with two figures that the server measures.
+    /// Summarizes the core's `status`, with two figures that the server measures. The caller fills
+    /// in the fields that describe the process.
     pub fn new(
         status: &Status,
         disk_seconds_left: Option<f64>,
@@ -84,6 +103,7 @@ impl ConsoleSample {
             archive_lag_seconds: status.archive.as_ref().map(|it| it.lag.as_secs_f64()),
             archive_trouble: archive_trouble(status),
             latencies,
+            ..Self::default()
         }
     }
 }

@@ -1,5 +1,5 @@
-//! The data behind the web console: each replica's latest [`ConsoleSample`], and ten minutes of the
-//! cluster's throughput and latency.
+//! The data behind the web console: each replica's latest [`ConsoleSample`], ten minutes of the
+//! cluster's throughput and latency, its recent events, and each bank's figures.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -9,8 +9,10 @@ use mendlog_replica::Config;
 use serde::Serialize;
 use serde_json::json;
 
+use super::console_banks::{self, BankTable};
 use super::console_sample::ConsoleSample;
-use crate::metrics::latency_histogram;
+use crate::config::CONSOLE_DETAIL_PERIOD;
+use crate::metrics::{ConsoleEvent, EventHistory, latency_histogram};
 
 /// How many points of history the console keeps, at one per second. Longer history belongs in
 /// Prometheus.
@@ -24,6 +26,10 @@ const FRESH: Duration = Duration::from_millis(1250);
 pub struct ConsoleState {
     latest: Vec<Option<(Instant, ConsoleSample)>>,
     history: VecDeque<Point>,
+    events: EventHistory,
+    /// Each replica's latest table of banks. These are kept apart from the samples, which anyone
+    /// may read.
+    banks: Vec<Option<(Instant, BankTable)>>,
 }
 
 /// One second of traffic, over all replicas that sent a sample. Latencies are in microseconds.
@@ -41,14 +47,23 @@ impl ConsoleState {
         Self {
             latest: vec![None; replicas.into()],
             history: VecDeque::new(),
+            events: EventHistory::default(),
+            banks: vec![None; replicas.into()],
         }
     }
 
     /// Stores the latest sample of `replica`.
-    pub fn post(&mut self, now: Instant, replica: ReplicaId, console_sample: ConsoleSample) {
-        if let Some(latest) = self.latest.get_mut(replica.index()) {
-            *latest = Some((now, console_sample));
+    pub fn post(&mut self, now: Instant, replica: ReplicaId, mut console_sample: ConsoleSample) {
+        let Some(latest) = self.latest.get_mut(replica.index()) else {
+            return;
+        };
+        for event in std::mem::take(&mut console_sample.events) {
+            self.events.insert(event);
         }
+        if let Some(banks) = console_sample.banks.take() {
+            self.banks[replica.index()] = Some((now, banks));
+        }
+        *latest = Some((now, console_sample));
     }
 
     /// Combines the latest samples into a point for `time`, in seconds since 1970.
@@ -84,13 +99,30 @@ impl ConsoleState {
         });
     }
 
-    /// The body of `/console.json`.
+    /// Each bank's figures, summed over the replicas that have reported them lately.
+    pub fn banks(&self, now: Instant) -> BankTable {
+        let tables = self.banks.iter().flatten();
+        let recent = tables.filter(|(heard, _)| now - *heard < 2 * CONSOLE_DETAIL_PERIOD);
+        console_banks::sum(recent.map(|(_, table)| table))
+    }
+
+    /// The body of `/console.json`. It says nothing about banks.
     pub fn to_json(&self, now: Instant, config: &Config, tls: bool) -> String {
+        let event = |event: &ConsoleEvent| {
+            json!({
+                "time": event.time,
+                "replica": event.replica,
+                "name": event.name,
+                "text": event.text,
+                "is_warning": event.is_warning,
+                "cause": self.events.cause_of(event),
+            })
+        };
         let replica = |(heard, console_sample): &(Instant, ConsoleSample)| json!({"silent_seconds": (now - *heard).as_secs_f64(), "sample": console_sample});
         json!({
             "cluster": config.cluster.name,
             "replica": config.me.0,
-            "version": env!("CARGO_PKG_VERSION"),
+            "events": self.events.iter().rev().map(event).collect::<Vec<_>>(),
             "tls": tls,
             "replicas": self.latest.iter().map(|latest| latest.as_ref().map(replica)).collect::<Vec<_>>(),
             "history": self.history,

@@ -3,39 +3,47 @@
 //! All of it runs on the `monitor` thread, and reads what other modules record in
 //! [`crate::metrics`]. The driver pays for one status report a second, and one per scrape.
 
+mod console_banks;
 mod console_sample;
 mod console_state;
 mod http;
+mod pages;
 mod scrape;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::Config;
+use mendlog_replica::{Config, Status};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::Security;
-use crate::config::MAX_CONSOLE_SAMPLE;
+use crate::config::{CONSOLE_DETAIL_PERIOD, MAX_CONSOLE_SAMPLE};
 use crate::inbox::Handle;
-use crate::metrics::Metrics;
+use crate::metrics::{ConsoleEvent, Metrics};
 use crate::rpc::Connections;
 use crate::status::readiness;
+use console_banks::BankSampler;
 use console_sample::ConsoleSample;
 use console_state::ConsoleState;
 pub use http::serve;
+pub use pages::Pages;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// The sources of everything that the `--http` port shows, and the console's state.
+/// The sources of everything that the [`Pages`] show, and the console's state.
 pub struct Monitor {
     metrics: Arc<Metrics>,
     config: Config,
     replica: Handle,
     security: Security,
     connections: Arc<Connections>,
-
+    version: &'static str,
+    /// Where this replica listens for clients.
+    address: SocketAddr,
+    started: Instant,
     console_state: Mutex<ConsoleState>,
 }
 
@@ -58,6 +66,8 @@ impl Monitor {
         replica: Handle,
         security: Security,
         connections: Arc<Connections>,
+        version: &'static str,
+        address: SocketAddr,
     ) -> Arc<Self> {
         Arc::new(Self {
             metrics,
@@ -66,6 +76,9 @@ impl Monitor {
             replica,
             security,
             connections,
+            version,
+            address,
+            started: Instant::now(),
         })
     }
 
@@ -73,6 +86,9 @@ impl Monitor {
     /// so half a second later all samples have arrived and that second is plotted. Never returns.
     pub async fn sample_forever(self: Arc<Self>, send_to_peers: impl Fn(&[u8])) {
         let mut trouble = String::new();
+        let mut bank_sampler = BankSampler::new(self.started);
+        let mut details_due = self.started;
+        let mut sent_events = Vec::new();
         loop {
             let wall = SystemTime::now()
                 .duration_since(UNIX_EPOCH)
@@ -86,11 +102,17 @@ impl Monitor {
                 .growth
                 .lock()
                 .observe(Instant::now(), steady.then_some(status.stored_bytes));
-            let console_sample = ConsoleSample::new(
-                &status,
-                self.metrics.disk_seconds_left(&status, &self.config),
-                latencies,
-            );
+            let mut console_sample = self.sample(&status, latencies);
+            let now = Instant::now();
+            if now >= details_due {
+                // Half a second early, so that jitter does not put it off to the next sample.
+                details_due = now + CONSOLE_DETAIL_PERIOD - SECOND / 2;
+                console_sample.banks =
+                    Some(bank_sampler.sample(now, &self.metrics, &self.connections));
+                // Send every event again, for a peer that has restarted or missed a sample.
+                sent_events.clear();
+            }
+            console_sample.events = self.unsent_events(&mut sent_events);
             send_to_peers(&serde_json::to_vec(&console_sample).expect("a sample is plain data"));
             self.console_state
                 .lock()
@@ -101,6 +123,37 @@ impl Monitor {
                 .lock()
                 .plot(Instant::now(), wall.as_secs() + 1);
         }
+    }
+
+    /// Sends the peers a last sample before the process exits, so that their consoles can say why a
+    /// primary stepped down.
+    pub fn send_last_sample(&self, status: &Status, send_to_peers: impl Fn(&[u8])) {
+        let mut console_sample = self.sample(status, Vec::new());
+        console_sample.events = self.unsent_events(&mut Vec::new());
+        send_to_peers(&serde_json::to_vec(&console_sample).expect("a sample is plain data"));
+    }
+
+    /// A sample without events or banks.
+    fn sample(&self, status: &Status, latencies: Vec<(u64, u64)>) -> ConsoleSample {
+        let disk_seconds_left = self.metrics.disk_seconds_left(status, &self.config);
+        let system = rustix::system::uname();
+        ConsoleSample {
+            reserve_bytes: self.config.tuning.reserve_bytes,
+            host: system.nodename().to_string_lossy().into_owned(),
+            address: self.address.to_string(),
+            version: self.version.to_owned(),
+            uptime_seconds: self.started.elapsed().as_secs(),
+            ..ConsoleSample::new(status, disk_seconds_left, latencies)
+        }
+    }
+
+    /// This replica's events that are not in `sent`, a sorted list. They are then added to it.
+    fn unsent_events(&self, sent: &mut Vec<ConsoleEvent>) -> Vec<ConsoleEvent> {
+        let events: Vec<_> = self.metrics.events.lock().history.iter().cloned().collect();
+        let unsent = events.iter().filter(|it| sent.binary_search(it).is_err());
+        let unsent = unsent.cloned().collect();
+        *sent = events;
+        unsent
     }
 
     /// Stores a console sample from `peer`. An oversized or invalid one is ignored.
@@ -114,11 +167,18 @@ impl Monitor {
         }
     }
 
+    fn has_tls(&self) -> bool {
+        self.security.cert_stats().is_some()
+    }
+
+    fn banks(&self) -> String {
+        let banks = self.console_state.lock().banks(Instant::now());
+        serde_json::to_string(&banks).expect("a table is plain data")
+    }
+
     fn console(&self) -> String {
-        self.console_state.lock().to_json(
-            Instant::now(),
-            &self.config,
-            self.security.cert_stats().is_some(),
-        )
+        self.console_state
+            .lock()
+            .to_json(Instant::now(), &self.config, self.has_tls())
     }
 }

@@ -28,6 +28,25 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 type Labels<const N: usize> = [(&'static str, String); N];
 
+/// Whether a page tells the banks apart.
+#[derive(Clone, Copy)]
+pub enum BankLabels {
+    /// Each bank has its own series.
+    Each,
+    /// All banks share the label `all`, for a reader who has shown no certificate.
+    Summed,
+}
+
+impl BankLabels {
+    /// The `bank` label to show for the caller whose own label is `caller`.
+    fn of(self, caller: &str) -> String {
+        match (self, caller) {
+            (Self::Each, _) | (_, "operator" | "none") => caller.to_owned(),
+            (Self::Summed, _) => "all".to_owned(),
+        }
+    }
+}
+
 /// Adapts a histogram from the deterministic core to the Prometheus library.
 #[derive(Debug)]
 struct CoreHistogram(DurationHistogram);
@@ -110,7 +129,7 @@ impl Page {
 }
 
 /// Renders all metrics in the OpenMetrics text format.
-pub fn scrape(monitor: &Monitor, status: &Status) -> String {
+pub fn scrape(monitor: &Monitor, status: &Status, banks: BankLabels) -> String {
     // Escape the cluster's name, because the library does not escape label values.
     let cluster = monitor
         .config
@@ -134,8 +153,8 @@ pub fn scrape(monitor: &Monitor, status: &Status) -> String {
     clocks(&mut page, status);
     memory(&mut page, monitor, status);
     connections(&mut page, monitor);
-    callers(&mut page, monitor);
-    holds_by_bank(&mut page, status);
+    callers(&mut page, monitor, banks);
+    holds_by_bank(&mut page, status, banks);
     monitor.metrics.calls.register(&mut page.0);
     monitor.metrics.feeds.register(&mut page.0);
 
@@ -160,7 +179,7 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
     page.labelled(
         "version",
         "1 for the version that is running",
-        [(env!("CARGO_PKG_VERSION"), true)],
+        [(monitor.version, true)],
     );
     page.labelled(
         "role",
@@ -652,15 +671,15 @@ fn connections(page: &mut Page, monitor: &Monitor) {
     }
 }
 
-/// Adds each caller's traffic and refusals. The page needs no authentication, so only counts belong
+/// Adds each caller's traffic and refusals. The page may need no authentication, so only counts belong
 /// here, never accounts or amounts.
-fn callers(page: &mut Page, monitor: &Monitor) {
+fn callers(page: &mut Page, monitor: &Monitor, banks: BankLabels) {
     let usage = monitor.connections.usage();
     let mut gauge = |name: &str, help: &str, value: fn(&Usage) -> usize| {
         let family = Family::<Labels<1>, Gauge>::default();
         for caller in &usage {
             family
-                .get_or_create(&[("bank", caller.label.clone())])
+                .get_or_create(&[("bank", banks.of(&caller.label))])
                 .inc_by(value(caller) as i64);
         }
         page.0.register(name, help, family);
@@ -686,7 +705,7 @@ fn callers(page: &mut Page, monitor: &Monitor) {
             for caller in &callers {
                 let value = value(caller).load(Relaxed) as f64 * unit;
                 family
-                    .get_or_create(&[("bank", caller.label.clone())])
+                    .get_or_create(&[("bank", banks.of(&caller.label))])
                     .inc_by(value);
             }
             page.0.register(name, help, family);
@@ -732,7 +751,7 @@ fn callers(page: &mut Page, monitor: &Monitor) {
     for caller in callers.iter().chain([&monitor.metrics.callers.anonymous]) {
         for (reason, count) in caller.refusals() {
             refusals
-                .get_or_create(&[("bank", caller.label.clone()), ("reason", reason.into())])
+                .get_or_create(&[("bank", banks.of(&caller.label)), ("reason", reason.into())])
                 .inc_by(count);
         }
     }
@@ -745,10 +764,11 @@ fn callers(page: &mut Page, monitor: &Monitor) {
 
 /// Adds each bank's open holds. Unlike the other per-bank metrics, this comes from the ledger, and
 /// is the same on every replica.
-fn holds_by_bank(page: &mut Page, status: &Status) {
-    let family = Family::<[(&str, u32); 1], Gauge>::default();
+fn holds_by_bank(page: &mut Page, status: &Status, banks: BankLabels) {
+    let family = Family::<Labels<1>, Gauge>::default();
     for &(bank, count) in status.holds_by_bank.iter() {
-        family.get_or_create(&[("bank", bank.0)]).set(count as i64);
+        let labels = [("bank", banks.of(&bank.0.to_string()))];
+        family.get_or_create(&labels).inc_by(count as i64);
     }
     page.0.register(
         "bank_open_holds",

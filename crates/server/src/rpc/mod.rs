@@ -43,10 +43,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use bytes::Bytes;
 use connectrpc::{
     CompressionRegistry, ConnectError, ConnectRpcService, Limits, RequestContext, Router,
 };
 use connectrpc_reflection::Reflector;
+use futures::future::BoxFuture;
+use http_body_util::Full;
+use hyper::{Method, Response};
 use mendlog_ledger::{Caller, CertificateSerial};
 use mendlog_replica::Config;
 use parking_lot::Mutex;
@@ -72,6 +76,11 @@ use subscribers::Subscribers;
 use session::Session;
 use time_slice::TimeSlicer;
 
+/// Renders a web page, such as the console, given a request's method and path. Only the operator's
+/// requests may be passed to it.
+pub type OperatorPages =
+    Box<dyn Fn(Method, String) -> BoxFuture<'static, Response<Full<Bytes>>> + Send + Sync>;
+
 /// What all the client threads share.
 pub struct Shared {
     config: Config,
@@ -79,6 +88,8 @@ pub struct Shared {
     security: Security,
     metrics: Arc<Metrics>,
     connections: Arc<Connections>,
+    version: &'static str,
+    pages: OperatorPages,
 }
 
 impl Shared {
@@ -89,6 +100,8 @@ impl Shared {
         security: Security,
         metrics: Arc<Metrics>,
         connections: Arc<Connections>,
+        version: &'static str,
+        pages: OperatorPages,
     ) -> Arc<Self> {
         Arc::new(Self {
             config,
@@ -96,6 +109,8 @@ impl Shared {
             security,
             metrics,
             connections,
+            version,
+            pages,
         })
     }
 }

@@ -112,6 +112,7 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         closed: status.closed,
         archive: status.archive.map(archive).into(),
         disk_seconds_left,
+        version: shared.version.to_owned(),
         catch_up: status.catch_up.map(catch_up).into(),
         scrub_progress: status.scrub_progress,
         stored_bytes: status.stored_bytes,

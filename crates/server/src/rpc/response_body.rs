@@ -25,6 +25,9 @@ const FRAME_OVERHEAD: usize = 1 << 10;
 pub(super) struct ChargedResponseBody<B> {
     body: B,
     quota: Arc<MemoryQuota>,
+    /// Whether the headers were counted as a refusal. A gRPC error has its status in both the
+    /// headers and the trailers.
+    is_counted: bool,
     _call: OpenCall,
 }
 
@@ -39,14 +42,14 @@ pub struct Unsent {
 impl<B> ChargedResponseBody<B> {
     /// Wraps the body of `response`, and counts the response if it is a client error.
     pub fn of(response: Response<B>, quota: Arc<MemoryQuota>, call: OpenCall) -> Response<Self> {
-        if let Some(reason) =
-            http_error(response.status()).or_else(|| grpc_error(response.headers()))
-        {
+        let refusal = http_error(response.status()).or_else(|| grpc_error(response.headers()));
+        if let Some(reason) = refusal {
             quota.metrics().refused(reason);
         }
         response.map(|body| Self {
             body,
             quota,
+            is_counted: refusal.is_some(),
             _call: call,
         })
     }
@@ -100,7 +103,9 @@ impl<B: Body<Data = Bytes> + Unpin> Body for ChargedResponseBody<B> {
         let Some(frame) = ready!(Pin::new(&mut self.body).poll_frame(context)?) else {
             return Poll::Ready(None);
         };
-        if let Some(reason) = frame.trailers_ref().and_then(grpc_error) {
+        if !self.is_counted
+            && let Some(reason) = frame.trailers_ref().and_then(grpc_error)
+        {
             self.quota.metrics().refused(reason);
         }
         let charge = |bytes: Bytes| Unsent {

@@ -10,9 +10,9 @@ use connectrpc::{ConnectError, ConnectRpcBody};
 
 use http_body_util::Either;
 use hyper::body::Body;
-use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue, ORIGIN};
 
-use hyper::{Request, Response, StatusCode, Uri};
+use hyper::{Method, Request, Response, StatusCode, Uri};
 
 use tower_service::Service;
 
@@ -71,8 +71,8 @@ impl Session {
         OpenCall::begin(&self.caller_context, request)
     }
 
-    /// Answers a call: with its refusal, through the `StreamTransfers` fast path, or through the
-    /// RPC library.
+    /// Answers a call: with its refusal, with a web page, through the `StreamTransfers` fast path,
+    /// or through the RPC library.
     pub async fn route<B>(
         &self,
         (call, admitted): Admission,
@@ -81,10 +81,15 @@ impl Session {
     where
         B: Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static,
     {
-        let response = match admitted {
+        let response = match admitted.and_then(|()| self.check_browser(&request)) {
             Err(refusal) => refusal
                 .into_http_response(request.headers())
                 .map(Either::Right),
+            Ok(()) if is_for_page(&request) => {
+                let path = request.uri().path().to_owned();
+                let page = (self.thread.shared.pages)(request.method().clone(), path).await;
+                page.map(|body| Either::Right(ConnectRpcBody::Full(body)))
+            }
             Ok(()) if grpc_stream::can_serve(&request) => {
                 let dispatcher = self.thread.dispatcher.clone();
                 let offload_thread = self.offload_thread.clone();
@@ -101,11 +106,25 @@ impl Session {
         ChargedResponseBody::of(response, self.caller_context.quota.clone(), call)
     }
 
+    /// Keeps banks out of the web pages, and web pages out of the operator's API.
+    ///
+    /// A browser that has the operator's certificate presents it on behalf of any site that it has
+    /// open. It marks every POST with `Origin`, which no other client sends.
+    fn check_browser<B>(&self, request: &Request<B>) -> Result<(), ConnectError> {
+        let why = match (self.caller_context.is_bank(), is_for_page(request)) {
+            (true, true) => "only the operator may see the console and the metrics on this port",
+            (false, false) if request.headers().contains_key(ORIGIN) => {
+                "a web page may not call the API as the operator"
+            }
+            _ => return Ok(()),
+        };
+        Err(ConnectError::permission_denied(why))
+    }
+
     async fn call_library<B>(&self, request: Request<B>) -> Response<ConnectRpcBody>
     where
         B: Body<Data = Bytes, Error: Error + Send + Sync + 'static> + Send + Unpin + 'static,
     {
-        let is_for_console = request.uri().path() == "/";
         let content_type = request.headers().get(CONTENT_TYPE).cloned();
         let account = BodyAccount::new(
             &self.caller_context,
@@ -129,12 +148,15 @@ impl Session {
         if response.status() == StatusCode::UNSUPPORTED_MEDIA_TYPE {
             let why = "content-type must be application/grpc or, for a call that is no stream, application/json";
             *response.body_mut() = explanation(ConnectError::invalid_argument(why));
-        } else if is_for_console {
-            let why = "this port serves the API; the console is on the port of --http";
-            *response.body_mut() = explanation(ConnectError::unimplemented(why));
         }
         response
     }
+}
+
+/// Whether a request is for a web page. Its path then has one segment, and an RPC's has two.
+fn is_for_page<B>(request: &Request<B>) -> bool {
+    matches!(*request.method(), Method::GET | Method::HEAD)
+        && request.uri().path().rfind('/') == Some(0)
 }
 
 /// An error as a JSON body, for a person who has made the wrong kind of request.

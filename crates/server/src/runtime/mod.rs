@@ -16,6 +16,7 @@ mod timer;
 mod waiters;
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use mendlog_base::{Instant, ReplicaSet, Timestamp};
@@ -26,7 +27,7 @@ use tokio::sync::oneshot;
 use crate::config::MAX_CALL_DELAY;
 use crate::disk::Writer;
 use crate::inbox::{Handle, Input, Waiter};
-use crate::metrics::Queues;
+use crate::metrics::Metrics;
 use crate::net::peers::Links;
 use crate::rpc::{BUFFERED_CALLS, Replies};
 use abandoned::OpenReads;
@@ -88,17 +89,17 @@ impl Driver {
         links: Links,
         replies: Replies,
         writer: Writer,
-        queues: &Queues,
+        metrics: &Arc<Metrics>,
     ) -> Self {
         Self {
             replica,
             clock,
             writer,
-            pools: Pools::new(&inbox, queues),
+            pools: Pools::new(&inbox, &metrics.queues),
             inbox,
             links,
             replies,
-            events: EventLog::default(),
+            events: EventLog::new(metrics.clone()),
             inline_jobs: InlineJobs::default(),
             waiters: Waiters::default(),
             open_reads: OpenReads::default(),

@@ -1,10 +1,12 @@
 // Tests the console in a real browser, against a real cluster that suffers faults.
-// Run it with scripts/test-console.sh. The steps run in order, and share one cluster and one page.
+// Run it with scripts/test-console.sh. The steps run in order, and share one cluster with TLS. `page` is the console
+// of the --http port, and `operator` that of the client port, in a browser that has the operator's certificate.
 
 const assert = require("node:assert/strict");
 const { execFileSync, spawn } = require("node:child_process");
 const { once } = require("node:events");
 const fs = require("node:fs");
+const os = require("node:os");
 const path = require("node:path");
 const readline = require("node:readline");
 const { after, before, test } = require("node:test");
@@ -17,23 +19,42 @@ const REFERENCE = "Secret invoice";
 // A loopback address for this process alone, so that other clusters on this machine cannot conflict.
 const host = `127.${128 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
 const env = { MENDLOG_ADDRESSES: [0, 1, 2, 3, 4, 5].map((at) => `${host}:${7400 + at}`).join(), MENDLOG_DEADLINE: "60s" };
-const mendlog = (...args) => execFileSync(MENDLOG, args, { env, encoding: "utf8" });
+const mendlog = (...args) => execFileSync(MENDLOG, args, { env, encoding: "utf8", stdio: "pipe" });
 
 const [replicas, complaints, requests] = [[], [], []];
-let data, dev, load, browser, page, address;
+let data, dev, load, browser, page, operator, address;
 
 const card = (replica) => page.locator("#replicas article").nth(replica);
 const sees = (locator, hasText) => locator.filter({ hasText }).first().waitFor();
+const asBank = (bank) => ["--tls-cert", `${data}/certs/bank-${bank}.pem`, "--tls-key", `${data}/certs/bank-${bank}.key`];
+
+// Waits until nothing is wrong, unless it is that this machine's own disk is short of room.
+const seesAllWell = () =>
+  page.waitForFunction(() => {
+    const disk = document.querySelector("#disk strong").dataset.tone;
+    return document.querySelector("#verdict").textContent.startsWith(disk ? "A disk is" : "Healthy");
+  });
+
+// Opens a page in a browser that has imported a holder's certificate, made as docs/monitoring.md says.
+async function openAs(holder) {
+  const file = (extension) => `${data}/certs/${holder}.${extension}`;
+  execFileSync("openssl", ["pkcs12", "-export", "-in", file("pem"), "-inkey", file("key"), "-out", file("p12"), "-passout", "pass:test"]);
+  const clientCertificates = [{ origin: `https://${host}:7400`, pfxPath: file("p12"), passphrase: "test" }];
+  const opened = await browser.newPage({ clientCertificates, ignoreHTTPSErrors: true, viewport: { width: 1440, height: 900 } });
+  opened.setDefaultTimeout(60_000);
+  return opened;
+}
 
 before(async () => {
   data = fs.mkdtempSync(path.join(OUT, "data-"));
-  dev = spawn(MENDLOG, ["dev", "--data", data, "--listen", `${host}:7400`], { env, stdio: ["ignore", "pipe", "inherit"] });
+  dev = spawn(MENDLOG, ["dev", "--tls", "--data", data, "--listen", `${host}:7400`], { env, stdio: ["ignore", "pipe", "inherit"] });
   for await (const line of readline.createInterface(dev.stdout)) {
     const row = line.match(/^ *\d+ +\S+:\d+ +(\d+) /);
     if (row) replicas.push(Number(row[1]));
     address ??= line.match(/console is at (\S+)/)?.[1];
     if (line.includes("Ctrl-C")) break;
   }
+  env.MENDLOG_CONFIG = path.join(data, "operator.toml");
   mendlog("account", "create", ACCOUNT, "2", "--bank", "1", "--currency", "GBP", "--overdraft-limit", "100");
   mendlog("pay", "--from", ACCOUNT, "--to", "2", "--amount", "5", "--reference", REFERENCE);
 
@@ -54,11 +75,17 @@ after(async () => {
 });
 
 test("it shows six replicas, one of them the primary", async () => {
-  await sees(page.locator("#verdict"), "Healthy");
+  await seesAllWell();
   await page.waitForFunction(() => {
     const roles = [...document.querySelectorAll("[data-field=role]")].map((role) => role.textContent);
     return roles.sort().join() === "Backup,Backup,Backup,Backup,Backup,Primary";
   });
+});
+
+test("it shows each replica's host and version", async () => {
+  const version = mendlog("--version").trim().replace("mendlog ", "");
+  await sees(card(4).locator("[data-field=host]"), `${os.hostname()}:7404`);
+  await sees(card(4).locator("[data-field=version]"), version);
 });
 
 test("it plots traffic that goes to another replica, and forecasts the disk from it", async () => {
@@ -76,6 +103,43 @@ test("it plots traffic that goes to another replica, and forecasts the disk from
   }
 });
 
+test("it shows the operator each bank's traffic and refusals, at all replicas together", async () => {
+  await sees(page.locator("#banks > p"), "need the operator's certificate");
+  operator = await openAs("operator");
+  operator.on("pageerror", (error) => complaints.push(error.message));
+  await operator.goto(`https://${host}:7400/`);
+  assert.equal(await page.locator("#banks a").getAttribute("href"), operator.url());
+
+  for (const port of [7401, 7402]) {
+    const pay = (bank) => mendlog("pay", "--from", ACCOUNT, "--to", "2", "--amount", "1", "--addresses", `${host}:${port}`, ...asBank(bank));
+    pay(1);
+    assert.throws(() => pay(2), { status: 3 });
+  }
+  assert.throws(() => mendlog("scrub", "--addresses", `${host}:7405`, ...asBank(3)), /denied/);
+
+  // Waits for a row with these cells after the bank's connections and its rate.
+  const seesRow = (bank, cells) =>
+    operator.waitForFunction(([bank, cells]) => {
+      const rows = [...document.querySelectorAll("#banks tbody tr")].map((row) => [...row.cells].map((cell) => cell.textContent));
+      return rows.some((row) => row[0] === bank && row.slice(3).join("|") === cells);
+    }, [bank, cells]);
+  await seesRow("1", "2|0|none");
+  await seesRow("2", "0|2|none");
+  await seesRow("3", "0|0|1\u00a0permission_denied");
+  await sees(operator.locator("#banks tr", { hasText: "Operator" }).locator("td").nth(2), /^[23]\d\d$/);
+
+  await operator.locator("#banks input").fill("2");
+  await sees(operator.locator("#banks header span"), /^1 of/);
+  await operator.locator("#banks input").fill("");
+  assert.equal(await page.locator("#banks tbody tr").count(), 0);
+});
+
+test("a bank's certificate does not open it", async () => {
+  const bank = await openAs("bank-1");
+  assert.equal((await bank.goto(`https://${host}:7400/`)).status(), 403);
+  await bank.close();
+});
+
 test("it shows damage that a peer found and repaired", async () => {
   const directory = path.join(data, "replica-4");
   const { file, offset } = JSON.parse(mendlog("inspect", "--data", directory, "--position", "3", "--json"));
@@ -86,7 +150,9 @@ test("it shows damage that a peer found and repaired", async () => {
 
   await sees(card(4), "1 found, 1 repaired");
   await sees(page.locator("#damage strong"), /^1$/);
-  await page.screenshot({ path: path.join(OUT, "console.png") });
+  await sees(page.locator("#events tr"), /4repaired .* from a peer/);
+  await sees(operator.locator("#damage strong"), /^1$/);
+  await operator.screenshot({ path: path.join(OUT, "console.png"), fullPage: true });
 });
 
 test("it says when the archive falls behind, and when it has caught up", async () => {
@@ -98,7 +164,30 @@ test("it says when the archive falls behind, and when it has caught up", async (
   await sees(card(0).locator("[data-field=archive]"), /\d s behind/);
 
   fs.renameSync(`${archive}-unmounted`, archive);
-  await sees(page.locator("#verdict"), "Healthy");
+  await seesAllWell();
+  await sees(page.locator("#events tr"), "store 0 of the archive cannot be used");
+  await sees(page.locator("#events tr"), "store 0 of the archive can be used again");
+  assert.ok(!(await page.locator("#events").textContent()).includes(archive));
+});
+
+test("it is not healthy when a disk is about to fill, or has filled", async () => {
+  const cases = [
+    [{ disk_seconds_left: 84 }, "A disk is nearly full"],
+    [{ disk_seconds_left: 2 * 86400 }, "A disk is filling"],
+    [{ disk_seconds_left: null, free_bytes: 1 }, "A disk is nearly full"],
+    [{}, "Healthy"],
+  ];
+  // A test cannot fill the machine's disk, so it changes those figures on their way to the page.
+  const board = await (await fetch(`${address}console.json`)).json();
+  const roomy = { disk_seconds_left: 1e7, free_bytes: 1e12 };
+  const well = { role: "primary", ready: true, trouble: "", archive_trouble: null, archive_lag_seconds: 0, catch_up_progress: null };
+  board.replicas.forEach((it) => Object.assign(it, { silent_seconds: 0 }, { sample: { ...it.sample, ...well } }));
+  for (const [disk, verdict] of cases) {
+    board.replicas.forEach((it, number) => Object.assign(it.sample, roomy, number === 2 ? disk : {}));
+    await page.route("**/console.json", (route) => route.fulfill({ json: board }));
+    await sees(page.locator("#verdict"), verdict);
+  }
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("it says when a replica falls silent, when writes stop, and when all is well again", async () => {
@@ -112,13 +201,25 @@ test("it says when a replica falls silent, when writes stop, and when all is wel
   await page.screenshot({ path: path.join(OUT, "trouble.png") });
 
   [1, 2, 5].forEach((at) => process.kill(replicas[at], "SIGCONT"));
-  await sees(page.locator("#verdict"), "Healthy");
+  await seesAllWell();
   await page.locator("#troubles li").first().waitFor({ state: "detached" });
+});
+
+test("it lists a view change, and says why it happened", async () => {
+  const reports = mendlog("status", "--json").trim().split("\n").map((line) => JSON.parse(line));
+  const primary = reports.findIndex((it) => it.status?.role === "ROLE_PRIMARY");
+  process.kill(replicas[primary], "SIGSTOP");
+  // This is answered only once another replica leads.
+  mendlog("pay", "--from", ACCOUNT, "--to", "2", "--amount", "1");
+  process.kill(replicas[primary], "SIGCONT");
+  await sees(page.locator("#events tr"), new RegExp(`became the primary .*: .*replica ${primary}`));
 });
 
 test("it fits a phone", async () => {
   await page.setViewportSize({ width: 375, height: 800 });
   assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 375);
+  await operator.setViewportSize({ width: 375, height: 800 });
+  assert.equal(await operator.evaluate(() => document.documentElement.scrollWidth), 375);
 });
 
 test("it had no errors, asked nothing of any other host, and was told nothing of any account", async () => {

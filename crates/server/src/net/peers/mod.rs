@@ -153,6 +153,16 @@ impl Links {
 
     /// Returns a function that sends this replica's console sample to all its peers.
     pub fn broadcast_status(&self) -> impl Fn(&[u8]) + use<> {
+        self.broadcast_on(Class::Bulk)
+    }
+
+    /// Like [`Self::broadcast_status`], for the last sample of a process that is about to exit. It
+    /// uses the live links, because the bulk links' thread may not run again in time.
+    pub fn broadcast_last_status(&self) -> impl Fn(&[u8]) + use<> {
+        self.broadcast_on(Class::Live)
+    }
+
+    fn broadcast_on(&self, wanted: Class) -> impl Fn(&[u8]) + use<> {
         let peer_links = self.peer_links.clone();
         move |console_sample| {
             let frame = frame(&mut Vec::new(), CONSOLE_SAMPLE, |buffer| {
@@ -161,7 +171,7 @@ impl Links {
             for (_, link) in peer_links
                 .links
                 .iter()
-                .filter(|((_, class), _)| *class == Class::Bulk)
+                .filter(|((_, class), _)| *class == wanted)
             {
                 link.outbox.push(frame.clone());
             }

@@ -1,9 +1,17 @@
-// The web console: fetches console.json once a second and draws it. Values are always inserted as text, never as markup.
+// The web console: fetches console.json and banks.json once a second and draws them.
+// Values are always inserted as text, never as markup.
 
 const SILENT_SECONDS = 3;
 const DAY = 86400;
 // The archive is normally under a second behind.
 const ARCHIVE_LATE_SECONDS = 10;
+// The thresholds of the alerts MendlogDiskNearlyFull and MendlogDiskFilling.
+const DISK_URGENT_SECONDS = DAY / 2;
+const DISK_SOON_SECONDS = 3 * DAY;
+// There may be thousands of banks. The table has the first of them, and a box to find any other.
+const BANK_ROWS = 50;
+const SAME_EVENT_MICROSECONDS = 10e6;
+const CALLERS = { operator: "Operator", none: "No certificate", other: "Other banks" };
 const ROLES = {
   primary: ["Primary", "lead"],
   backup: ["Backup", "good"],
@@ -32,9 +40,16 @@ function span(seconds) {
   return seconds > 90 ? `${whole(seconds / 60)} min` : `${whole(seconds)} s`;
 }
 
+const portOf = (it) => it.address.split(":").at(-1);
 const isBehind = (it) => it.catch_up_progress !== null || it.role === "recovering" || (!it.ready && it.lag > 0);
 const isArchiveLate = (it) => Boolean(it.archive_trouble) || it.archive_lag_seconds > ARCHIVE_LATE_SECONDS;
-const diskTone = (seconds) => (seconds === null || seconds > 3 * DAY ? "" : seconds > DAY ? "note" : "bad");
+
+function diskTone(it) {
+  const seconds = it.disk_seconds_left ?? Infinity;
+  // A disk that is full has stopped growing, so the forecast alone would miss it.
+  if (seconds < DISK_URGENT_SECONDS || it.free_bytes < 2 * it.reserve_bytes) return "bad";
+  return seconds < DISK_SOON_SECONDS ? "note" : "";
+}
 
 function put(element, text, tone = "") {
   // Change the text only if it differs: a screen reader announces each change, and a change clears the selection.
@@ -42,8 +57,8 @@ function put(element, text, tone = "") {
   element.dataset.tone = tone;
 }
 
-// Summarizes the cluster by the most serious problem among the replicas that are reporting.
-function verdict(live, replicas) {
+// The most serious problem that the reporting replicas have now, or null.
+function worstProblem(live, replicas) {
   if (live.some((it) => it.trouble.startsWith("writes are refused"))) return ["Writes are refused", "bad"];
   if (!live.some((it) => it.role === "primary")) return ["No primary", "bad"];
   if (live.length < replicas) return [`${live.length} of ${replicas} replicas in touch`, "note"];
@@ -51,7 +66,16 @@ function verdict(live, replicas) {
   if (live.some(isArchiveLate)) return ["The archive is behind", "note"];
   if (live.some((it) => it.damaged_blocks > 0)) return ["Mending", "note"];
   if (live.some(isBehind)) return ["Catching up", "note"];
-  return ["Healthy", "good"];
+  return null;
+}
+
+// Summarizes the cluster. A disk that is filling neither hides a present problem nor is hidden by one.
+function verdict(live, replicas) {
+  const disks = live.map(diskTone);
+  const disk = disks.includes("bad") ? ["A disk is nearly full", "bad"] : disks.includes("note") ? ["A disk is filling", "note"] : null;
+  const problems = [worstProblem(live, replicas), disk].filter(Boolean);
+  if (!problems.length) return ["Healthy", "good"];
+  return [problems.map(([text]) => text).join(" · "), problems.some(([, tone]) => tone === "bad") ? "bad" : "note"];
 }
 
 function drawTotals(live, last = { entries: 0 }) {
@@ -67,12 +91,14 @@ function drawTotals(live, last = { entries: 0 }) {
   tile("damage", whole(repaired), caption, left ? "bad" : repaired ? "note" : "");
 
   const [first] = live.filter((it) => it.disk_seconds_left !== null).sort((a, b) => a.disk_seconds_left - b.disk_seconds_left);
+  const short = live.find((it) => it.free_bytes < 2 * it.reserve_bytes);
+  if (short) return tile("disk", size(short.free_bytes), `on replica ${short.number}; writes stop at ${size(short.reserve_bytes)}`, "bad");
   if (!first) return tile("disk", "–", "the log is not growing");
   const seconds = first.disk_seconds_left;
-  tile("disk", seconds ? span(seconds) : "Full", `at the recent rate; replica ${first.number} fills first`, diskTone(seconds));
+  tile("disk", seconds ? span(seconds) : "Full", `at the recent rate; replica ${first.number} fills first`, diskTone(first));
 }
 
-function drawReplica(card, replica, number) {
+function drawReplica(card, replica, number, ownVersion) {
   const field = (name, text, tone) => put($(`[data-field=${name}]`, card), text, tone);
   const bar = (name, share, tone) => {
     const element = $(`[data-bar=${name}]`, card);
@@ -87,6 +113,9 @@ function drawReplica(card, replica, number) {
   const it = replica.sample;
   card.className = it.role;
   field("role", ...(ROLES[it.role] ?? [it.role]));
+  field("host", `${it.host}:${portOf(it)}`);
+  field("version", it.version, it.version === ownVersion ? "" : "note");
+  field("uptime", span(it.uptime_seconds));
   field("rate", `${whole(sum(it.latencies, ([, count]) => count))} /s`);
   field("lag", it.lag ? counted(it.lag, "entry", "entries") : "none");
 
@@ -108,9 +137,9 @@ function drawReplica(card, replica, number) {
   field("archive", archiveLag === null ? "none" : archived, isArchiveLate(it) ? "bad" : "");
 
   const seconds = it.disk_seconds_left;
-  field("disk", seconds === null ? "not growing" : seconds ? `${span(seconds)} left` : "full", diskTone(seconds));
+  field("disk", seconds === null ? "not growing" : seconds ? `${span(seconds)} left` : "full", diskTone(it));
   field("bytes", `${size(it.stored_bytes)} stored, ${size(it.free_bytes)} free`);
-  bar("disk", it.stored_bytes / (it.stored_bytes + it.free_bytes || 1), diskTone(seconds));
+  bar("disk", it.stored_bytes / (it.stored_bytes + it.free_bytes || 1), diskTone(it));
 }
 
 // Rounds a number up to the next of 1, 2, 2.5, 5, 10, 20 and so on, for a chart axis.
@@ -164,14 +193,75 @@ function drawTroubles(live) {
   $("#troubles").replaceChildren(...lines.map((textContent) => Object.assign(document.createElement("li"), { textContent })));
 }
 
-function draw({ cluster, replica, version, tls, replicas, history }) {
+// Fills a table's body. Each row is a list of cells, and each cell is a text and perhaps a tone.
+function drawRows(body, rows) {
+  while (body.rows.length > rows.length) body.deleteRow(-1);
+  rows.forEach((cells, index) => {
+    const row = body.rows[index] ?? body.insertRow();
+    cells.forEach((cell, column) => put(row.cells[column] ?? row.insertCell(), ...cell));
+  });
+}
+
+// Merges events that several replicas report in the same words at about the same time.
+function merged(events) {
+  const rows = [];
+  for (const event of events) {
+    const isSame = (row) => row.text === event.text && row.time - event.time < SAME_EVENT_MICROSECONDS && !row.replicas.includes(event.replica);
+    const same = rows.findLast(isSame);
+    if (same) same.replicas.push(event.replica);
+    else rows.push({ ...event, replicas: [event.replica] });
+  }
+  return rows;
+}
+
+function drawEvents(events) {
+  const row = (event) => [
+    [new Date(event.time / 1000).toISOString().slice(5, 19).replace("T", " ")],
+    [event.replicas.sort((a, b) => a - b).join(" ")],
+    [event.cause ? `${event.text}: ${event.cause}` : event.text, event.is_warning ? "note" : event.name === "BecamePrimary" ? "lead" : ""],
+  ];
+  drawRows($("#events tbody"), merged(events).map(row));
+}
+
+// Draws the table of banks, or says how to see it if `banks` is null. `own` is this replica's sample.
+function drawBanks(banks, own) {
+  $("#banks > p").hidden = Boolean(banks);
+  $("#banks .scroll").hidden = $("#banks input").hidden = !banks;
+  if (!banks) {
+    const url = `https://${location.hostname}:${portOf(own)}/`;
+    $("#banks a").href = url;
+    put($("#banks a"), url);
+    return put($("#banks header span"), "");
+  }
+  const wanted = $("#banks input").value.trim();
+  const all = Object.entries(banks);
+  const found = all.filter(([bank]) => bank.startsWith(wanted));
+  found.sort(([bank, a], [other, b]) => (other === wanted) - (bank === wanted) || b.refusal_rate - a.refusal_rate || b.entry_rate - a.entry_rate);
+  const reasons = (it) => Object.entries(it.reasons).sort(([, a], [, b]) => b - a).map(([reason, count]) => `${whole(count)}\u00a0${reason}`);
+  const row = ([bank, it]) => [
+    [CALLERS[bank] ?? bank],
+    [whole(it.connections)],
+    [whole(it.entry_rate)],
+    [whole(it.accepted)],
+    [whole(it.refused_entries)],
+    [reasons(it).join(", ") || "none", it.refusal_rate ? "bad" : ""],
+  ];
+  const shown = found.slice(0, BANK_ROWS);
+  drawRows($("#banks tbody"), shown.map(row));
+  put($("#banks header span"), `${shown.length} of ${counted(all.length, "caller")}; those being refused first, then the busiest`);
+}
+
+function draw({ cluster, replica, tls, replicas, history, events }, banks) {
+  // A replica has no sample of its own in its first second.
+  if (!replicas[replica]) return;
+  const own = replicas[replica].sample;
   const live = replicas.flatMap((it, number) => (it && it.silent_seconds <= SILENT_SECONDS ? [{ ...it.sample, number }] : []));
   const [health, tone] = verdict(live, replicas.length);
   document.title = `${cluster}: ${health} · mendlog`;
   put($("#cluster"), cluster);
   put($("#verdict"), health, tone);
   put($("#where"), `view ${Math.max(0, ...live.map((it) => it.view))} · as replica ${replica} sees it`);
-  put($("#version"), `mendlog ${version} · ${tls ? "mutual TLS" : "insecure: no TLS"} · damage is counted since each replica started`);
+  put($("#version"), `mendlog ${own.version} · ${tls ? "mutual TLS" : "insecure: no TLS"} · damage and banks are counted since each replica started`);
   drawTroubles(live);
   drawTotals(live, history.at(-1));
 
@@ -181,14 +271,23 @@ function draw({ cluster, replica, version, tls, replicas, history }) {
 
   const cards = $("#replicas").children;
   while (cards.length < replicas.length) $("#replicas").append($("#replica").content.cloneNode(true));
-  replicas.forEach((it, number) => drawReplica(cards[number], it, number));
+  replicas.forEach((it, number) => drawReplica(cards[number], it, number, own.version));
+  drawEvents(events);
+  drawBanks(banks, own);
+}
+
+function get(path) {
+  const asking = fetch(path, { signal: AbortSignal.timeout(3000) });
+  return asking.then((response) => response.json()).catch(() => null);
 }
 
 for (;;) {
-  const asking = fetch("console.json", { signal: AbortSignal.timeout(3000) });
-  const board = await asking.then((response) => response.json()).catch(() => null);
+  const board = await get("console.json");
+  // Over plain HTTP, a cluster with TLS would refuse this.
+  const mayAsk = board && (!board.tls || location.protocol === "https:");
+  const banks = mayAsk ? await get("banks.json") : null;
   document.body.classList.toggle("stale", !board);
-  if (board) draw(board);
+  if (board) draw(board, banks);
   else put($("#verdict"), "This replica does not answer; try another's console", "bad");
   await new Promise((resume) => setTimeout(resume, 1000));
 }

@@ -1,0 +1,182 @@
+//! The read-only web pages: the console, the metrics and the health probes.
+//!
+//! They are served to anyone on the `--http` port, and to the operator on the client port. No page
+//! shows an account or an amount, and this module decides who may see figures about single banks.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use http_body_util::Full;
+use hyper::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use hyper::{Method, Response, StatusCode};
+use mendlog_replica::Status;
+use parking_lot::Mutex;
+use tokio::runtime;
+
+use super::Monitor;
+use super::scrape::{self, BankLabels};
+use crate::config::{LARGE_METRICS, LARGE_METRICS_KEPT, PROBE_TIMEOUT};
+use crate::rpc::OperatorPages;
+use crate::status::readiness;
+use crate::status_cache::StatusCache;
+
+const JSON: &str = "application/json";
+const TEXT: &str = "text/plain; charset=utf-8";
+
+/// The console's static files: path, content type and body.
+const CONSOLE: [(&str, &str, &str); 4] = [
+    (
+        "/",
+        "text/html; charset=utf-8",
+        include_str!("console/index.html"),
+    ),
+    (
+        "/console.css",
+        "text/css",
+        include_str!("console/console.css"),
+    ),
+    (
+        "/console.js",
+        "text/javascript",
+        include_str!("console/console.js"),
+    ),
+    (
+        "/icon.svg",
+        "image/svg+xml",
+        include_str!("console/icon.svg"),
+    ),
+];
+
+/// Where a request for a page arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Port {
+    /// On `--http`, from anyone.
+    Open,
+    /// On the client port, from the operator.
+    Operator,
+}
+
+/// Renders the pages for both ports.
+pub struct Pages {
+    pub(super) monitor: Arc<Monitor>,
+    runtime: runtime::Handle,
+    status: StatusCache,
+    /// Whether `--bank-metrics` was given.
+    bank_metrics: bool,
+    /// For each [`Port`], the last metrics page and when it was rendered, if it was large enough to
+    /// cache.
+    large_metrics: [Mutex<Option<(Instant, Bytes)>>; 2],
+}
+
+impl Pages {
+    /// The pages of `monitor`, whose thread runs `runtime`.
+    pub fn new(monitor: Arc<Monitor>, runtime: &runtime::Handle, bank_metrics: bool) -> Arc<Self> {
+        Arc::new(Self {
+            status: StatusCache::start(monitor.replica.clone(), runtime),
+            runtime: runtime.clone(),
+            monitor,
+            bank_metrics,
+            large_metrics: Default::default(),
+        })
+    }
+
+    /// The client port's way to get a page. It is rendered on the monitor's thread, so that it
+    /// delays no payment.
+    pub fn for_operator(self: &Arc<Self>) -> OperatorPages {
+        let pages = self.clone();
+        Box::new(move |method, path| {
+            let runtime = &pages.runtime;
+            let pages = pages.clone();
+            runtime
+                .spawn(async move { pages.answer(Port::Operator, &method, &path).await })
+                .map(|page| page.expect("a panic aborts the process"))
+                .boxed()
+        })
+    }
+
+    /// Whether whoever calls on `port` is the operator. Without TLS, everybody is.
+    fn is_operator(&self, port: Port) -> bool {
+        port == Port::Operator || !self.monitor.has_tls()
+    }
+
+    fn metrics(&self, port: Port, status: &Status) -> Bytes {
+        let mut large = self.large_metrics[port as usize].lock();
+        if let Some((_, page)) = large
+            .as_ref()
+            .filter(|(made, _)| made.elapsed() < LARGE_METRICS_KEPT)
+        {
+            return page.clone();
+        }
+        let labels = match self.is_operator(port) || self.bank_metrics {
+            true => BankLabels::Each,
+            false => BankLabels::Summed,
+        };
+        let page = Bytes::from(scrape::scrape(&self.monitor, status, labels));
+        *large = (page.len() > LARGE_METRICS).then(|| (Instant::now(), page.clone()));
+        page
+    }
+
+    /// The response to a request for `path`.
+    pub(super) async fn answer(
+        &self,
+        port: Port,
+        method: &Method,
+        path: &str,
+    ) -> Response<Full<Bytes>> {
+        if method != Method::GET && method != Method::HEAD {
+            return page(
+                StatusCode::METHOD_NOT_ALLOWED,
+                TEXT,
+                "this port is read-only; the API is on --listen\n",
+            );
+        }
+        if let Some((_, kind, body)) = CONSOLE.into_iter().find(|&(name, ..)| name == path) {
+            return page(StatusCode::OK, kind, body);
+        }
+        let status = async || {
+            tokio::time::timeout(PROBE_TIMEOUT, self.status.fresh())
+                .await
+                .map_err(|_| "stuck".to_owned())
+        };
+        let found = match path {
+            "/console.json" => Ok((JSON, self.monitor.console().into())),
+            "/banks.json" if self.is_operator(port) => Ok((JSON, self.monitor.banks().into())),
+            "/banks.json" => {
+                let why = "this needs the operator's certificate, on the port of --listen\n";
+                return page(StatusCode::FORBIDDEN, TEXT, why);
+            }
+            "/metrics" => status()
+                .await
+                .map(|status| (scrape::CONTENT_TYPE, self.metrics(port, &status))),
+            "/livez" => status().await.map(|_| (TEXT, "live\n".into())),
+            "/readyz" => status()
+                .await
+                .and_then(|status| readiness(&status))
+                .map(|()| (TEXT, "ready\n".into())),
+            _ => {
+                return page(
+                    StatusCode::NOT_FOUND,
+                    TEXT,
+                    "try /, /metrics, /livez or /readyz\n",
+                );
+            }
+        };
+        match found {
+            Ok((kind, body)) => page(StatusCode::OK, kind, body),
+            Err(why) => page(StatusCode::SERVICE_UNAVAILABLE, TEXT, why + "\n"),
+        }
+    }
+}
+
+fn page(code: StatusCode, kind: &str, body: impl Into<Bytes>) -> Response<Full<Bytes>> {
+    Response::builder()
+        .status(code)
+        .header(CONTENT_TYPE, kind)
+        .header(CACHE_CONTROL, "no-store")
+        .header(CONTENT_SECURITY_POLICY, "default-src 'self'")
+        .header(X_CONTENT_TYPE_OPTIONS, "nosniff")
+        .body(Full::new(body.into()))
+        .expect("the headers are constants")
+}
