@@ -56,6 +56,8 @@ pub struct Archive {
     bucket: Arc<dyn Bucket>,
     prefix: Prefix,
     geometry: Geometry,
+    /// See [`Self::tolerating_lost_identity`].
+    tolerates_lost_identity: bool,
     cache: Arc<Mutex<Cache>>,
 }
 
@@ -101,7 +103,18 @@ impl Archive {
                 incarnation,
             },
             geometry,
+            tolerates_lost_identity: false,
             cache: Arc::default(),
+        }
+    }
+
+    /// Lets the bucket's "not found" count even if its identity object is lost, provided that the
+    /// bucket shows in some other way that it is really there. This is for restores. A running
+    /// replica writes the identity object again, but in a restore nothing would.
+    pub fn tolerating_lost_identity(self) -> Self {
+        Self {
+            tolerates_lost_identity: true,
+            ..self
         }
     }
 
@@ -324,9 +337,21 @@ impl Archive {
     }
 
     fn check_identity(&self) -> Result<(), Outage> {
-        Identity::read(self.bucket())?
-            .require(self.prefix.ledger)
-            .map(drop)
+        match Identity::read(self.bucket()) {
+            Err(MetadataError::Damaged) if self.tolerates_lost_identity => Ok(()),
+            Err(MetadataError::Absent)
+                if self.tolerates_lost_identity && self.lists_ledger()? =>
+            {
+                Ok(())
+            }
+            identity => identity?.require(self.prefix.ledger).map(drop),
+        }
+    }
+
+    /// Whether the bucket lists any incarnation of this ledger.
+    fn lists_ledger(&self) -> Result<bool, Outage> {
+        let listed = crate::incarnations(self.bucket())?;
+        Ok(listed.iter().any(|it| it.ledger == self.prefix.ledger))
     }
 
     fn list_others(&self) -> Result<(), Outage> {

@@ -185,6 +185,7 @@ impl Source {
         let archives = incarnations.iter().flat_map(|&incarnation| {
             let open = move |bucket: &Arc<dyn Bucket>| {
                 Archive::new(bucket.clone(), ledger, incarnation, geometry)
+                    .tolerating_lost_identity()
             };
             sources.buckets.iter().map(open)
         });

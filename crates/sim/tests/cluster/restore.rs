@@ -617,6 +617,30 @@ fn an_empty_store_does_not_keep_a_restore_from_passing_over_a_damaged_checkpoint
     assert_eq!(cluster.restore(&Settings::default(), &[]).kept, whole.kept);
 }
 
+/// Nothing is left running that would write the identity object again.
+#[test]
+fn a_store_that_lost_its_identity_does_not_keep_a_restore_from_using_the_other() {
+    for is_removed in [true, false] {
+        let mut cluster = with_epochs(2);
+        pay(&mut cluster, 30);
+        cluster.assert_archived().destroy_all_disks();
+        let whole = plan(&cluster, &Settings::default()).unwrap();
+        let segments = whole.base.unwrap().manifest.name.end;
+        for nth in 0..2 {
+            cluster
+                .bucket(nth)
+                .remove(&format!("snapshot-00000000-{segments:08}"));
+        }
+        if is_removed {
+            cluster.bucket(0).remove("identity");
+        } else {
+            cluster.bucket(0).corrupt("identity");
+        }
+
+        assert_eq!(cluster.restore(&Settings::default(), &[]).kept, whole.kept);
+    }
+}
+
 /// The second run finds the marker that the first wrote, which a power cut could still undo.
 #[test]
 fn a_restore_that_is_killed_and_then_loses_power_can_be_run_again() {
