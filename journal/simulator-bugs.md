@@ -158,7 +158,7 @@ is where the next failure comes from. The tests are in `hindered.rs` and `found.
 contract covers. A late hint that the fourth holder's *old* connection had closed made it look out of touch for a few
 milliseconds, just as the candidate went round for its block. Hints were meant to bear on nothing that is safe. A candidate now
 asks all that it has lately heard.
-`a_candidate_asks_the_one_witness_for_its_block_even_if_told_that_it_has_disconnected`
+`a_candidate_asks_the_only_holder_of_a_block_even_if_told_that_it_has_disconnected`
 
 **A disk that had lost its newest record and its whole log counted as one with a shorter log.** Nothing lay beyond the older
 record's head, so the log seemed to end there. With one other disk rolled back, that was two old disks, which `protocol.md` owned up to.

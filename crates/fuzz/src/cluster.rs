@@ -80,10 +80,10 @@ struct World {
     machines: Vec<Machine>,
     now: Duration,
     packets: Vec<Packet>,
-    /// The last delivered message of each kind, to forge copies from.
+    /// The last delivered message of each kind. Forged messages are edited copies of these.
     last_messages: BTreeMap<&'static str, Packet>,
-    /// For each kind of message, the edits to apply to the next ones, and how many are left to
-    /// edit.
+    /// For each kind of message: the edits to apply to upcoming messages of that kind, and how many
+    /// more messages to edit.
     pending_edits: BTreeMap<&'static str, (Edits, usize)>,
     cut_off: ReplicaSet,
     counter: u64,
@@ -234,8 +234,8 @@ impl World {
         );
 
         let mut bytes = original[..original.len() - CHECKSUM_SIZE].to_vec();
-        // A message ends with its sender's boot ID. Use that of the claimed sender, or the message
-        // would be dropped unread.
+        // A message ends with its sender's boot ID. Write the claimed sender's boot ID there, or
+        // the receiver would drop the message unread.
         let boot = self.machines[packet.from.index()]
             .replica
             .as_ref()?
@@ -341,7 +341,7 @@ impl World {
         self.call(me, Call::Scrub);
     }
 
-    /// Runs this many rounds of delivering messages and polling every replica.
+    /// Runs `turns` rounds, each of which delivers the queued messages and polls every replica.
     fn pass(&mut self, turns: usize, input: &mut Input) {
         for _ in 0..turns {
             self.now += TICK / TURNS as u32;

@@ -69,8 +69,8 @@ impl<'a> Input<'a> {
         )
     }
 
-    /// Draws eight edits that write the same number at consecutive offsets, so that one of them is
-    /// aligned with a field.
+    /// Draws eight alternative edits. Each writes the same number, at one of eight consecutive
+    /// offsets, so at least one is aligned with the start of a field.
     pub fn edits_at_each_offset(&mut self) -> Vec<Edits> {
         let first = self.below(256);
         let change = Change::Word(self.edge(), *self.of(&[8, 8, 4]));
@@ -122,10 +122,10 @@ enum Place {
 enum Change {
     Set(u8),
     Add(i8),
-    /// Overwrites this many bytes with a number.
+    /// Writes a number (the first field) over as many bytes as the second field gives.
     Word(u64, usize),
-    /// Overwrites this many bytes with those at another offset. That can put a real hash or head in
-    /// the wrong field.
+    /// Overwrites as many bytes as the second field gives with a copy of the bytes at another
+    /// offset. This can put a real hash or log head in the wrong field.
     Copy(Place, usize),
     /// Replaces one byte with a varint.
     Varint(u64),

@@ -4,7 +4,7 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
-/// The largest allocation allowed. No valid input needs as much.
+/// The largest allocation allowed, in bytes. No valid input needs this much.
 const LARGEST: usize = 256 << 20;
 
 #[global_allocator]

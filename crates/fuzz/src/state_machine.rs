@@ -13,11 +13,12 @@ use mendlog_store::{BODY_SIZE, Batch, Block, Fault, MemoryDisk, Store, Table, Ta
 use crate::Input;
 use crate::sample::{self, LEDGER};
 
-/// Enough batches for several segments, a compaction and a checkpoint.
+/// How many batches each run commits: enough for several segments, a compaction and a checkpoint.
 const BATCHES: u64 = 10;
 
-/// The `log` target: corrupts entries and stamps. Any log that can be committed must be applied
-/// without an error, unless it has an entry of an unknown kind, at which a replica stops.
+/// The `log` target: corrupts the entries of batches, and the view, time and position in their
+/// block headers. The state machine must apply any such log without an error. The exception is an
+/// entry of an unknown kind, at which a replica stops.
 pub fn log(input: &mut Input) {
     let mut harness = Harness::blank();
     for _ in 0..BATCHES {
@@ -83,7 +84,8 @@ pub fn tables(input: &mut Input) {
     _ = harness.ask();
 }
 
-/// Writes a table again, with some of its leaves edited and valid hashes.
+/// Rewrites a table with some of its leaves edited, and recomputes its hashes so that it passes
+/// verification.
 fn rewrite(input: &mut Input, store: &Store, table: Table) -> Table {
     let leaves = table
         .read_leaves(store, 0..u64::MAX)

@@ -181,8 +181,8 @@ impl Bench {
         println!("  {which}: {size} bytes of snapshot, and {listed} of account tables");
     }
 
-    /// As in card traffic: each hold is posted soon after it is opened, so the banks' queues stay
-    /// short.
+    /// Measures short-lived holds, as in card traffic. Each hold is posted soon after it is opened,
+    /// so the banks' expiry queues stay short.
     fn short_holds(&mut self) {
         let [mut opening, mut posting] = <[Timer; 2]>::default();
         for _ in 0..2000 {
@@ -336,7 +336,7 @@ fn account_id(number: u64) -> AccountId {
     AccountId((mixed ^ mixed >> 33).wrapping_mul(0xc4ce_b9fe_1a85_ec53))
 }
 
-/// The process's memory in bytes, on Linux.
+/// The process's resident memory in bytes. It can be read only on Linux.
 fn resident() -> f64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let kibibytes = status

@@ -12,20 +12,23 @@ use crate::{
     StatementLink,
 };
 
-/// How many accounts' amendments are copied when one changes while a snapshot is being written.
+/// How many consecutive account slots share one copy-on-write chunk of amendments. Changing an
+/// amendment while a snapshot is being written copies only its chunk.
 const AMENDMENT_CHUNK: Slot = 4096;
 
 /// One account: its attributes and its current balances.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
 pub(crate) struct Record {
-    /// With the overdraft limit that is now in force.
+    /// The account's attributes, with the overdraft limit that is now in force.
     pub account: Account,
     pub balances: Balances,
-    /// The slot of its bank's position in its currency.
+    /// The slot in the banks table of the owning bank's settlement position in this account's
+    /// currency.
     pub row: Slot,
     pub status: AccountStatus,
-    /// Whether it has an [`Amendment`].
+    /// Whether the operator has changed the account since it was opened, so that it has an
+    /// [`Amendment`].
     pub is_amended: bool,
 }
 
@@ -98,8 +101,9 @@ impl Balances {
     }
 }
 
-/// What the operator has changed about an account. Account tables are written once, so they have
-/// the attributes that it was opened with, and each snapshot lists the amendments.
+/// What the operator has changed about an account since it was opened. An account table is written
+/// only once, so it keeps the account's original attributes. Each snapshot lists the amendments
+/// that apply on top of those.
 #[derive(Clone, Copy)]
 pub(crate) struct Amendment {
     pub status: AccountStatus,
@@ -172,7 +176,7 @@ impl Accounts {
         account
     }
 
-    /// Returns an account's amendment, or one that changes nothing.
+    /// Returns an account's amendment. If it has none, returns one that states its original values.
     pub fn amendment(&self, slot: Slot) -> Amendment {
         let overdraft_limit = self.records[slot].account.overdraft_limit;
         self.amendments.get(slot).unwrap_or(Amendment {

@@ -8,7 +8,8 @@ use mendlog_base::hash_table::{Hasher, Index, Pages, Slab, Slot};
 
 use crate::BankId;
 
-/// The link after a bank's last account. Slot 0 is the oldest account, so it follows no other.
+/// Marks the end of a bank's list. Slot 0 can serve as the marker because it holds the oldest
+/// account, which is never the next account in any list.
 const END: Slot = 0;
 
 struct List {
@@ -17,12 +18,12 @@ struct List {
     last: Slot,
 }
 
-/// The lists of all banks.
+/// One linked list of accounts for each bank.
 pub(crate) struct BankAccounts {
     /// For each account's slot, the slot of the same bank's next account.
     links: Slab<Slot>,
     lists: Vec<List>,
-    /// Finds a bank in `lists`.
+    /// A hash index from a bank's ID to its place in `lists`.
     index: Index,
     hasher: Hasher<1>,
 }

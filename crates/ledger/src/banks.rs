@@ -1,5 +1,6 @@
-//! Each bank's status, and its position in each currency: what it has sent, received and holds in
-//! the open settlement cycle.
+//! Each bank's status, and its settlement position in each currency: what it has sent, received and
+//! put on hold in the open settlement cycle. (This is the financial sense of "position", not a
+//! position in the log.)
 //!
 //! Every account's record has the slot of its bank's position, so a payment updates two positions
 //! without a search. Closing a cycle hands their totals over as a [`Cycle`] and resets them. The
@@ -16,10 +17,11 @@ use mendlog_base::{Position, Timestamp, varint};
 use crate::codec::{take_array, take_u32};
 use crate::{BankId, BankStatus, Currency};
 
-/// No sum can reach this, since a log has fewer than 2^47 entries of less than 2^63 each. Decoding
-/// checks it, so that arithmetic on sums cannot overflow.
+/// An upper bound on any sum of amounts, since a log has fewer than 2^47 entries of less than 2^63
+/// each. Decoding checks sums against it, so that arithmetic on them cannot overflow.
 const MAX_SUM: u128 = 1 << 110;
-/// The same for counts.
+/// An upper bound on any count of payments, since a log has fewer than 2^47 entries. Decoding
+/// checks counts against it, so that they cannot overflow.
 const MAX_COUNT: u64 = 1 << 47;
 
 /// What one bank has paid to other banks, and been paid by them, in one currency and one cycle.
@@ -29,9 +31,9 @@ pub struct Totals {
     pub bank: BankId,
     /// The currency.
     pub currency: Currency,
-    /// The sum of its payments to other banks.
+    /// The sum of the bank's payments to other banks.
     pub sent: u128,
-    /// The sum of other banks' payments to it.
+    /// The sum of other banks' payments to this bank.
     pub received: u128,
     /// How many payments make up `sent`.
     pub sent_count: u64,
@@ -91,19 +93,21 @@ fn take_sum(bytes: &mut &[u8]) -> Option<u128> {
     Some(high << 64 | low).filter(|&sum| sum < MAX_SUM)
 }
 
-/// Takes a number that counts entries of the log.
+/// Decodes a count of log entries from the front of `bytes`. Returns `None` unless it is below
+/// [`MAX_COUNT`].
 pub(crate) fn take_count(bytes: &mut &[u8]) -> Option<u64> {
     varint::take(bytes).filter(|&count| count < MAX_COUNT)
 }
 
-/// A bank's position in one currency.
+/// A bank's settlement position in one currency: what it has paid, received and put on hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct BankPosition {
-    /// So far in the open cycle.
+    /// The bank's payments to and from other banks so far in the open settlement cycle.
     pub totals: Totals,
-    /// The open holds from its accounts to other banks'.
+    /// The total amount of the open holds from this bank's accounts to other banks' accounts.
     pub held: u128,
-    /// The most that its net debit, with its holds, may be raised to.
+    /// The bank's net debit cap, if it has one. A payment or hold is refused if it would take what
+    /// the bank has sent, less what it has received, plus `held`, above the cap.
     pub cap: Option<u64>,
 }
 
@@ -118,27 +122,29 @@ impl BankPosition {
     }
 }
 
-/// A bank's status and its positions.
+/// A bank's status, and its settlement position in each currency.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BankState {
     /// The bank.
     pub bank: BankId,
-    /// Whether it may pay and be paid.
+    /// Whether the bank may pay and be paid.
     pub status: BankStatus,
-    /// How many accounts it has opened for itself.
+    /// How many accounts the bank has opened itself, as opposed to those that the operator opened
+    /// for it.
     pub own_accounts: u64,
-    /// One for each currency in which it has an account or a cap, in order.
+    /// One settlement position for each currency in which the bank has an account or a net debit
+    /// cap, sorted by currency.
     pub positions: Vec<BankPosition>,
 }
 
 /// Where a settlement cycle begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CycleStart {
-    /// Cycles are numbered from 1.
+    /// The cycle's number. Cycles are numbered from 1.
     pub number: u64,
-    /// The position of its first entry.
+    /// The log position of the cycle's first entry.
     pub position: Position,
-    /// When the previous cycle was closed, or 0.
+    /// When the previous cycle was closed, or 0 for the first cycle.
     pub time: Timestamp,
 }
 
@@ -168,13 +174,14 @@ impl CycleStart {
 /// A settlement cycle that has been closed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cycle {
-    /// Its number, and where it began.
+    /// The cycle's number, and where it began.
     pub start: CycleStart,
-    /// The position of the entry that closed it.
+    /// The log position of the entry that closed the cycle.
     pub last: Position,
-    /// The time of that entry.
+    /// The time of the entry that closed the cycle.
     pub closed_at: Timestamp,
-    /// By bank and then currency, leaving out those with nothing sent or received.
+    /// Each bank's totals, sorted by bank and then currency. Totals with nothing sent or received
+    /// are left out.
     pub totals: Vec<Totals>,
 }
 
@@ -203,14 +210,16 @@ impl Cycle {
     }
 }
 
-/// What is kept for a bank as a whole.
+/// The state of a bank that does not depend on the currency: its status, and how many accounts it
+/// has opened itself.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Standing {
     pub status: BankStatus,
     pub own_accounts: u64,
 }
 
-/// A position, with what else a payment must know of its bank.
+/// A bank's settlement position in one currency, with the other facts about the bank that a payment
+/// is checked against.
 pub(crate) struct Row {
     pub position: BankPosition,
     /// A copy of the bank's status, which saves each payment two searches.
@@ -218,7 +227,7 @@ pub(crate) struct Row {
     pub has_account: bool,
 }
 
-/// What one accepted transfer does to the positions of two different banks.
+/// What one accepted transfer between two different banks does to their settlement positions.
 #[derive(Clone, Copy)]
 pub(crate) struct Flow {
     pub from: Slot,
@@ -228,14 +237,14 @@ pub(crate) struct Flow {
     pub released: u64,
 }
 
-/// All banks' standings and positions.
+/// Every bank's [`Standing`] and settlement positions, and the open settlement cycle.
 pub(crate) struct Banks {
     pub rows: Vec<Row>,
     /// A hash index of the rows, used whenever an account is opened or loaded.
     index: Index,
     hasher: Hasher<1>,
     ordered: BTreeMap<(BankId, Currency), Slot>,
-    /// Only those that differ from the default.
+    /// The standing of each bank whose standing differs from the default.
     pub standings: BTreeMap<BankId, Standing>,
     pub cycle: CycleStart,
     /// The cycles that have been closed, and that the state machine has yet to take.
@@ -262,7 +271,8 @@ impl Banks {
         &self.rows[slot as usize]
     }
 
-    /// Returns the slot of a position, which is added if it is new.
+    /// Returns the slot of a bank's settlement position in a currency, adding the position if it is
+    /// new.
     #[inline]
     pub fn slot_of(&mut self, bank: BankId, currency: Currency) -> Slot {
         let [a, b, c] = currency.0;
@@ -290,7 +300,8 @@ impl Banks {
         slot
     }
 
-    /// Returns a position to change, which is added if it is new.
+    /// Returns a bank's settlement position in a currency for changing, adding the position if it
+    /// is new.
     pub fn position_mut(&mut self, bank: BankId, currency: Currency) -> &mut BankPosition {
         let slot = self.slot_of(bank, currency);
         &mut self.rows[slot as usize].position
@@ -307,12 +318,12 @@ impl Banks {
         self.ordered.values().map(|&slot| &self.row(slot).position)
     }
 
-    /// Returns what is kept for a bank as a whole.
+    /// Returns a bank's status and its count of accounts that it opened itself.
     pub fn standing(&self, bank: BankId) -> Standing {
         self.standings.get(&bank).copied().unwrap_or_default()
     }
 
-    /// Replaces what is kept for a bank as a whole.
+    /// Sets a bank's status and its count of accounts that it opened itself.
     pub fn set_standing(&mut self, bank: BankId, standing: Standing) {
         if standing == Standing::default() {
             self.standings.remove(&bank);
@@ -352,7 +363,7 @@ impl Banks {
             .collect()
     }
 
-    /// Adds an accepted transfer to the two positions.
+    /// Adds an accepted transfer to the settlement positions of the paying and the receiving bank.
     #[inline]
     pub fn add(&mut self, flow: Flow) {
         let count = u64::from(flow.moved > 0);

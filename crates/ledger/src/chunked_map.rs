@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 /// A key of a [`ChunkedMap`].
 pub(crate) trait ChunkedKey: Copy + Ord {
-    /// The number of the key's chunk. It must not fall as keys rise.
+    /// The number of the chunk that holds this key. A higher key must never have a lower chunk
+    /// number.
     fn chunk(self) -> u64;
 }
 
@@ -40,7 +41,7 @@ impl<K: ChunkedKey, V: Copy> ChunkedMap<K, V> {
         self.chunks.get(&key.chunk())?.get(&key).copied()
     }
 
-    /// Sets the value of a key, and returns the one that it had.
+    /// Sets the value of a key, and returns its previous value.
     pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         let old = Arc::make_mut(self.chunks.entry(key.chunk()).or_default()).insert(key, value);
         self.len += usize::from(old.is_none());

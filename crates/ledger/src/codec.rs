@@ -22,11 +22,12 @@ const ACCOUNT: u8 = 5;
 const CONTROL: u8 = 6;
 const RETURN: u8 = 7;
 const LINKED: u8 = 8;
-/// The transfer's date follows its amount: in four bytes if it is a whole number of seconds that
-/// fits, or else in eight.
+/// Flags that say that the transfer has a `created_at` date after its amount. The date takes four
+/// bytes if it is a whole number of seconds that fits in them, and otherwise eight bytes of
+/// nanoseconds.
 const DATED_IN_SECONDS: u8 = 16;
 const DATED_IN_NANOS: u8 = 32;
-/// Four bytes of reason code come before the reference.
+/// The flag that says that a four-byte reason code comes before the transfer's reference.
 const HAS_REASON: u8 = 64;
 const TRANSFER_FLAGS: u8 = LINKED | DATED_IN_SECONDS | DATED_IN_NANOS | HAS_REASON;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
@@ -46,12 +47,12 @@ const SET_BANK_STATUS: u8 = 13;
 const SET_NET_DEBIT_CAP: u8 = 14;
 const CLOSE_CYCLE: u8 = 15;
 
-/// The size of the longest [`Original`].
+/// The size in bytes of the longest encoding of an [`Original`].
 const MAX_ORIGINAL_SIZE: usize = 16 + 8 + 8 + 9 + 8;
 
 impl Operation {
-    /// The size of the longest: a dated return of the largest amount, with a reason and the longest
-    /// reference.
+    /// The size in bytes of the longest encoded operation: a dated return of the largest amount,
+    /// with a reason and the longest reference.
     pub const MAX_SIZE: usize =
         1 + 16 + 8 + 8 + 9 + 8 + MAX_ORIGINAL_SIZE + 4 + Reference::MAX_LENGTH;
 
@@ -443,7 +444,8 @@ pub(crate) fn take_optional(bytes: &mut &[u8]) -> Option<Option<u64>> {
     }
 }
 
-/// A transfer with no reason must not have the flag, or it would have two encodings.
+/// Decodes the reason code, if `flags` says that there is one. An empty code is refused, since a
+/// transfer with no reason would otherwise have two encodings.
 fn take_reason(flags: u8, bytes: &mut &[u8]) -> Option<Reason> {
     if flags & HAS_REASON == 0 {
         return Some(Reason::NONE);
@@ -472,7 +474,8 @@ fn take_date_in_seconds(bytes: &mut &[u8]) -> Option<Timestamp> {
     Some(Timestamp(u64::from(seconds) * NANOS_PER_SECOND))
 }
 
-/// A date that has the shorter encoding must use it.
+/// Decodes an eight-byte date. A date that would fit the four-byte form is refused, so that each
+/// date has only one encoding.
 fn take_date_in_nanos(bytes: &mut &[u8]) -> Option<Timestamp> {
     let date = Timestamp(u64::from_le_bytes(take_array(bytes)?));
     whole_seconds(date).is_none().then_some(date)

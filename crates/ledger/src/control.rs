@@ -17,39 +17,42 @@ pub enum Control {
     /// Begins a new incarnation of the log, which is closed to writes. Only `mendlog restore` logs
     /// it.
     Restored(Restored),
-    /// Opens a restored ledger to writes and expiries, if this is its incarnation.
+    /// Lets a restored ledger accept writes and expire holds again. It is refused unless
+    /// `incarnation` is the log's current incarnation.
     Open {
         /// The incarnation that the operator means to open.
         incarnation: u64,
     },
-    /// Says that the first so many epochs, and a base checkpoint that covers them, have been
+    /// Records that the first `epochs` epochs, and a base checkpoint that covers them, have been
     /// uploaded to every bucket of the archive and read back. Only the primary logs it.
     Archived {
-        /// How many epochs, from the first.
+        /// How many epochs are archived, counted from the start of the log.
         epochs: u32,
     },
-    /// Lets writes go on although some entries of the first so many epochs are lost from the
-    /// archive.
+    /// Lets writes continue although the archive has lost some entries of the first `epochs`
+    /// epochs.
     AcceptArchiveLoss {
-        /// How many epochs, from the first.
+        /// How many epochs may have lost entries, counted from the start of the log.
         epochs: u32,
     },
     /// Sets the size of the ID window, or later widens it. Only the cluster logs this.
     SetIdWindow(IdWindow),
-    /// Lets history leave the ID window. Only the cluster logs this.
+    /// Moves the start of the ID window forward, so that older entries no longer own their transfer
+    /// IDs. Only the cluster logs this.
     MoveHorizon(Horizon),
     /// Freezes or unfreezes each side of an account.
     FreezeAccount {
         /// The account.
         account: AccountId,
-        /// Whether money is stopped from leaving it.
+        /// Whether payments and holds from the account are refused.
         debits: bool,
-        /// Whether money is stopped from entering it.
+        /// Whether payments and holds to the account are refused.
         credits: bool,
     },
-    /// Closes an account that has no balance and holds nothing, for good.
+    /// Permanently closes an account that has a zero balance and no funds on hold.
     CloseAccount(AccountId),
-    /// Changes an account's overdraft limit, even to less than it already uses.
+    /// Changes an account's overdraft limit. The new limit may be lower than the account's current
+    /// overdraft.
     SetOverdraftLimit {
         /// The account.
         account: AccountId,
@@ -60,7 +63,7 @@ pub enum Control {
     SetBankStatus {
         /// The bank.
         bank: BankId,
-        /// Its new status.
+        /// The bank's new status.
         status: BankStatus,
     },
     /// Sets or removes a bank's net debit cap in one currency.
@@ -69,7 +72,7 @@ pub enum Control {
         bank: BankId,
         /// The currency.
         currency: Currency,
-        /// `None` for no cap.
+        /// The new cap, in the currency's smallest unit. `None` removes the cap.
         cap: Option<u64>,
     },
     /// Ends the open settlement cycle at this entry, and begins the next.
@@ -80,7 +83,7 @@ pub enum Control {
 }
 
 impl Control {
-    /// The account that it changes, if any.
+    /// The account that this control changes, if any.
     pub fn account(&self) -> Option<AccountId> {
         match *self {
             Self::FreezeAccount { account, .. }
@@ -90,8 +93,8 @@ impl Control {
         }
     }
 
-    /// Whether the cluster logs it by itself, outside any request. No request may contain such a
-    /// control.
+    /// Whether the cluster logs this control by itself, outside any request. No request may contain
+    /// such a control.
     pub fn is_cluster_written(&self) -> bool {
         matches!(
             self,
@@ -100,7 +103,7 @@ impl Control {
     }
 }
 
-/// The first entry after those that a restore kept.
+/// The entry that a restore logs directly after the last entry that it kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Restored {
     /// The incarnation that begins here. Not 0.
@@ -115,17 +118,17 @@ pub struct Restored {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(u8)]
 pub enum BankStatus {
-    /// It may.
+    /// The bank may pay and be paid.
     #[default]
     Active = 1,
-    /// It can neither pay nor be paid, nor open accounts.
+    /// The bank can neither pay nor be paid, nor open accounts.
     Suspended = 2,
-    /// It is suspended, and every hold that debits one of its accounts is due to expire.
+    /// The bank is suspended, and every hold that debits one of its accounts is due to expire.
     Releasing = 3,
 }
 
 impl BankStatus {
-    /// `None` if this version knows no such status.
+    /// Returns the status with this number, or `None` if this version has no such status.
     pub fn from_number(number: u8) -> Option<Self> {
         [Self::Active, Self::Suspended, Self::Releasing]
             .into_iter()

@@ -125,8 +125,9 @@ impl Holds {
         }
     }
 
-    /// Returns false if no open hold is from this kind of sender, either banks or the operator.
-    /// Nearly all of a ledger's holds are from one kind, so this test avoids half of all look-ups.
+    /// Whether any open hold was placed by the same kind of sender as `sender`: a bank, or the
+    /// operator. Nearly all of a ledger's holds are from one kind, so this test avoids half of all
+    /// look-ups.
     #[inline]
     pub fn may_have_any_from(&self, sender: Caller) -> bool {
         match sender {

@@ -21,7 +21,7 @@ pub struct Currency(pub [u8; 3]);
 pub struct TransferId(pub u128);
 
 impl TransferId {
-    /// The nil ID. Only expiries have it, since no client sent them.
+    /// The nil ID. Only expiries have it, since no client sends them.
     pub const NIL: Self = Self(0);
 }
 
@@ -30,7 +30,8 @@ impl TransferId {
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub enum Caller {
-    /// May do and see anything. With authorization off, everyone is the operator.
+    /// The operator, who may do and see anything. With authorization off, every caller is the
+    /// operator.
     Operator,
     /// A bank, which may spend from and see only its own accounts.
     Bank(BankId),

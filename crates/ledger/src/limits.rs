@@ -12,12 +12,13 @@ use crate::BankId;
 /// A change to one limit of one bank, or to its default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SetLimit {
-    /// `None` changes the default, which applies to every bank that has no value of its own.
+    /// The bank whose limit changes. `None` changes the default, which applies to every bank that
+    /// has no value of its own.
     pub bank: Option<BankId>,
     /// Which limit.
     pub limit: Limit,
-    /// `None` removes the setting: a bank returns to the default, and the default to its built-in
-    /// value.
+    /// The new value. `None` removes the setting: a bank returns to the default, and the default to
+    /// its built-in value.
     pub value: Option<u64>,
 }
 
@@ -38,7 +39,8 @@ pub enum Limit {
     NewClientsPerHour = 5,
     /// How many accounts a bank may open for itself.
     OwnAccounts = 6,
-    /// How many payments that are still young enough to be returned a bank may have returned.
+    /// The most payments that a bank may have returned, in part or in full. Only payments that are
+    /// still recent enough to be returned count.
     ReturnedPayments = 7,
 }
 
@@ -54,31 +56,34 @@ impl Limit {
         Self::ReturnedPayments,
     ];
 
-    /// `None` if this version knows no such limit.
+    /// Returns the limit with this number, or `None` if this version has no such limit.
     pub fn from_number(number: u8) -> Option<Self> {
         Self::ALL.into_iter().find(|&limit| limit as u8 == number)
     }
 
-    /// The value until the operator sets another.
+    /// The limit's value until the operator sets another.
     ///
-    /// All but the two rates decide outcomes, so changing one changes what an existing log means, and
-    /// needs a new format version.
+    /// Every limit except the two rates decides outcomes. So changing its built-in value changes
+    /// what an existing log means, and needs a new format version.
     pub const fn built_in(self) -> u64 {
         match self {
-            // A bank that opens 48,000 holds a second can keep each for 40 s. They take about 250
-            // MB.
+            // A bank that opens 48,000 holds a second can keep each for 40 s. This many holds take
+            // about 250 MB of memory.
             Self::OpenHolds => 2_000_000,
-            // The reserves of 900 banks come to about 1.1 GB.
+            // If 900 banks all use their reserves, those holds take about 1.1 GB of memory.
             Self::ReservedHolds => 10_000,
-            // Ten banks at their limits, or about 2.5 GB.
+            // Enough for ten banks at their own limits. This many holds take about 2.5 GB of
+            // memory.
             Self::TotalOpenHolds => 20_000_000,
-            // Leaves room for a bulk upload on top of the busiest bank's 120,000.
+            // Leaves room for a bulk upload on top of the busiest bank's 120,000 transfers a
+            // second.
             Self::TransfersPerSecond => 1_000_000,
             // Each run of the command line is a new client. This allows one every 36 ms, all day.
             Self::NewClientsPerHour => 100_000,
-            // Those of 900 banks come to about 750 MB.
+            // If 900 banks all reach this limit, their accounts take about 750 MB of memory.
             Self::OwnAccounts => 10_000,
-            // Those of 900 banks come to about 3 GB.
+            // If 900 banks all reach this limit, the totals of their returned payments take about 3
+            // GB of memory.
             Self::ReturnedPayments => 50_000,
         }
     }

@@ -27,18 +27,19 @@ pub struct AccountState {
     pub balance: i64,
     /// The total of the open holds that debit this account.
     pub held: u64,
-    /// Whether it is frozen or closed.
+    /// Whether the account is frozen or closed.
     pub status: AccountStatus,
 }
 
 /// The restrictions that the operator has put on an account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct AccountStatus {
-    /// No money may leave it, or be held on it.
+    /// Whether payments and holds from the account are refused.
     pub debits_frozen: bool,
-    /// No money may enter it, or be held for it.
+    /// Whether payments and holds to the account are refused.
     pub credits_frozen: bool,
-    /// Neither may, for good.
+    /// Whether the account is permanently closed, so that all payments and holds from or to it are
+    /// refused.
     pub closed: bool,
 }
 
@@ -58,18 +59,19 @@ impl AccountStatus {
     }
 }
 
-/// The payment that a return pays back, as the return states it.
+/// The description that a return carries of the payment that it pays back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Original {
     /// The payment's ID.
     pub id: TransferId,
-    /// Its position in the log.
+    /// The payment's position in the log.
     pub position: Position,
-    /// The time of its entry.
+    /// The time at which the payment was logged.
     pub time: Timestamp,
-    /// Its whole amount.
+    /// The payment's full amount.
     pub amount: u64,
-    /// The proof of the other fields, and of the payment's two accounts.
+    /// A message authentication code over the other fields and the payment's two accounts. It
+    /// proves that the ledger accepted this payment.
     pub seal: u64,
 }
 
@@ -119,14 +121,14 @@ pub enum TransferKind {
     Void {
         /// The ID of the hold.
         hold: TransferId,
-        /// Why.
+        /// Why the hold is voided.
         reason: Reason,
     },
     /// Like `Immediate`, but pays back some or all of an earlier payment.
     Return {
-        /// That payment.
+        /// The payment that is paid back.
         original: Original,
-        /// Why.
+        /// Why the payment is returned.
         reason: Reason,
     },
     /// Like `Void`, but logged by the primary when the hold's deadline has passed, or the operator
@@ -212,9 +214,10 @@ impl std::fmt::Debug for Reference {
 /// An instruction to move, reserve or release money between two accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transfer {
-    /// The sender's ID for it. A second transfer with the same ID is refused.
+    /// The sender's ID for the transfer. A second transfer from that sender with the same ID is
+    /// refused.
     pub id: TransferId,
-    /// What it does.
+    /// Whether the transfer pays at once, places a hold, closes a hold or returns a payment.
     pub kind: TransferKind,
     /// The account that pays.
     pub debit: AccountId,
@@ -227,8 +230,9 @@ pub struct Transfer {
     pub linked: bool,
     /// The sender's free text.
     pub reference: Reference,
-    /// When the sender first made it, if it says. A dated transfer is refused once it is too old to
-    /// be checked for being a duplicate.
+    /// When the sender first created the transfer, if the sender says. A transfer with this date is
+    /// refused once it is older than the ID window, because it can then no longer be checked for
+    /// being a duplicate.
     pub created_at: Option<Timestamp>,
 }
 
@@ -253,8 +257,10 @@ impl Operation {
     }
 }
 
-/// Numbered as in the API. Where several refusals apply, the lowest is given, but `TooOld` comes
-/// second, and 16 to 22 come before `InsufficientFunds`.
+/// Whether an operation was accepted, or why it was refused. The values are numbered as in the API.
+///
+/// Where several refusals apply, the lowest number is given, with two exceptions: `TooOld` comes
+/// directly after `DuplicateId`, and 16 to 22 come before `InsufficientFunds`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -283,19 +289,23 @@ pub enum Outcome {
     TooManyHolds = 11,
     /// The transfer is dated before the ID window, or far in the future.
     TooOld = 12,
-    /// The other possible sender has an open hold with this ID between the same accounts.
+    /// Another sender already has an open hold with this ID between the same two accounts. The two
+    /// senders are the operator and the debit account's bank.
     HoldIdInUse = 15,
-    /// An account of the caller's is closed.
+    /// One of the caller's own accounts in the transfer is closed.
     AccountClosed = 16,
-    /// An account of the caller's is frozen on that side.
+    /// One of the caller's own accounts is frozen for the side, debit or credit, that the transfer
+    /// uses.
     AccountFrozen = 17,
-    /// The bank of an account of the caller's is suspended.
+    /// One of the caller's own accounts in the transfer belongs to a suspended bank.
     BankSuspended = 18,
-    /// One of the three above applies to another bank's account.
+    /// Another bank's account in the transfer is closed or frozen, or that bank is suspended. The
+    /// caller is not told which.
     CounterpartyUnavailable = 19,
     /// The payment is too old to return.
     ReturnTooLate = 20,
-    /// The return's seal does not fit its original and its accounts.
+    /// The return does not describe a real payment: its seal does not match its [`Original`] and
+    /// its two accounts.
     OriginalNotFound = 21,
     /// The returns of the payment would come to more than its amount.
     ReturnExceedsOriginal = 22,
@@ -307,7 +317,8 @@ pub enum Outcome {
     TooManyAccounts = 25,
     /// The account to close has a balance or an open hold.
     AccountNotEmpty = 26,
-    /// The bank still has holds to be released.
+    /// The bank's status cannot change yet, because some of its released holds have still to
+    /// expire.
     ReleaseInProgress = 27,
 }
 

@@ -79,7 +79,7 @@ pub struct StatementLink {
 /// else has neither.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Posting {
-    /// Whether the entry was accepted, or why not.
+    /// Whether the entry was accepted, or why it was refused.
     pub outcome: Outcome,
     /// The transfer's place in the debit account's statement.
     pub debit: Option<StatementLink>,
@@ -107,6 +107,7 @@ pub struct AccountHead {
     pub state: AccountState,
     /// The newest transfer that named the account, if any has.
     pub newest: Option<Link>,
-    /// How many accepted transfers have named it, which is the ordinal of the newest.
+    /// How many accepted transfers have named the account. This is also the ordinal of the newest
+    /// one.
     pub count: u64,
 }

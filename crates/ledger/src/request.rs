@@ -26,7 +26,7 @@ pub struct RequestId {
     pub caller: Caller,
     /// The client that sent it.
     pub client: ClientId,
-    /// Its number among that client's requests, from 1.
+    /// The request's number among that client's requests, from 1.
     pub number: u64,
 }
 
@@ -47,7 +47,8 @@ pub struct Request {
     count: u16,
     /// Each operation's encoding, after a byte that gives its length.
     items: Few<u8, ONE_ITEM>,
-    /// Boxed, because only requests of controls have one.
+    /// The serial number of the sender's certificate. It is boxed to keep other requests small,
+    /// since only requests of controls have one.
     certificate: Option<Box<CertificateSerial>>,
 }
 
@@ -71,8 +72,9 @@ impl Request {
         })
     }
 
-    /// Records the certificate that a request of controls was sent with. It is logged, but is not
-    /// part of the contents, so a retry may come with another.
+    /// Records the certificate that a request of controls was sent with. The certificate is logged,
+    /// but is not compared when a retry is matched with its original, so a retry may use another
+    /// certificate.
     pub fn with_certificate(self, certificate: Option<CertificateSerial>) -> Self {
         Self {
             certificate: certificate.filter(|_| self.has_controls()).map(Box::new),
@@ -99,7 +101,7 @@ impl Request {
         usize::from(self.count)
     }
 
-    /// The size of its encoded operations.
+    /// The total size in bytes of the request's encoded operations.
     pub fn size(&self) -> usize {
         self.items.len()
     }
@@ -158,10 +160,12 @@ impl BorshDeserialize for Request {
     }
 }
 
-/// The inline capacity, which is enough for all but the longest of single transfers.
+/// How many bytes of operations a request stores without allocating. This is enough for all but the
+/// longest single transfers.
 const ONE_ITEM: usize = 88;
 
-/// Room for a transfer with a short reference, so that most requests allocate once.
+/// The bytes reserved for each operation when encoding. This fits a transfer with a short
+/// reference, so that most requests allocate once.
 const USUAL_ITEM_SIZE: usize = 64;
 
 fn take_item<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {

@@ -22,12 +22,13 @@ pub(crate) struct Fork {
 /// The history of restores. A ledger that has never been restored is open, in incarnation 0.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Restores {
-    /// Oldest first.
+    /// One item for each restore, oldest first.
     pub(crate) forks: Vec<Fork>,
     pub(crate) closed: bool,
 }
 
-/// A feed's cursor may be past entries that this log does not have.
+/// The error for a feed cursor from another incarnation, whose consumer may have read entries that
+/// this log does not have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StaleCursor {
     /// The last position that is known to be the same in the cursor's incarnation and in this one.
@@ -77,8 +78,8 @@ impl Restores {
         }
     }
 
-    /// How much of an earlier incarnation's log was kept. Nothing is known of one that this log
-    /// does not descend from.
+    /// The last position that this log shares with an earlier incarnation's log. It is 0 for an
+    /// incarnation that this log does not descend from.
     fn shared_with(&self, incarnation: u64) -> Position {
         let mut previous = 0;
         for fork in &self.forks {
@@ -102,8 +103,8 @@ impl Restores {
         self.closed = true;
     }
 
-    /// An `Open` names its incarnation, so that a late retry of one cannot open the ledger after a
-    /// second restore.
+    /// Applies an `Open` control. It must name the current incarnation, so that a late retry of an
+    /// old `Open` cannot open the ledger after a second restore.
     pub(crate) fn open(&mut self, incarnation: u64) -> Outcome {
         if incarnation != self.incarnation() {
             return Outcome::NotPermitted;
@@ -180,7 +181,7 @@ mod tests {
             [50, 50, 1000]
         );
 
-        // A cursor from a restored cluster means nothing to the original.
+        // A ledger that was never restored shares no position with a restored copy's incarnation.
         assert_eq!(
             [0, 7].map(|it| accepted_through(&restored(&[]), it)),
             [1000, 0]

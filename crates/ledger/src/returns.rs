@@ -5,7 +5,7 @@
 //! may read that payment. Ordinary payments therefore cost nothing more to store or to apply.
 //!
 //! The total returned is kept in memory, only for payments that have had a return, and only until
-//! they are too old for another. A limit for each bank bounds how many those are.
+//! they are too old for another. A limit for each bank bounds the number of such payments.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,7 +18,8 @@ use crate::{AccountId, BankId, Caller, Original, RequestId};
 /// For how long a payment can be returned. Changing it changes what an existing log means.
 pub const RETURN_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 
-/// The totals are in chunks of 2^36 nanoseconds, which is about a minute of payments.
+/// The totals of returned payments are grouped by the payment's time into copy-on-write chunks of
+/// 2^`CHUNK_BITS` nanoseconds, which is about a minute.
 const CHUNK_BITS: u32 = 36;
 
 impl Original {
@@ -32,7 +33,8 @@ impl Original {
     }
 }
 
-/// The key of the seals. It is replicated state that no bank can read.
+/// The secret key with which payments are sealed, so that a return can prove its original. It is
+/// replicated state that no bank can read.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct SealKey(pub(crate) [u8; 32]);
 
@@ -47,9 +49,9 @@ impl SealKey {
         Self(hasher.finalize().into())
     }
 
-    /// Computes the seal of a payment from `payer` to `payee`, ignoring the one in `original`.
-    /// `incarnation` is the log's at the payment's position, so that the seal of a payment which a
-    /// restore gave up is void.
+    /// Computes the seal of a payment from `payer` to `payee`, ignoring any seal already in
+    /// `original`. `incarnation` is the log incarnation in which the payment was logged. Including
+    /// it makes the seal invalid if a restore later discards the payment.
     pub fn seal(
         &self,
         original: &Original,
@@ -83,7 +85,8 @@ impl ChunkedKey for PaymentKey {
 #[derive(Clone, Copy)]
 pub(crate) struct Returned {
     pub amount: u64,
-    /// The sender of the first return, toward whose limit the payment counts.
+    /// The sender of the payment's first return. The payment counts toward this sender's limit on
+    /// returned payments.
     pub sender: Caller,
 }
 
@@ -104,10 +107,11 @@ impl Refund {
     }
 }
 
-/// The totals of all payments that have had a return, and can still have another.
+/// The amount returned so far of each payment that has had a return and is recent enough to have
+/// another.
 #[derive(Default)]
 pub(crate) struct Returns {
-    /// `None` until the operator's first request.
+    /// The key for sealing payments. `None` until the operator's first request.
     pub key: Option<SealKey>,
     pub totals: ChunkedMap<PaymentKey, Returned>,
     counts: BTreeMap<Caller, u64>,
@@ -119,7 +123,7 @@ impl Returns {
         self.totals.get(original.key()).map_or(0, |it| it.amount)
     }
 
-    /// How many payments count toward a bank's limit.
+    /// How many payments count toward a bank's limit on returned payments.
     pub fn count(&self, bank: BankId) -> u64 {
         self.counts.get(&Caller::Bank(bank)).copied().unwrap_or(0)
     }

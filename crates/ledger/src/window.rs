@@ -17,27 +17,31 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, Timestamp};
 
 /// How far ahead of the cluster's clock a transfer may be dated. It allows for a sender whose clock
-/// is badly wrong, and is also the most by which such a sender can hold the horizon back.
+/// is badly wrong. It is also the longest that such a sender can delay old entries from leaving the
+/// ID window.
 pub const MAX_DATE_LEAD: Duration = Duration::from_secs(3600);
 
-/// The least that the window holds. It always holds both.
+/// The minimum size of the ID window. An entry stays in the window until both minimums have been
+/// met.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct IdWindow {
-    /// By the cluster's clock.
+    /// The least time that an entry stays in the window, in seconds by the cluster's clock.
     pub seconds: u32,
-    /// This keeps a clock that jumps forward from emptying the window.
+    /// The least number of entries that the window holds. This keeps a clock that jumps forward
+    /// from emptying the window.
     pub entries: u64,
 }
 
 impl IdWindow {
-    /// The window of a ledger that has logged no other. Changing it changes what an existing log
-    /// means.
+    /// The window of a ledger whose log has no `SetIdWindow` entry. Changing it changes what an
+    /// existing log means.
     pub const DEFAULT: Self = Self {
         seconds: 24 * 3600,
         entries: 4_000_000_000,
     };
 
-    /// A window of this many seconds, with as many entries for each as the default has.
+    /// Creates a window of `seconds` seconds, with the same ratio of entries to seconds as the
+    /// default.
     pub fn of_seconds(seconds: u32) -> Self {
         let entries = u64::from(seconds) * Self::DEFAULT.entries / u64::from(Self::DEFAULT.seconds);
         Self { seconds, entries }
@@ -56,21 +60,22 @@ impl Default for IdWindow {
     }
 }
 
-/// Where the window begins. The default is the start of the log, behind which there is nothing.
+/// The start of the ID window. Entries up to it no longer own their transfer IDs. The default is
+/// the start of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Horizon {
-    /// How many epochs are behind it.
+    /// How many epochs have left the ID window.
     pub epochs: u32,
-    /// The last entry of those epochs.
+    /// The position of the last entry that has left the ID window.
     pub position: Position,
-    /// A transfer that is dated at or before this is too old.
+    /// A transfer whose `created_at` is at or before this time is refused as too old.
     pub time: Timestamp,
 }
 
 /// The part of the replicated state that describes the window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WindowState {
-    /// The least that the window holds.
+    /// The minimum size of the window.
     pub policy: IdWindow,
     /// Where the window begins now.
     pub horizon: Horizon,
@@ -88,8 +93,8 @@ impl WindowState {
         widens || position == Position(1)
     }
 
-    /// The horizon just after the entry at `position`, which was logged at `time` and ends this
-    /// many epochs.
+    /// Returns the horizon just after the entry at `position`. That entry was logged at `time`, and
+    /// is the last entry of the first `epochs` epochs.
     pub fn horizon_after(&self, epochs: u32, position: Position, time: Timestamp) -> Horizon {
         Horizon {
             epochs,
@@ -98,8 +103,8 @@ impl WindowState {
         }
     }
 
-    /// Whether an entry at `position` and `time` may move the horizon there: it goes forward, and
-    /// leaves a whole window.
+    /// Whether an entry at `position` and `time` may move the horizon to `to`. The horizon must
+    /// move forward, and must leave a window of at least the policy's size.
     pub fn allows(&self, to: Horizon, position: Position, time: Timestamp) -> bool {
         let policy = self.policy;
         let from = self.horizon;
@@ -114,14 +119,15 @@ impl WindowState {
         goes_forward && keeps_entries && keeps_time
     }
 
-    /// Whether the ledger could not tell if a transfer with this date, logged at `time`, was sent
-    /// before.
+    /// Whether a transfer dated `created_at` and logged at `time` must be refused, because its date
+    /// is before the ID window or too far in the future.
     #[inline]
     pub(crate) fn is_outside(&self, created_at: Timestamp, time: Timestamp) -> bool {
         created_at <= self.horizon.time || created_at - time > MAX_DATE_LEAD
     }
 
-    /// Takes note of a transfer's date, so that the horizon's time will cover it.
+    /// Records how far a transfer's date is ahead of its entry's time. A later horizon's time is
+    /// then at or after the date of every transfer that has left the window.
     #[inline]
     pub(crate) fn note_date(&mut self, created_at: Timestamp, time: Timestamp) {
         let lead = created_at - time;

@@ -30,10 +30,10 @@ fn main() -> ExitCode {
 
 fn is_met(seed: u64, requirement: Requirement) -> bool {
     let scenario = Scenario::draw(seed);
-    let figures = std::panic::catch_unwind(|| scenario.check(requirement));
+    let measurements = std::panic::catch_unwind(|| scenario.check(requirement));
     println!(
         "seed {seed}, {requirement:?}, {scenario}: {}",
-        figures.as_deref().unwrap_or("MISSED")
+        measurements.as_deref().unwrap_or("MISSED")
     );
-    figures.is_ok()
+    measurements.is_ok()
 }

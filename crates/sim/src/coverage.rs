@@ -77,7 +77,7 @@ pub enum Fault {
     DroppedWrite,
     /// A power cut undoes the unflushed creation or removal of a file.
     UndoneDirectoryChange,
-    /// A new table is written over the file of a removed one.
+    /// A new table is written over the recycled file of a removed table.
     ReusedFile,
     /// A disk is replaced by a blank one.
     WipedDisk,
@@ -189,7 +189,8 @@ pub enum Mark {
     ResumedAfterLoss,
     /// A view started, other than in a cold start.
     ViewStarted,
-    /// A view started without a trusted set of confirmed replicas, as after a power cut.
+    /// A cold start: a view started without enough confirmed replicas to rely on, as after a
+    /// cluster-wide power cut.
     ColdStart,
     /// A cold start happened while some running replica had an old disk.
     ColdStartWithOldDisk,
@@ -197,7 +198,8 @@ pub enum Mark {
     SeveralOldDisks,
     /// A primary stepped down.
     PrimaryResigned,
-    /// A candidate could not fetch a reported log, and chose another (rule 8).
+    /// A candidate could not fetch the log that a replica reported in its `DoViewChange`, and chose
+    /// another log (rule 8).
     ReportSetAside,
     /// A replica truncated uncommitted batches.
     TailTruncated,
@@ -213,19 +215,21 @@ pub enum Mark {
     CheckpointMade,
     /// A job ran on the replica's own thread.
     JobRunInline,
-    /// A job that was tried on the replica's own thread needed the disk, and went to a pool.
+    /// A job that was first tried on the replica's own thread needed the disk, and was moved to a
+    /// thread pool.
     InlineJobHandedOut,
-    /// A replica began state sync from a peer's checkpoint.
+    /// A replica began a state transfer from a peer's checkpoint.
     CheckpointAdopted,
-    /// A replica began state sync while every peer had more account tables than it did.
+    /// A replica began a state transfer while every peer had more account tables than it did.
     AdoptedLackingAccountTables,
     /// A replica finished fetching the history before its checkpoint.
     HistoryFetched,
     /// The primary logged a move of the ID window's horizon.
     HorizonMoved,
-    /// An ID whose owner had left the window got a new one.
+    /// A transfer ID was used again, after the entry that first owned it had left the ID window.
     ForgottenIdReused,
-    /// A request was refused because its skipped number had lapsed.
+    /// A request was refused because its client had skipped its number, and that number is now at
+    /// or below the client's request floor.
     NumberLapsed,
     /// A replica noticed a failed write or flush.
     WriteFailureSeen,
@@ -235,7 +239,7 @@ pub enum Mark {
     ServedWithFaultsInPlace,
     /// `verify` found nothing wrong on a disk that had only crashed.
     VerifiedAfterCrash,
-    /// A backup that counted acks was the first to know of a commit.
+    /// A backup counted acks itself, and learned of a commit before any other replica.
     AcksCountedByBackup,
     /// A backup answered a write from its own state, without waiting for the primary.
     WriteAnsweredByBackup,
@@ -249,7 +253,7 @@ pub enum Mark {
     FeedFellBack,
     /// A retry of an acknowledged write was answered.
     RetryAnswered,
-    /// A retry was logged a second time, as placeholders.
+    /// A retried request was logged a second time, as placeholder entries that have no effect.
     RetryReachedLog,
     /// A request of the largest allowed size was applied.
     LargestRequest,
@@ -257,7 +261,8 @@ pub enum Mark {
     HoldExpired,
     /// An expiry was checked against real time.
     ExpiryTimed,
-    /// The primary's bounds on the time were too far apart to accept holds.
+    /// The primary's earliest and latest bounds on the current time were too far apart for it to
+    /// accept holds.
     TimeInDoubt,
     /// A chain of linked transfers failed, and was rolled back.
     ChainUndone,
@@ -293,7 +298,8 @@ pub enum Mark {
     RecoveredAgain,
     /// A cluster was restored with proof that nothing acknowledged was lost.
     RestoreProven,
-    /// A cluster was restored to the end of what was left, without such proof.
+    /// A cluster was restored to the end of the surviving log, without proof that nothing
+    /// acknowledged was lost.
     RestoredToEnd,
     /// A cluster was restored to a position or a time.
     RestoredToPoint,
@@ -315,14 +321,14 @@ pub enum Mark {
     AwaitedArchive,
     /// A block that no peer had was fetched from the archive.
     RepairedFromArchive,
-    /// A replica raised its floor.
+    /// A replica raised its prune floor, below which it deletes local history.
     HistoryPruned,
     /// A read or a late retry was answered from the archive.
     OldReadAnswered,
 }
 
 impl Mark {
-    /// The mark that a replica's event counts toward, if any.
+    /// The coverage mark that a replica's event counts toward, if any.
     pub(crate) fn of_event(event: &Event) -> Option<Self> {
         Some(match event {
             Event::Leading {
@@ -365,7 +371,7 @@ impl Mark {
         })
     }
 
-    /// The mark that a rejected call counts toward.
+    /// The coverage mark that a rejected call counts toward.
     pub(crate) fn of_refusal(refusal: Rejection) -> Self {
         match refusal {
             Rejection::NumberUsed => Self::RefusedNumberUsed,

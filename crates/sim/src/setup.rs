@@ -24,7 +24,7 @@ pub struct Setup {
     pub replicas: u8,
     /// The sizes of log files, segments and tables.
     pub geometry: Geometry,
-    /// What the replicas are formatted with.
+    /// The ID window that the replicas are formatted with. `None` for the default.
     pub id_window: Option<IdWindow>,
     /// Every replica's timeouts and limits.
     pub tuning: Tuning,
@@ -204,7 +204,7 @@ impl Setup {
     fn spread_over_sites(&mut self, rng: &mut Rng) {
         let heartbeat = self.tuning.heartbeat;
         self.site_latency = rng.span(heartbeat / 12, heartbeat / 4);
-        // A real primary waits four timeouts before it switches to that path. Few views last so
+        // A real primary waits four timeouts before it lets backups count acks. Few views last that
         // long under faults, so most seeds shorten the wait.
         self.tuning.far_after_timeouts = rng.of(&[0, 0, 1, self.tuning.far_after_timeouts]);
     }

@@ -214,8 +214,8 @@ fn account(id: u64) -> Operation {
     })
 }
 
-/// Accounts are drawn evenly, which is the worst case for the caches, except that one is in every
-/// 500th.
+/// Draws a payment. Accounts are drawn uniformly, which is the worst case for the caches, except
+/// that account 1 is the payer of one payment in 500.
 fn payment(rng: &mut Rng, accounts: u64) -> Operation {
     let debit = if rng.u16(..500) == 0 {
         1

@@ -16,7 +16,8 @@ use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
 use crate::work::malformed;
 
-/// After this many guesses at a key's leaf, the keys are not spread evenly and halving is safer.
+/// The most interpolation steps in a search for a key's leaf. If that many miss, the keys are not
+/// spread evenly, and the search switches to bisection.
 const GUESSES: usize = 3;
 
 /// What an annotation is about: an entry's position, and in the two low bits the kind of fact.
@@ -29,7 +30,8 @@ impl AnnotationKey {
         Self(link.position.0 << 2 | u64::from(link.side == Side::Credit))
     }
 
-    /// The key of the number of positions from a hold to the entry that closed it.
+    /// The key of the annotation that gives the distance, in positions, from a hold to the entry
+    /// that closed it.
     fn closing(hold: Position) -> Self {
         Self(hold.0 << 2 | 2)
     }
@@ -93,7 +95,7 @@ impl Annotations {
 /// The annotations of a segment that has been written.
 pub(crate) struct StoredAnnotations {
     pub table: Table,
-    /// The leaves of the table that hold them.
+    /// The leaves of the segment's table that hold the annotations.
     pub leaves: Range<u64>,
     /// The positions of the segment's entries.
     pub positions: Range<Position>,
@@ -115,7 +117,8 @@ impl StoredAnnotations {
         closed_by.map(Some).ok_or_else(|| malformed(self.table))
     }
 
-    /// Interpolation search, which reads one or two leaves if the traffic was steady.
+    /// Finds an annotation's value by interpolation search, which reads one or two leaves if the
+    /// traffic was steady.
     fn find(
         &self,
         store: &Store,

@@ -7,12 +7,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_ledger::{Control, Operation};
 
-/// The effect of the archive's controls, as of some position. Neither number ever falls.
+/// What the `Archived` and `AcceptArchiveLoss` controls have recorded, as of some log position.
+/// Neither number ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveMarks {
-    /// The first so many epochs, and a base checkpoint that covers them, are in every bucket.
+    /// How many epochs, counted from the start of the log, are in every bucket together with a base
+    /// checkpoint that covers them.
     pub archived_epochs: u32,
-    /// Entries of the first so many epochs may be lost from the archive without stopping writes.
+    /// How many epochs, counted from the start of the log, the operator has accepted losses in.
+    /// Entries of those epochs may be missing from the archive without stopping writes.
     pub loss_accepted_epochs: u32,
 }
 
@@ -23,7 +26,8 @@ impl ArchiveMarks {
             Operation::Control(Control::Archived { epochs }) => {
                 self.archived_epochs = self.archived_epochs.max(epochs);
             }
-            // Capped, so that one large number does not waive all future losses.
+            // Cap the count at the epochs already archived, so that one large number does not
+            // accept all future losses too.
             Operation::Control(Control::AcceptArchiveLoss { epochs }) => {
                 self.loss_accepted_epochs = self
                     .loss_accepted_epochs

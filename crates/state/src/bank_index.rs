@@ -42,7 +42,8 @@ impl Recipients {
             ),
             (Operation::Account(account), _) => match posting.outcome {
                 Outcome::Accepted | Outcome::DuplicateId => (ledger.bank_of(account.id), None),
-                // The ID was free at this entry, even if a later one in its request has taken it.
+                // The account did not exist at this entry, even if a later entry in the same
+                // request has opened it.
                 _ => (None, None),
             },
             (Operation::Control(_), _) => (None, None),
@@ -51,7 +52,7 @@ impl Recipients {
         Self([first, second].map(|bank| NonZeroU32::new(bank?.0)))
     }
 
-    /// Each of the banks, once.
+    /// Iterates over the recipient banks, without repeats.
     pub fn banks(self) -> impl Iterator<Item = BankId> {
         self.0.into_iter().flatten().map(|bank| BankId(bank.get()))
     }
@@ -191,7 +192,8 @@ mod tests {
     #[test]
     fn every_range_is_found_in_an_index_whose_directory_has_several_leaves() {
         let rng = &mut fastrand::Rng::with_seed(1);
-        // Banks that are far apart make long differences, and so many leaves from few keys.
+        // Widely spaced bank numbers make the encoded differences between keys long, so that few
+        // keys fill many leaves.
         let mut keys = vec![BankKey::new(BankId(u32::MAX), 0, true)];
         keys.extend(
             (0..350_000).map(|offset| BankKey::new(BankId(rng.u32(1..)), offset, rng.bool())),

@@ -21,27 +21,31 @@ pub(crate) struct Catalog {
     /// How many epochs have left the ID window.
     pub horizon: u32,
     pub clients: ClientTables,
-    /// The epochs whose base checkpoints have been made, from the first.
+    /// The epochs whose base checkpoints have been written, in order from epoch 0.
     pub epochs: Arc<[Epoch]>,
     /// The newest written segments, without gaps. Earlier ones are found through `epochs`.
     pub segments: Arc<[SegmentIndex]>,
-    /// Between them they index all the segments that have been written since the horizon, oldest
-    /// first. Runs from before it stay until their epochs have been merged.
+    /// The index runs, oldest first. Together they cover every written segment in the ID window.
+    /// Runs from before the window stay here until their epoch has been compacted into a single
+    /// run.
     pub runs: Vec<Run>,
     /// The segments that are still in memory. The last one is being appended to.
     pub open_segments: Vec<Arc<OpenSegment>>,
 }
 
-/// The index of some consecutive epochs, oldest first.
+/// The part of the ID index that covers some consecutive epochs, with its runs and segments oldest
+/// first.
 pub(crate) struct IndexPart<'a> {
-    /// The runs that are only in the archive.
+    /// The runs that have left the ID window. They are only in the archive, and their filters are
+    /// not in memory.
     pub unloaded: Vec<Table>,
     pub runs: &'a [Run],
     pub open_segments: &'a [Arc<OpenSegment>],
 }
 
 impl IndexPart<'_> {
-    /// For a part that reaches the end of the log: its open segments that have been finished.
+    /// The in-memory segments that are full and waiting to be written. Use it only on a part that
+    /// reaches the end of the log.
     fn finished(&self) -> &[Arc<OpenSegment>] {
         &self.open_segments[..self.open_segments.len() - 1]
     }
@@ -62,7 +66,7 @@ impl Catalog {
         &self.segments[place(numbers.start)..place(numbers.end)]
     }
 
-    /// Gives each epoch its run, once that has been merged.
+    /// Records in each epoch the single run that covers it, once compaction has produced that run.
     pub fn note_merged_epochs(&mut self) {
         for run in self.runs.iter().rev() {
             let number = self
@@ -78,7 +82,8 @@ impl Catalog {
         }
     }
 
-    /// Drops the runs that are behind the horizon, once their epochs know where to find them.
+    /// Drops the runs that have left the ID window, once each is recorded in its [`Epoch`] so that
+    /// it can be found in the archive.
     pub fn drop_forgotten_runs(&mut self) {
         let is_forgotten = |run: &&Run| {
             let number = run.segments().start / self.geometry.epoch_segments();
@@ -88,12 +93,14 @@ impl Catalog {
         self.runs.drain(..count);
     }
 
-    /// The run that covers a whole epoch, once it has been merged.
+    /// The run that covers the whole of epoch `number`, or `None` if compaction has not produced it
+    /// yet.
     pub fn epoch_run(&self, number: u32) -> Option<Table> {
         self.epochs.get(number as usize)?.run
     }
 
-    /// The head of the log after so many epochs, if it has come that far.
+    /// The head of the log at the end of the first `count` epochs, or `None` if the log is not that
+    /// long yet.
     pub fn end_of_epochs(&self, count: u32) -> Option<Head> {
         let Some(last) = count.checked_sub(1) else {
             return Some(Head::GENESIS);
@@ -107,8 +114,8 @@ impl Catalog {
         written.map(|it| it.end).or(open.map(|it| it.start))
     }
 
-    /// The last start of a segment or of an epoch whose time is at or before `time`, among those
-    /// that the catalog lists. It needs no I/O.
+    /// The latest segment or epoch boundary whose time is at or before `time`, among those that the
+    /// catalog lists. It needs no I/O.
     pub fn last_boundary_at(&self, time: Timestamp) -> Head {
         let open = self.open_segments.iter().rfind(|it| it.start.time <= time);
         let written = &self.segments[..self.segments.partition_point(|it| it.start.time <= time)];
@@ -119,7 +126,7 @@ impl Catalog {
             .unwrap_or(Head::GENESIS)
     }
 
-    /// The index of some epochs.
+    /// The part of the ID index that covers the epochs in this range.
     pub fn index_of(&self, epochs: Range<u32>) -> IndexPart<'_> {
         let size = self.geometry.epoch_segments();
         let run_at = |epoch: u32| {
@@ -142,7 +149,8 @@ impl Catalog {
         }
     }
 
-    /// The index of the ID window. None of it is unloaded.
+    /// The part of the ID index that covers the ID window. All of its runs have their filters in
+    /// memory.
     pub fn window(&self) -> IndexPart<'_> {
         self.index_of(self.horizon..u32::MAX)
     }
@@ -159,7 +167,8 @@ impl Catalog {
         &self.open_segments[..self.open_segments.len() - 1]
     }
 
-    /// Looks keys up in all the segments from the horizon to the open one, which is left out.
+    /// Looks keys up in every finished segment of the ID window. The segment that is being appended
+    /// to is not searched.
     pub fn look_up_finished(
         &self,
         store: &Store,

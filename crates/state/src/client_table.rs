@@ -1,12 +1,13 @@
 //! Client tables: each client's lowest and highest request number in each epoch, on the local disk.
 //!
-//! They are what is left of a request once its epoch has left the ID window. A client's highest
-//! number in those epochs is its *floor*, at or below which nothing runs, so no outcome needs the
-//! archive. The same rows tell a late retry which epochs of the archive to search.
+//! They are all that a replica keeps of a request once its epoch has left the ID window. A client's
+//! highest number in those epochs is its *request floor*. No request at or below the request floor
+//! runs, so no outcome needs the archive. The same rows tell a late retry which epochs of the
+//! archive to search.
 //!
-//! Each [flush](mendlog_ledger::Clients::flush) of the clients in memory becomes a table, which is
-//! merged at once with the newest tables that are not at least twice as long, in segments. So the
-//! tables are a function of the log, and their number grows with its logarithm.
+//! Each [flush](mendlog_ledger::Clients::flush) of the clients in memory becomes a table. It is at
+//! once compacted (merged) with the newest tables that cover fewer than twice as many segments. So
+//! the tables are a function of the log, and their number grows with its logarithm.
 //!
 //! A table is a B-tree that is built from the bottom up: leaves of rows in order, and then each
 //! level of the index, with the root last. Nothing of it stays in memory but cached blocks.
@@ -24,18 +25,20 @@ use mendlog_store::{
 
 use crate::work::{BoxedWork, Work, malformed};
 
-/// A key, an epoch and two numbers.
+/// The size of a row in bytes: a client's key, an epoch, and the lowest and highest request number.
 const ROW_SIZE: usize = Hash::SIZE + 4 + 8 + 8;
-/// A key and a leaf's number.
+/// The size of a [`Child`] in bytes: a client's key and a leaf's number.
 const CHILD_SIZE: usize = Hash::SIZE + 4;
-/// The kind of a leaf, and the count of its items.
+/// The size of a leaf's header in bytes: the kind of leaf, and the count of its items.
 const LEAF_HEADER_SIZE: usize = 1 + 4;
 const ROWS_PER_LEAF: usize = (BODY_SIZE - LEAF_HEADER_SIZE) / ROW_SIZE;
 const CHILDREN_PER_LEAF: usize = (BODY_SIZE - LEAF_HEADER_SIZE) / CHILD_SIZE;
-/// How many leaves of each input a merge holds at a time. A few inputs make a step of a megabyte.
+/// How many leaves of each input a compaction holds in memory at a time. With a few inputs, one
+/// step then reads about a megabyte.
 const READ_AHEAD_LEAVES: usize = 64;
 
-/// Stands for a caller and one of its client IDs. It is hashed as strongly as a block is.
+/// A hash of a caller and one of its client IDs, which identifies the client in the tables. It is
+/// as collision-resistant as a block's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 struct ClientKey([u8; Hash::SIZE]);
 
@@ -57,7 +60,7 @@ struct Row {
 /// An index leaf's pointer to a leaf of the level below.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Child {
-    /// The highest key under it.
+    /// The highest key in the child's subtree.
     last: ClientKey,
     leaf: u32,
 }
@@ -82,15 +85,16 @@ impl Leaf {
     }
 }
 
-/// The rows of one flush, until they are in a table.
+/// The rows from one flush of the in-memory client table, kept until they have been written to
+/// disk.
 pub(crate) struct Flush {
-    /// How many segments the log had.
+    /// How many segments the log had at the time of the flush.
     pub segments: u32,
     rows: Vec<Row>,
 }
 
 impl Flush {
-    /// Sorts what a flush gave, which was all in one epoch.
+    /// Converts the clients' `activity`, which must all be in `epoch`, to sorted rows.
     pub fn new(segments: u32, epoch: u32, activity: Vec<Activity>) -> Self {
         let row = |it: Activity| Row {
             client: ClientKey::new(it.caller, it.client),
@@ -104,31 +108,33 @@ impl Flush {
     }
 }
 
-/// Everything that has been flushed.
+/// All the rows that have been flushed from the in-memory client table, whether or not they are on
+/// disk yet.
 #[derive(Clone, Default)]
 pub(crate) struct ClientTables {
-    /// Oldest first.
+    /// The client tables on disk, oldest first.
     pub tables: Vec<Table>,
-    /// The flushes that are not in those yet, oldest first.
+    /// The flushes that have not been written to `tables` yet, oldest first.
     pub pending: VecDeque<Arc<Flush>>,
 }
 
-/// What the tables say of one client.
+/// One client's rows from all the client tables.
 pub(crate) struct ClientHistory(Vec<Row>);
 
 impl ClientHistory {
-    /// Its highest number, or 0.
+    /// The client's highest request number in any epoch, or 0.
     pub fn highest(&self) -> u64 {
-        self.floor(u32::MAX)
+        self.request_floor(u32::MAX)
     }
 
-    /// Its highest number in the first so many epochs, or 0.
-    pub fn floor(&self, epochs: u32) -> u64 {
+    /// The client's highest request number in the first `epochs` epochs, or 0. If those are the
+    /// epochs that have left the ID window, this is its request floor.
+    pub fn request_floor(&self, epochs: u32) -> u64 {
         let old = self.0.iter().filter(|row| row.epoch < epochs);
         old.map(|row| row.highest).max().unwrap_or(0)
     }
 
-    /// The epochs in which it may have used a number, in order.
+    /// The epochs in which the client may have used this request number, in order.
     pub fn epochs_of(&self, number: u64) -> Vec<u32> {
         let rows = self.0.iter().filter(|row| row.numbers().contains(&number));
         let mut epochs: Vec<u32> = rows.map(|row| row.epoch).collect();
@@ -195,7 +201,8 @@ impl ClientTables {
         }))
     }
 
-    /// Puts a table in the place of the flush and the tables that it was made from.
+    /// Installs a newly written table, in place of the oldest pending flush and the tables that
+    /// were compacted into it.
     pub fn install(&mut self, table: Table) {
         self.pending.pop_front();
         self.tables
@@ -241,26 +248,28 @@ fn find(
     Ok(())
 }
 
-/// Writes a table. A step does all that can fail before it takes any row, so it can be repeated.
+/// A compaction that merges one flush and some client tables into a new table. Each step does all
+/// its I/O before it consumes any row, so a failed step can be retried.
 struct Merge {
     store: Store,
     writer: TableWriter,
     sources: Vec<Source>,
     /// The rows of the leaf that is being filled.
     leaf: Vec<Row>,
-    /// One for each leaf of rows that has been written.
+    /// A pointer to each leaf of rows that has been written, from which the index levels are built.
     children: Vec<Child>,
     /// Whether every leaf has been given to the writer.
     is_filled: bool,
 }
 
 struct Source {
-    /// Read and not yet merged.
+    /// The rows that have been read from this input and not merged yet.
     rows: VecDeque<Row>,
     unread: Option<Input>,
 }
 
-/// Where rows come from, and the next row or leaf there.
+/// An input of a compaction: a flush with the index of its next row, or a table with the number of
+/// its next leaf.
 enum Input {
     Memory(Arc<Flush>, usize),
     Disk(Table, u64),
@@ -416,18 +425,21 @@ mod tests {
         assert!(tables.tables[0].leaves as usize > CHILDREN_PER_LEAF);
 
         let regular = tables.history(&store, id(0)).unwrap();
-        assert_eq!((regular.highest(), regular.floor(7)), (6000, 140));
+        assert_eq!((regular.highest(), regular.request_floor(7)), (6000, 140));
         assert!((1..=6000).all(|number| regular.epochs_of(number) == [(number as u32 - 1) / 20]));
         for client in (1..=u128::from(FLUSHES) * NEW_CLIENTS).step_by(97) {
             let epoch = ((client - 1) / NEW_CLIENTS / 2) as u32;
             let history = tables.history(&store, id(client)).unwrap();
-            assert_eq!([epoch, epoch + 1].map(|it| history.floor(it)), [0, 7]);
+            assert_eq!(
+                [epoch, epoch + 1].map(|it| history.request_floor(it)),
+                [0, 7]
+            );
             assert_eq!(
                 [2, 3].map(|it| history.epochs_of(it)),
                 [vec![], vec![epoch]]
             );
         }
-        // With no cache, each block costs the tree of hashes above it too.
+        // With no cache, reading a block also reads the Merkle tree's nodes above it.
         let before = disk.blocks_read();
         assert_eq!(tables.history(&store, id(u128::MAX)).unwrap().highest(), 0);
         assert!(disk.blocks_read() - before <= 6 * tables.tables.len());

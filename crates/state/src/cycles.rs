@@ -15,18 +15,18 @@ use crate::work::malformed;
 
 const OFFSET_SIZE: u64 = 8;
 
-/// Which cycles a segment's table holds.
+/// Which closed settlement cycles a segment's table holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CycleSpan {
     /// The number of the cycle that was open when the segment began.
     first: u64,
     count: u32,
-    /// How many leaves they take, at the end of the table.
+    /// How many leaves the cycles take up, at the end of the table.
     pub(crate) leaves: u32,
 }
 
 impl CycleSpan {
-    /// The size of its encoding.
+    /// The size of an encoded `CycleSpan`, in bytes.
     pub(crate) const SIZE: usize = 8 + 4 + 4;
 
     /// The numbers of the cycles that were closed in the segment.
@@ -34,7 +34,7 @@ impl CycleSpan {
         self.first..self.first.saturating_add(self.count.into())
     }
 
-    /// Reads one of them from the segment's table.
+    /// Reads cycle `number` from the segment's table.
     pub(crate) fn read(self, store: &Store, table: Table, number: u64) -> Result<Cycle, Damage> {
         let offset_of = |nth: u64| {
             let bytes = self.bytes(store, table, nth * OFFSET_SIZE..(nth + 1) * OFFSET_SIZE)?;
@@ -52,7 +52,7 @@ impl CycleSpan {
             .ok_or_else(|| malformed(table))
     }
 
-    /// Reads part of the stream.
+    /// Reads a range of the byte stream that the cycles' leaves hold.
     fn bytes(self, store: &Store, table: Table, wanted: Range<u64>) -> Result<Vec<u8>, Damage> {
         let size = BODY_SIZE as u64;
         let first_leaf = table.leaves.checked_sub(self.leaves);
@@ -75,8 +75,8 @@ impl CycleSpan {
     }
 }
 
-/// The cycles that were closed in a segment that is still in memory. Each row of totals stems from
-/// a payment in its cycle, so the size of a segment bounds them.
+/// The settlement cycles that were closed in a segment that is still in memory. A cycle has totals
+/// only for banks that made or received a payment in it, which bounds their memory.
 pub(crate) struct ClosedCycles {
     first: u64,
     encoded: Vec<Vec<u8>>,
@@ -99,17 +99,17 @@ impl ClosedCycles {
         self.encoded.push(bytes);
     }
 
-    /// The numbers of the cycles.
+    /// The numbers of the cycles in this list.
     pub fn numbers(&self) -> Range<u64> {
         self.first..self.first + self.encoded.len() as u64
     }
 
-    /// Returns one of them.
+    /// Returns cycle `number`, if it is in this list.
     pub fn get(&self, number: u64) -> Option<Cycle> {
         Cycle::decode(self.encoded.get(number.checked_sub(self.first)? as usize)?)
     }
 
-    /// Describes the leaves that [`Self::leaves`] gives.
+    /// Describes the leaves that [`Self::leaves`] returns.
     pub fn span(&self) -> CycleSpan {
         let sizes = self
             .encoded

@@ -18,17 +18,18 @@ use crate::{Checkpoint, CycleSpan, SegmentIndex};
 /// An epoch that has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Epoch {
-    /// Epochs are numbered from 0.
+    /// The epoch's number. Epochs are numbered from 0.
     pub number: u32,
-    /// The end of the epoch before.
+    /// The head of the log at the end of the previous epoch.
     pub start: Head,
-    /// The head of the log at its end.
+    /// The head of the log at the end of this epoch.
     pub end: Head,
-    /// The list of its segments.
+    /// The table that lists the epoch's segments.
     pub table: Table,
-    /// The checkpoint at its end.
+    /// The base checkpoint, which is the checkpoint at the end of the epoch.
     pub base: Checkpoint,
-    /// The one index run that covers it, once its smaller runs have been merged.
+    /// The single index run that covers the epoch. `None` until its smaller runs have been
+    /// compacted into one.
     pub run: Option<Table>,
 }
 
@@ -43,12 +44,12 @@ impl Epoch {
         }
     }
 
-    /// The numbers of its segments.
+    /// The numbers of the epoch's segments.
     pub fn span(&self) -> Range<u32> {
         self.table.name.first..self.table.name.end
     }
 
-    /// The floor of a replica that has pruned this epoch and no later one.
+    /// The prune floor of a replica that has pruned this epoch and no later one.
     pub fn floor_after(&self) -> PruneFloor {
         PruneFloor {
             segments: self.table.name.end,
@@ -56,7 +57,7 @@ impl Epoch {
         }
     }
 
-    /// Reads its segments, through the cache.
+    /// Reads the list of the epoch's segments from its table, through the cache.
     pub fn segments(&self, store: &Store) -> Result<Vec<SegmentIndex>, Damage> {
         let leaves = self.leaves();
         self.table.prefetch(store, &leaves);
@@ -75,7 +76,7 @@ impl Epoch {
             .ok_or_else(|| malformed(self.table))
     }
 
-    /// The indexes of its table's leaves.
+    /// The indexes of the leaves of the epoch's table.
     pub(crate) fn leaves(&self) -> Vec<u64> {
         (0..(self.span().len() * SegmentRow::SIZE).div_ceil(BODY_SIZE) as u64).collect()
     }
@@ -97,7 +98,8 @@ impl Epoch {
     }
 }
 
-/// How an epoch's table or a manifest lists a segment. It starts where the one before it ends.
+/// A segment as it is listed in an epoch's table or in a manifest. The segment's start is not
+/// stored, since it is the previous segment's end.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct SegmentRow {
     end: Head,
@@ -107,7 +109,8 @@ pub(crate) struct SegmentRow {
 }
 
 impl SegmentRow {
-    /// A head is three numbers and a hash. A table is a kind, three shorter numbers and a hash.
+    /// The size of an encoded row in bytes. Its head takes three `u64`s and a hash, and its table
+    /// takes a kind, three `u32`s and a hash.
     const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE) + 4 + CycleSpan::SIZE;
 
     /// Returns the row for a segment.
@@ -120,8 +123,8 @@ impl SegmentRow {
         }
     }
 
-    /// The segments that some rows describe, if they have these numbers and each one advances the
-    /// log.
+    /// Converts rows to segments, the first of which begins at `start`. Returns `None` unless the
+    /// rows have the segment numbers in `numbers` and each one advances the log.
     pub fn link(mut start: Head, numbers: Range<u32>, rows: &[Self]) -> Option<Vec<SegmentIndex>> {
         if rows.len() != numbers.len() {
             return None;
@@ -142,7 +145,7 @@ impl SegmentRow {
     }
 }
 
-/// Whether there are some blocks and some entries between two heads.
+/// Whether `end` is at least one block and one entry after `start`.
 pub(crate) fn advances(start: Head, end: Head) -> bool {
     start.blocks < end.blocks && start.position < end.position
 }

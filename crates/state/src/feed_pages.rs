@@ -20,8 +20,8 @@ pub struct Page {
     pub through: Position,
 }
 
-/// The most segments that one page searches. Each costs a few reads even if it holds nothing for
-/// the bank.
+/// The most segments that one page searches. Each segment costs a few reads even if it holds
+/// nothing for the bank.
 const MAX_SEGMENTS: usize = 16;
 
 /// A bank's page ends at a multiple of this many positions, whose log blocks take about a sixth of
@@ -32,8 +32,8 @@ const MAX_SEGMENTS: usize = 16;
 /// bank that has an entry in it.
 pub const WINDOW_POSITIONS: u64 = 1 << 16;
 
-/// A page with fewer entries than this goes on into the next window, so that a quiet bank needs few
-/// round trips.
+/// A page that has fewer entries than this at a multiple of [`WINDOW_POSITIONS`] continues past it,
+/// so that a bank with few entries needs few round trips.
 const MIN_ENTRIES: usize = 32;
 
 /// Reads up to `limit` entries of the whole log, all from one segment.

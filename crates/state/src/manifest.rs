@@ -15,22 +15,22 @@ use crate::{ArchiveMarks, Checkpoint, Epoch, SegmentIndex};
 /// The decoded list of everything that a checkpoint consists of.
 #[derive(Clone, Debug)]
 pub struct Manifest {
-    /// The checkpoint that it describes.
+    /// The checkpoint that this manifest describes.
     pub checkpoint: Checkpoint,
-    /// All the epochs that have ended, from the first.
+    /// All the epochs that have ended, in order from epoch 0.
     pub epochs: Vec<Epoch>,
-    /// The newest segments, without a gap: all since the last epoch, and those of the epochs that
-    /// were above the store's floor when this was read.
+    /// The newest segments, without a gap. They are the segments since the last epoch ended, and
+    /// those of every epoch that had not been pruned when the manifest was read.
     pub segments: Vec<SegmentIndex>,
-    /// Those of the ID window, oldest first.
+    /// The index runs that cover the ID window, oldest first.
     pub runs: Vec<Table>,
     /// Every account table, from the first.
     pub account_tables: Vec<Table>,
-    /// Oldest first.
+    /// The client tables, oldest first.
     pub client_tables: Vec<Table>,
     /// The snapshot of balances, holds and clients.
     pub snapshot: Table,
-    /// What the log said about the archive at this point.
+    /// What the log had recorded about the archive, as of this checkpoint.
     pub archive: ArchiveMarks,
 }
 
@@ -44,7 +44,7 @@ pub(crate) struct Listing {
     pub account_tables: Vec<Table>,
     pub client_tables: Vec<Table>,
     pub snapshot: Table,
-    /// What the log said about the archive at this point.
+    /// What the log had recorded about the archive, as of this checkpoint.
     pub archive: ArchiveMarks,
 }
 
@@ -53,14 +53,15 @@ pub(crate) struct Listing {
 pub(crate) struct EpochRow {
     pub end: Head,
     pub table: Table,
-    /// The manifest of its base checkpoint. `None` in that manifest itself, which cannot hold its
-    /// own hash.
+    /// The manifest of the epoch's base checkpoint. It is `None` in that manifest itself, which
+    /// cannot contain its own hash.
     pub base: Option<Table>,
     pub run: Option<Table>,
 }
 
 impl Manifest {
-    /// Reads a manifest, and the tables of its epochs that are above the store's floor.
+    /// Reads a manifest, and the segment lists of those of its epochs that this replica has not
+    /// pruned.
     pub fn read(store: &Store, checkpoint: Checkpoint) -> Result<Self, Damage> {
         let mut manifest = Self::read_listing(store, checkpoint)?;
         let mut segments = Vec::new();
@@ -112,7 +113,7 @@ impl Manifest {
             .map(|manifest| manifest.checkpoint)
     }
 
-    /// The epochs that are above the store's floor.
+    /// The epochs that this replica has not pruned, which are those above the store's prune floor.
     pub fn local_epochs(&self, store: &Store) -> &[Epoch] {
         self.epochs
             .get(store.floor().epochs(store.geometry()) as usize..)
@@ -125,8 +126,9 @@ impl Manifest {
             .get(number.checked_sub(self.segments.first()?.number())? as usize)
     }
 
-    /// The tables that the checkpoint is loaded from, its own manifest first. Those of the history
-    /// are not among them. Replicas remove the earlier ones sooner than the later ones.
+    /// The tables that are needed to load the checkpoint, which excludes segment indexes and epoch
+    /// tables. They are ordered by how soon replicas delete them, starting with the manifest
+    /// itself.
     pub fn tables(&self) -> impl Iterator<Item = Table> {
         let older = self.runs.iter().rev().chain(&self.account_tables).copied();
         let older = self.client_tables.iter().rev().copied().chain(older);
@@ -135,8 +137,8 @@ impl Manifest {
             .chain(older)
     }
 
-    /// About how many blocks the ledger is loaded from. An account table's last leaf is left out,
-    /// as it may be nearly empty.
+    /// Estimates how many blocks are read to load the ledger. The last leaf of each account table
+    /// is not counted, as it may be nearly empty.
     pub fn load_blocks(&self) -> u64 {
         self.snapshot.blocks()
             + self
@@ -146,15 +148,16 @@ impl Manifest {
                 .sum::<u64>()
     }
 
-    /// How many epochs had left the ID window.
+    /// How many epochs had left the ID window at this checkpoint.
     pub fn horizon(&self, geometry: Geometry) -> u32 {
         self.runs
             .first()
             .map_or(0, |run| run.name.first / geometry.epoch_segments())
     }
 
-    /// Whether the tables of each kind follow one another, the runs cover exactly the segments
-    /// since the horizon, and each epoch before it has a run.
+    /// Whether the manifest is consistent. The tables of each kind must follow one another without
+    /// gaps, the runs must cover exactly the segments in the ID window, and each epoch before the
+    /// window must have a run.
     fn is_whole(&self, geometry: Geometry) -> bool {
         let end_of = |tables: &[Table], start| {
             tables.iter().try_fold(start, |end, table| {
@@ -177,7 +180,7 @@ impl Manifest {
 }
 
 impl Listing {
-    /// Writes the manifest of the checkpoint after `segments` segments.
+    /// Writes the manifest of the checkpoint that covers the first `segments` segments.
     pub fn write(self, store: &Store, segments: u32) -> BoxedWork<Manifest> {
         let name = TableName {
             kind: TableKind::Manifest,
@@ -197,8 +200,8 @@ impl Listing {
         })
     }
 
-    /// `None` unless the epochs and segments follow one another, and are as many as the manifest's
-    /// name says.
+    /// Converts the listing to a [`Manifest`]. Returns `None` unless its epochs and segments follow
+    /// one another, and add up to the segment count in the manifest's name.
     fn into_manifest(self, manifest: Table, geometry: Geometry) -> Option<Manifest> {
         let count = manifest.name.end;
         if self.epochs.len() != (count / geometry.epoch_segments()) as usize {

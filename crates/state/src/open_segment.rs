@@ -22,7 +22,7 @@ use crate::work::{self, BoxedWork, STEP_BLOCKS};
 
 /// How many keys a reader looks up before it releases the lock for `apply`.
 const KEYS_PER_TURN: usize = 1024;
-/// How many entries a reader searches for one bank's before it releases the lock.
+/// How many entries a reader scans for one bank's feed before it releases the lock for `apply`.
 const ENTRIES_PER_TURN: usize = 8192;
 /// How many keys are prefetched at once.
 const PREFETCH_KEYS: usize = 48;
@@ -117,7 +117,7 @@ impl OpenSegment {
         self.contents.read().cycles.numbers()
     }
 
-    /// Returns one of those cycles.
+    /// Returns settlement cycle `number`, if it was closed in this segment.
     pub fn cycle(&self, number: u64) -> Option<Cycle> {
         self.contents.read().cycles.get(number)
     }

@@ -6,9 +6,10 @@
 
 use mendlog_ledger::{Link, Outcome, PackedLink, Posting, Side, StatementLink};
 
-/// The low bits of a record say what the rest holds. They are 0 for a placeholder.
+/// How many low bits of a record hold its tag, which says what the other bits hold. The tag is 0
+/// for a placeholder.
 const TAG_BITS: u32 = 4;
-/// The tag of an accepted entry. The rest is its two links.
+/// The tag of an accepted entry. The rest of its record holds its two statement links.
 const ACCEPTED: u8 = 1;
 /// The tag of a refused entry. It has no links, so the whole second byte is free for its outcome.
 const REFUSED: u8 = 2;

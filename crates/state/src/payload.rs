@@ -17,7 +17,7 @@ const OWN: u8 = 2;
 /// The tag of a control that begins with the serial number of its sender's certificate, and then
 /// its [`Label`].
 const CERTIFIED: u8 = 3;
-/// The most bytes that those two take.
+/// The most bytes that a certificate's serial number and a [`Label`] take together.
 const CERTIFIED_SIZE: usize = 20 + 5 + 16 + 10 + 2 + 2;
 
 /// The highest total [`weight`] that is certain to fit in `MAX_BATCH_BLOCKS`, along with
@@ -74,7 +74,7 @@ pub fn seal(
     writer.finish()
 }
 
-/// Makes a batch of one [cluster-written](Control::is_cluster_written) control.
+/// Builds a batch that holds only one [cluster-written](Control::is_cluster_written) control.
 pub fn seal_control(
     ledger: LedgerId,
     parent: Head,
@@ -90,11 +90,12 @@ pub fn seal_control(
     writer.finish()
 }
 
-/// Seals the start of a batch as a batch of its own, for a restore to a position inside it.
+/// Builds a shorter batch from the first requests of an existing batch, for a restore to a position
+/// inside that batch.
 ///
-/// `blocks` follow `parent`, and `through` comes before the end of the batch that they begin. The
-/// result has each request that ends at or before `through`, with the same positions and time.
-/// It is `None` if there is no such request.
+/// `blocks` are the first blocks of the existing batch, and follow `parent`. `through` must be
+/// before that batch's end. The result has each request that ends at or before `through`, with the
+/// same positions and time. It is `None` if there is no such request.
 pub fn seal_prefix(parent: Head, blocks: &[LogBlock], through: Position) -> Option<Batch> {
     let ends_request = |payload: &Payload| payload.label.and_then(Label::next).is_none();
     let reached = blocks
@@ -174,7 +175,7 @@ pub(crate) struct Payload<'a> {
 }
 
 impl Payload<'_> {
-    /// Whether it is of a kind that only a newer version could have written.
+    /// Whether the entry is of a kind that only a newer version could have written.
     pub fn is_of_unknown_kind(&self) -> bool {
         self.has_unknown_mark || Operation::is_of_unknown_kind(self.operation)
     }

@@ -1,5 +1,5 @@
-//! Clients' read queries, and their answers. [`StateMachine::query`](crate::StateMachine::query) runs
-//! them.
+//! Clients' read queries, and their answers. [`StateMachine::query`](crate::StateMachine::query)
+//! runs them.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -17,19 +17,20 @@ use crate::Entry;
 pub enum Query {
     /// The current state of these accounts.
     Accounts(Vec<AccountId>),
-    /// For each ID, the caller's own entry or, if there is none, those of other senders that it may
-    /// see.
+    /// Looks up transfers by ID. Each ID gives the caller's own entry or, if there is none, other
+    /// senders' entries that the caller may see.
     Transfers(Vec<TransferId>),
-    /// The entries that own these IDs of one sender.
+    /// Looks up transfers by ID, among those of one given sender.
     TransfersFrom(Caller, Vec<TransferId>),
-    /// The entries that were logged at these times and have owned these IDs, in the ID window or
-    /// before it. Without a sender, they are the caller's own and those of others that it may see.
+    /// Looks up transfers by ID among the entries that were logged in a time range, even if they
+    /// have left the ID window.
     TransfersDuring {
-        /// Whose IDs are meant.
+        /// The sender whose IDs are looked up. With `None`, the result has the caller's own
+        /// entries, and other senders' entries that the caller may see.
         sender: Option<Caller>,
-        /// In the order in which they are answered.
+        /// The transfer IDs to look up. The answer is in the same order.
         ids: Vec<TransferId>,
-        /// By the cluster's clock.
+        /// The inclusive range of log times to search, by the cluster's clock.
         times: RangeInclusive<Timestamp>,
     },
     /// One page of an account's accepted transfers, newest first.
@@ -41,7 +42,7 @@ pub enum Query {
         /// The most transfers to return.
         limit: usize,
     },
-    /// Like `Statement`, but only the transfers that were logged at these times.
+    /// Like `Statement`, but only the transfers that were logged within a time range.
     StatementDuring {
         /// The account.
         account: AccountId,
@@ -49,12 +50,14 @@ pub enum Query {
         before: Option<Position>,
         /// The most transfers to return.
         limit: usize,
-        /// By the cluster's clock.
+        /// The inclusive range of log times to return transfers from, by the cluster's clock.
         times: RangeInclusive<Timestamp>,
     },
-    /// What has become of the holds that were placed at these positions.
+    /// Whether each of the holds that were placed at these log positions is still open, and if not,
+    /// the entry that closed it.
     Holds(Vec<Position>),
-    /// One page of the open holds that debit a bank's accounts. Another bank gets none.
+    /// One page of the open holds that debit a bank's accounts. A bank that asks about another bank
+    /// gets none.
     OpenHolds {
         /// The bank.
         bank: BankId,
@@ -65,10 +68,10 @@ pub enum Query {
     },
     /// One page of accounts, in the order of opening.
     AccountList {
-        /// Whose accounts. With `None` a bank gets its own, and the operator gets all. A bank that
-        /// names another gets none.
+        /// The bank whose accounts are listed. With `None` a bank gets its own, and the operator
+        /// gets all. A bank that names another gets none.
         bank: Option<BankId>,
-        /// The last account of the page before.
+        /// The last account of the previous page, or `None` for the first page.
         after: Option<AccountId>,
         /// The most accounts to return.
         limit: usize,
@@ -86,16 +89,18 @@ pub enum Query {
     /// One bank's limits and usage. With `None` a bank gets its own, and the operator gets the
     /// defaults and every bank that has a limit of its own or an open hold.
     Limits(Option<BankId>),
-    /// One bank's status and positions. With `None` a bank gets its own, and the operator all.
+    /// One bank's status and settlement positions. With `None` a bank gets its own, and the
+    /// operator gets every bank's.
     Positions(Option<BankId>),
     /// A settlement cycle that has been closed.
     Cycle {
-        /// `None` for the last one.
+        /// The cycle's number, or `None` for the most recently closed cycle.
         number: Option<u64>,
-        /// Whose totals are wanted. With `None` a bank gets its own, and the operator all.
+        /// The bank whose totals are wanted. With `None` a bank gets its own, and the operator gets
+        /// every bank's.
         bank: Option<BankId>,
     },
-    /// What is needed to return the payment at this position.
+    /// The details that a bank needs in order to return the payment at this log position.
     Returnable(Position),
     /// The restores that the log has been through, against which a feed's cursor is checked.
     Restores,
@@ -137,8 +142,8 @@ pub struct Answer {
 pub enum Found {
     /// The requested accounts that exist and that the caller may see.
     Accounts(Vec<AccountState>),
-    /// With the horizon at the answer's position. Of an ID that a search of the window does not
-    /// find, nothing is known before that.
+    /// The entries that were found, and the start of the ID window at the answer's position. An ID
+    /// that a search of the window did not find may still have been used before the window.
     Transfers(Vec<Entry>, Horizon),
     /// The account's state, one page of its transfers, and its balance after each of them.
     Statement(AccountState, Vec<Entry>, Vec<i64>),
@@ -158,13 +163,16 @@ pub enum Found {
         /// How far the log was read. The next page starts after this position.
         through: Position,
     },
-    /// Empty if a bank asked about another.
+    /// The answer to [`Query::Limits`]. It is empty if a bank asked about another bank.
     Limits(Vec<BankLimits>),
-    /// The open cycle, and the banks' positions in it. Empty if a bank asked about another.
+    /// The open settlement cycle, and the banks' positions in it. The list is empty if a bank asked
+    /// about another bank.
     Positions(CycleStart, Vec<BankState>),
-    /// With only the totals that the caller may see. `None` if the cycle has not been closed.
+    /// The requested settlement cycle, with only the totals that the caller may see. `None` if the
+    /// cycle has not been closed.
     Cycle(Option<Cycle>),
-    /// `None` unless the entry is a payment that the caller may see.
+    /// The answer to [`Query::Returnable`]. `None` unless the entry is a payment that the caller
+    /// may see.
     Returnable(Option<Returnable>),
     /// The answer to [`Query::Restores`].
     Restores(Arc<Restores>),
@@ -182,7 +190,7 @@ pub struct HoldStatus {
 /// A payment, with all that is needed to return it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Returnable {
-    /// What a return must state.
+    /// The sealed description of the payment, which a return must carry.
     pub original: Original,
     /// The account that a return debits.
     pub debit: AccountId,
@@ -195,9 +203,9 @@ pub struct Returnable {
 /// The limits of one bank, or the defaults, at one position.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BankLimits {
-    /// `None` for the defaults.
+    /// The bank that the limits apply to, or `None` for the defaults.
     pub bank: Option<BankId>,
-    /// One for each of [`Limit::ALL`].
+    /// The value of each limit, in the order of [`Limit::ALL`].
     pub limits: [LimitValue; Limit::ALL.len()],
     /// How many holds the bank has open. For the defaults, how many all banks have.
     pub open_holds: u64,
@@ -210,7 +218,7 @@ pub struct LimitValue {
     pub limit: Limit,
     /// The value that is in force.
     pub value: u64,
-    /// Whether the operator set it. If not, a bank has the default, and the default its built-in
-    /// value.
+    /// Whether the operator set this value explicitly. If not, it is inherited: a bank's from the
+    /// default, and the default from the built-in value.
     pub is_set: bool,
 }

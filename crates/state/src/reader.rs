@@ -22,13 +22,14 @@ use crate::{Epoch, SegmentIndex};
 /// A committed entry and its outcome, as returned to a client.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
-    /// Its position in the log.
+    /// The entry's position in the log.
     pub position: Position,
-    /// The time of its batch.
+    /// The time of the entry's batch.
     pub time: Timestamp,
-    /// The request that it belongs to. `None` if the cluster wrote it itself.
+    /// The request that the entry belongs to. `None` if the cluster wrote the entry itself.
     pub request: Option<RequestId>,
-    /// Its operation and outcome. `None` for a placeholder, such as an entry of a repeated request.
+    /// The entry's operation and outcome. `None` for a placeholder, such as an entry of a repeated
+    /// request.
     pub result: Option<(Operation, Outcome)>,
     /// The operator's certificate, on a control that was sent over TLS.
     pub certificate: Option<CertificateSerial>,
@@ -54,7 +55,8 @@ impl Entry {
 
     /// Clears the fields that `viewer` may not see. Every entry must pass through this on its way
     /// to a caller. A bank is not shown another sender's client ID and request number, which would
-    /// reveal that sender's volume of traffic, nor that it is frozen, suspended or at its cap.
+    /// reveal how much traffic that sender has. Nor is it shown that the sender is frozen,
+    /// suspended or at its net debit cap.
     pub fn redact_for(&mut self, viewer: Caller) {
         if let Some(request) = &mut self.request
             && viewer != Caller::Operator
@@ -72,22 +74,24 @@ impl Entry {
     }
 }
 
-/// Reads history up to `position`. Every position passed to it must be between 1 and that.
+/// Reads the log and its outcomes as they were at `position`. Every position passed to its methods
+/// must be in `1..=position`.
 pub(crate) struct LogReader<'a> {
     pub store: &'a Store,
     pub catalog: &'a Catalog,
     pub position: Position,
     last_table: LastLeaf,
     last_records: LastLeaf,
-    /// The segments of the pruned epoch that it read last.
+    /// The segment list of the pruned epoch that was read most recently, kept to avoid fetching it
+    /// again.
     last_epoch: RefCell<Vec<SegmentIndex>>,
 }
 
 /// A range of more blocks than this is read sequentially, bypassing every cache.
 const SHORT_STRETCH_BLOCKS: usize = 8;
 
-/// For how many entries the leaves are fetched from the archive at once. They must all fit in the
-/// cache.
+/// How many entries' index leaves are fetched from the archive at once. All of those leaves must
+/// fit in the cache.
 const PREFETCH_POSITIONS: usize = 64;
 
 /// How to cache log blocks that are read from the disk.
@@ -118,13 +122,15 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    /// Where each key leads in the ID window, leaving out those that came later.
+    /// Looks keys up in the ID window, and returns the log position of each. Positions after the
+    /// reader's own are treated as not found.
     pub fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
         self.look_up_in(self.catalog.horizon..u32::MAX, keys)
     }
 
-    /// Where each key first leads in some epochs, leaving out those that came later. An epoch that
-    /// has left the ID window is searched in the archive.
+    /// Looks keys up in a range of epochs, and returns the first log position of each. Positions
+    /// after the reader's own are treated as not found. An epoch that has left the ID window is
+    /// searched in the archive.
     pub fn look_up_in(
         &self,
         epochs: Range<u32>,
@@ -148,8 +154,8 @@ impl<'a> LogReader<'a> {
             .collect())
     }
 
-    /// Where the keys that any of `wanted` stands for lead in some epochs, in no order, leaving out
-    /// those that came later.
+    /// Returns the log positions of all keys in a range of epochs that match any of `wanted`, in no
+    /// particular order. Positions after the reader's own are left out.
     pub fn look_up_any_bank(
         &self,
         epochs: Range<u32>,
@@ -167,7 +173,7 @@ impl<'a> LogReader<'a> {
         Ok(found)
     }
 
-    /// What came of the entries at some scattered positions.
+    /// Returns the outcome records of the entries at these positions, which need not be adjacent.
     pub fn scattered_records(&self, positions: &[Position]) -> Result<Vec<OutcomeRecord>, Damage> {
         self.map_prefetched(positions, |position| self.record(position))
     }
@@ -300,8 +306,8 @@ impl<'a> LogReader<'a> {
 
     /// Returns a settlement cycle that was closed at or before the reader's position.
     pub fn cycle(&self, number: u64) -> Result<Option<Cycle>, Damage> {
-        // A binary search of the segments, from the newest, which nearly always has it. Each step
-        // is in memory unless its epoch has been pruned.
+        // Binary search over the segments, starting with the newest, which nearly always has the
+        // cycle. A step needs no I/O unless its segment's epoch has been pruned.
         let mut positions = Position(1)..self.position + 1;
         let mut probe = self.position;
         while !positions.is_empty() {
@@ -398,9 +404,9 @@ impl<'a> LogReader<'a> {
         Ok(())
     }
 
-    /// Calls `read` for each position. From the archive, the leaves that several of those calls
-    /// will need are first fetched together, since each would otherwise cost round trips of its
-    /// own.
+    /// Calls `read` for each position. When reading from the archive, it first fetches the leaves
+    /// that several of those calls will need, all at once, since each call would otherwise cost
+    /// round trips of its own.
     fn map_prefetched<T>(
         &self,
         positions: &[Position],

@@ -91,17 +91,16 @@ pub struct SegmentIndex {
     pub start: Head,
     /// The head of the log at its last block.
     pub end: Head,
-    /// The table that describes it.
+    /// The table that holds the segment's block hashes and outcomes.
     pub table: Table,
     /// How many of the table's leaves hold annotations.
     pub annotation_leaves: u32,
-    /// The settlement cycles that were closed in it.
+    /// The settlement cycles that were closed in the segment.
     pub cycles: CycleSpan,
 }
 
 impl SegmentIndex {
     /// Returns the name of segment `number`'s table.
-    /// The name of the table of the segment with this number.
     pub fn table_name(number: u32) -> TableName {
         TableName {
             kind: TableKind::SegmentIndex,
@@ -110,7 +109,7 @@ impl SegmentIndex {
         }
     }
 
-    /// Segments are numbered from 0.
+    /// The segment's number. Segments are numbered from 0.
     pub fn number(&self) -> u32 {
         self.table.name.first
     }
@@ -136,7 +135,8 @@ impl SegmentIndex {
         self.locate_with(store, position, &LastLeaf::default())
     }
 
-    /// [`locate`](Self::locate), for a reader that will locate several.
+    /// Like [`locate`](Self::locate), but reuses the leaf in `last`, for a reader that locates
+    /// several nearby positions.
     pub(crate) fn locate_with(
         &self,
         store: &Store,
@@ -209,8 +209,8 @@ impl SegmentIndex {
             .ok_or_else(|| malformed(self.table))
     }
 
-    /// The leaf that is likely to have an entry's row of the table, and the leaf that has its
-    /// outcome.
+    /// The two leaves that reading an entry needs: the one that probably has its log block's
+    /// [`Row`], and the one that has its outcome.
     pub(crate) fn leaves_for(&self, position: Position) -> [u64; 2] {
         let offset = position - (self.start.position + 1);
         let entries = self.end.position - self.start.position;

@@ -1,9 +1,9 @@
 //! Account statements, read by following the links in the outcome records backward.
 //!
 //! An account knows its newest transfer, and each transfer knows the one before. So that a page can
-//! start anywhere without walking all the way there, every so many of an account's transfers has a
-//! *skip key*, which the index finds by account and ordinal. Their positions rise with their
-//! ordinals, so they can be searched by bisection.
+//! start anywhere without walking all the way there, one in every `skip_key_gap` of an account's
+//! transfers has a *skip key*, which the index finds by account and ordinal. Their positions rise
+//! with their ordinals, so they can be searched by bisection.
 //!
 //! A transfer with a skip key is also [annotated](crate::annotations) with the account's balance.
 //! So the running balance of any page follows from fewer than `skip_key_gap` transfers beyond it.
@@ -23,7 +23,8 @@ use crate::index::Key;
 use crate::outcome::OutcomeRecord;
 use crate::reader::LogReader;
 
-/// One of an account's transfers, and its number among them, from 1.
+/// One line of a statement: a transfer of the account, and its ordinal among the account's
+/// transfers, from 1.
 #[derive(Clone, Copy)]
 struct Line {
     link: Link,
@@ -32,20 +33,20 @@ struct Line {
 
 /// Which of an account's transfers are wanted.
 pub(crate) struct Bounds {
-    /// Only those below this position.
+    /// Only transfers below this log position are wanted.
     pub before: Option<Position>,
-    /// Only those that were logged at these times.
+    /// Only transfers that were logged within this inclusive range of times are wanted.
     pub times: RangeInclusive<Timestamp>,
-    /// The most to return.
+    /// The most transfers to return.
     pub limit: usize,
 }
 
 /// One page of a statement.
 #[derive(Default)]
 pub(crate) struct Page {
-    /// Newest first.
+    /// The page's transfers, newest first.
     pub entries: Vec<Entry>,
-    /// The account's balance after each of them.
+    /// The account's balance after each transfer in `entries`.
     pub balances: Vec<i64>,
 }
 
@@ -89,7 +90,8 @@ pub(crate) fn page(
         }
     }
 
-    // The walk passes some `skipped` transfers on its way to the page.
+    // The walk may start at a transfer that is newer than the page. `skipped` counts the transfers
+    // that it passes before the page begins.
     let mut links = Vec::new();
     let mut skipped = 0;
     let mut next = Some(resumed.unwrap_or(start.link));
@@ -113,7 +115,8 @@ pub(crate) fn page(
     } else if start.link == newest.link && skipped == 0 {
         Anchor::at(0, account_head.state.balance)
     } else {
-        // Prefer a skip key on the page itself, which saves reading the skipped transfers.
+        // Find a known balance to start from. Prefer a transfer with a skip key on the page itself,
+        // which saves reading the skipped transfers.
         let has_skip_key = |&nth: &usize| {
             start
                 .ordinal
@@ -139,9 +142,9 @@ pub(crate) fn page(
     Ok(Page { entries, balances })
 }
 
-/// A range of positions that holds every entry within the bounds. Its end is exact. Its start is
-/// only the start of a segment or an epoch, since finding the exact one could need the archive when
-/// no line of the page does.
+/// Returns a range of positions that holds every entry within the bounds. The range's end is exact.
+/// Its start is rounded down to the start of a segment or an epoch, because finding the exact start
+/// could need the archive even when no transfer on the page does.
 fn positions_within(reader: &LogReader, bounds: &Bounds) -> Result<Range<Position>, Damage> {
     let until = *bounds.times.end();
     let mut end = bounds.before.unwrap_or(Position(u64::MAX));
@@ -155,10 +158,12 @@ fn positions_within(reader: &LogReader, bounds: &Bounds) -> Result<Range<Positio
     Ok(start + 1..end)
 }
 
-/// A point in a walk at which the balance is known.
+/// A transfer at which the account's balance is known, from which the other running balances are
+/// computed.
 #[derive(Clone, Copy)]
 struct Anchor {
-    /// The index of a transfer in the walk. It is one past the last for the account's opening.
+    /// The transfer's index in the list of links walked, newest first. An index one past the end
+    /// stands for the opening of the account.
     nth: usize,
     /// The balance after that transfer.
     balance: i64,
@@ -186,8 +191,8 @@ fn change_in_balance(entry: &Entry, side: Side) -> i64 {
     }
 }
 
-/// The transfer before this one on the same account. Only a link that leads back is followed, so
-/// every walk ends.
+/// The transfer before this one on the same account. A link that does not lead to an earlier
+/// position is ignored, so that every walk ends.
 fn previous_of(link: Link, record: OutcomeRecord) -> Option<Link> {
     record
         .previous(link.side)
@@ -255,7 +260,7 @@ impl Walk<'_> {
         Ok(entry.and_then(|entry| self.link_to(entry)))
     }
 
-    /// Whether the skip keys at a position are only in the archive.
+    /// Whether a position has left the ID window, so that its skip keys are only in the archive.
     fn is_forgotten(&self, position: Position) -> bool {
         let catalog = self.reader.catalog;
         catalog
@@ -263,10 +268,10 @@ impl Walk<'_> {
             .is_some_and(|end| position <= end.position)
     }
 
-    /// The account's oldest skip key that is not below `bound`.
+    /// The account's oldest transfer that has a skip key and whose position is not below `bound`.
     fn first_skip_key_from(&self, newest: Line, bound: Position) -> Result<Option<Line>, Damage> {
         let mut candidates = 1..newest.ordinal / self.gap + 1;
-        // The epochs before the ID window in which the candidates can be.
+        // The epochs before the ID window that may still hold one of the candidate skip keys.
         let mut forgotten = 0..self.reader.catalog.horizon;
         let mut best = None;
         while !candidates.is_empty() {
@@ -292,12 +297,12 @@ impl Walk<'_> {
         Ok(self.lines_at(best.as_slice())?.pop())
     }
 
-    /// Finds a skip key in the archived index of some epochs. It may give up on one that is before
-    /// epoch `from`.
+    /// Finds a skip key in the archived index runs of `epochs`. It may return `None` for a key that
+    /// is before epoch `from`.
     ///
-    /// The key is half way through the candidates, so for an account with steady traffic it is near
-    /// the middle epoch. For any other, few epochs may be left from `from` on. So the search takes
-    /// turns between those two places.
+    /// The key is the middle one of the caller's candidates, so for an account with steady traffic
+    /// it is near the middle epoch. For other accounts, searching forward from `from` may end
+    /// sooner. So the search alternates between the two.
     fn look_up_forgotten(
         &self,
         key: Key,
@@ -325,15 +330,16 @@ impl Walk<'_> {
         Ok(None)
     }
 
-    /// The number of the epoch that holds a position, as far as the epochs that have ended can
-    /// tell.
+    /// The number of the epoch that holds a position. Any position after the last ended epoch
+    /// counts as being in the next one.
     fn epoch_of(&self, position: Position) -> u32 {
         let epochs = &self.reader.catalog.epochs;
         epochs.partition_point(|epoch| epoch.end.position < position) as u32
     }
 
-    /// Follows about `count` links back from `start`, and returns where each one leads. There is
-    /// one chain from each skip key on the way, and all of them take each step together.
+    /// Follows about `count` links back from `start`, and returns where each one leads. It starts a
+    /// separate walk at each skip key on the way, and advances all the walks together, so that they
+    /// share round trips to the archive.
     fn links_in_parallel(
         &self,
         start: Line,

@@ -71,7 +71,8 @@ fn forged_messages_and_superblocks_panic_no_replica_in_any_role() {
     fuzz("cluster", 600, &[&MESSAGE_KINDS[..], &others].concat());
 }
 
-/// Each file in `regressions/` is an input that once failed. Its name starts with its target's.
+/// Each file in `regressions/` is an input that once failed. The file's name starts with the name
+/// of its fuzz target.
 #[test]
 fn inputs_that_once_failed_pass() {
     for file in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("regressions")).unwrap() {

@@ -4,12 +4,12 @@
 //! A client numbers its requests upward, so all that it has ever sent is usually one range of
 //! numbers. There are no sessions to evict, and yet memory is bounded, in three ways:
 //!
-//! - A request that would take the table past a limit is *spilled*: the caller keeps its name in
-//!   the ID index.
+//! - A request that would take the table past a limit is *spilled*: the caller stores its request
+//!   ID in the ID index instead.
 //! - Each [flush](Clients::flush) hands over every client's lowest and highest number since the
-//!   last, which the caller keeps in the client tables on disk. A client's *floor* is its highest
-//!   number in the epochs that have left the ID window. No request at or below the floor can run,
-//!   so nothing else need be known about those epochs.
+//!   previous flush, which the caller stores in the client tables on disk. A client's *request
+//!   floor* is its highest number in the epochs that have left the ID window. No request at or
+//!   below the request floor can run, so nothing else need be known about those epochs.
 //! - At a flush, a client leaves memory if the disk has all that matters about it: either all of
 //!   its requests in the window were spilled, or it has none.
 //!
@@ -38,8 +38,8 @@ const WINDOW: usize = 32;
 /// replicated state, so all replicas of a cluster must use the same limits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientLimits {
-    /// The most clients that have ranges in memory. Others are *visitors*, whose requests are all
-    /// spilled.
+    /// The most clients whose used request numbers are kept in memory. Any further client is a
+    /// *visitor*: all of its requests are spilled to the ID index.
     pub clients: usize,
     /// The most ranges of request numbers for one client.
     pub ranges_per_client: usize,
@@ -57,34 +57,36 @@ impl Default for ClientLimits {
     }
 }
 
-/// A flush is due once there is one visitor for every so many places in the table. That keeps
-/// visitors a small part of the memory, and the work of a flush in proportion to the requests since
-/// the last.
+/// Sets when the table is flushed early: once the number of visitors (clients that did not fit in
+/// it) exceeds [`ClientLimits::clients`] divided by this. That keeps visitors a small part of the
+/// memory, and the work of a flush in proportion to the requests since the previous flush.
 const PLACES_PER_VISITOR: usize = 4;
 
-/// Whether a request has run, or may never run.
+/// What the in-memory client table knows about whether a request has already run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seen {
-    /// It has run.
+    /// The request has run, or may no longer run because of its client's request floor.
     Used,
-    /// It has not run.
+    /// The request has not run.
     New,
-    /// It may have been spilled. It has run if and only if the index on disk has its ID.
+    /// The request may have been spilled. It has run if and only if the ID index has its request
+    /// ID.
     AskIndex,
-    /// The client tables must be asked. It cannot run if it is at or below its client's floor, and
-    /// is new if it is above the client's highest number there. In between, it is as for
-    /// [`Self::AskIndex`].
+    /// The client tables on disk must be read. The request cannot run if its number is at or below
+    /// its client's request floor, and it is new if its number is above the client's highest in
+    /// those tables. In between, the ID index decides, as for [`Self::AskIndex`].
     AskTables,
 }
 
-/// The numbers that one client used between two flushes.
+/// The range of request numbers that one client used between two flushes of the client table.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Activity {
-    /// Whose client it is.
+    /// The bank or operator that the client belongs to.
     pub caller: Caller,
-    /// Which client.
+    /// The client's ID.
     pub client: ClientId,
-    /// From the lowest to the highest. It need not have used all of them.
+    /// The lowest through the highest request number used. The client may have skipped some in
+    /// between.
     pub numbers: RangeInclusive<u64>,
 }
 
@@ -118,9 +120,10 @@ pub struct Clients {
     count: usize,
     /// The total number of ranges, not counting the first of each client.
     extra_ranges: usize,
-    /// How many of them are visitors.
+    /// How many of the clients are visitors, meaning that all their requests are spilled.
     visitors: usize,
-    /// Whether any client has left memory. From then on, any stranger may have been here before.
+    /// Whether any client has been dropped from memory. Once one has, a client that is not in
+    /// memory may still have earlier requests in the client tables on disk.
     any_left: bool,
     index: Index,
     hasher: Hasher<3>,
@@ -204,8 +207,9 @@ impl Clients {
         self.find(caller, client).is_some()
     }
 
-    /// Notes that a request has run. `flushed` is its client's highest number in the client tables,
-    /// or 0 if it has none. That matters only if [`check`](Self::check) gave [`Seen::AskTables`].
+    /// Records that a request has run. `flushed` is its client's highest request number in the
+    /// client tables on disk, or 0 if it has none there. `flushed` matters only if
+    /// [`check`](Self::check) returned [`Seen::AskTables`].
     pub fn insert(&mut self, id: RequestId, flushed: u64) -> TrackedBy {
         if let Some(place) = self.find(id.caller, id.client) {
             let numbers =
@@ -230,15 +234,17 @@ impl Clients {
         noted
     }
 
-    /// Whether there are so many visitors that a flush is due before the end of the epoch.
+    /// Whether enough clients have overflowed the table that it should be flushed before the
+    /// end of the epoch.
     pub fn is_crowded(&self) -> bool {
         self.visitors > self.limits.clients / PLACES_PER_VISITOR
     }
 
-    /// Gives what each client has used since the last flush, and drops what is no longer needed in
-    /// memory.
+    /// Returns the request numbers that each client has used since the last flush, and drops the
+    /// clients that no longer need to be in memory.
     ///
-    /// Those requests must all be in `epoch`. `horizon` is how many epochs have left the ID window.
+    /// All requests since the last flush must be in `epoch`. `horizon` is how many epochs have left
+    /// the ID window.
     pub fn flush(&mut self, epoch: u32, horizon: u32) -> Vec<Activity> {
         let groups = std::mem::take(&mut self.groups);
         self.index = Index::new(Pages::Small);
@@ -301,7 +307,8 @@ impl Clients {
 mod tests {
     use super::*;
 
-    /// With this many clients, some share a tag.
+    /// With this many clients, some have the same tag, which is the short hash that the index
+    /// stores.
     #[test]
     fn checking_many_at_once_tells_apart_clients_that_share_a_tag() {
         let id = |client, number| RequestId {

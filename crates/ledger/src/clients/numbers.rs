@@ -17,7 +17,7 @@ impl Span {
         }
     }
 
-    /// The smallest span that has `number` and all of `span`.
+    /// Returns the smallest span that contains both `number` and all of `span`.
     fn covering(span: Option<Self>, number: u64) -> Self {
         let span = span.unwrap_or(Self::of(number));
         Self {
@@ -31,33 +31,36 @@ impl Span {
     }
 }
 
-/// What one client's floor is known to reach once an epoch has left the ID window.
+/// A lower bound on a client's future request floor: once `epoch` has left the ID window, the
+/// request floor is at least `number`.
 #[derive(Clone, Copy, Default)]
-pub(super) struct NextFloor {
+pub(super) struct NextRequestFloor {
     pub epoch: u32,
     pub number: u64,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Numbers {
-    /// Numbers that have been used or have lapsed, in order, with a gap between each range and the
-    /// next. A visitor has none.
+    /// The request numbers that have been used, or that the client's request floor has passed. The
+    /// ranges are sorted, with a gap between each and the next. A client whose requests are all
+    /// spilled (a visitor) has none.
     pub ranges: Vec<Span>,
     /// The range from the lowest spilled number to the highest. A client that counts upward is
     /// always above it, so its new requests need no disk read even if every one of them spills.
     pub spilled: Option<Span>,
-    /// From the lowest number since the last flush to the highest.
+    /// The range from the lowest to the highest request number used since the last flush.
     pub recent: Option<Span>,
-    /// The highest number in the client tables, or 0.
+    /// The client's highest request number in the client tables on disk, or 0.
     pub flushed: u64,
-    /// The last epoch in which it was active, as of the last flush.
+    /// The last epoch in which the client sent a request, as of the last flush.
     pub last_epoch: u32,
-    /// Lets gaps be closed without reading the floor from the disk. No outcome depends on it.
-    pub next_floor: NextFloor,
+    /// A value that the client's request floor will reach. It lets the gaps in `ranges` below the
+    /// request floor be closed without reading the disk. No outcome depends on it.
+    pub next_request_floor: NextRequestFloor,
 }
 
 impl Numbers {
-    /// Creates the set for a client whose first request has this number.
+    /// Whether this client has no ranges in memory, because all of its requests are spilled.
     pub fn is_visitor(&self) -> bool {
         self.ranges.is_empty()
     }
@@ -114,7 +117,8 @@ impl Numbers {
         TrackedBy::Kept
     }
 
-    /// Gives what it has used since the last flush. See [`Clients::flush`](super::Clients::flush).
+    /// Returns the span of request numbers that this client has used since the last flush. See
+    /// [`Clients::flush`](super::Clients::flush).
     pub fn flush(&mut self, epoch: u32, horizon: u32) -> Option<Span> {
         let recent = self.recent.take();
         if let Some(recent) = recent {
@@ -123,12 +127,12 @@ impl Numbers {
         }
         // Every spilled number is now at or below `flushed`.
         self.spilled = None;
-        let has_lapsed = self.next_floor.epoch < horizon;
+        let has_lapsed = self.next_request_floor.epoch < horizon;
         if has_lapsed && !self.is_visitor() {
-            self.close_gaps_through(self.next_floor.number);
+            self.close_gaps_through(self.next_request_floor.number);
         }
-        if has_lapsed || self.next_floor.number == 0 {
-            self.next_floor = NextFloor {
+        if has_lapsed || self.next_request_floor.number == 0 {
+            self.next_request_floor = NextRequestFloor {
                 epoch,
                 number: self.flushed,
             };
@@ -136,17 +140,17 @@ impl Numbers {
         recent
     }
 
-    /// Makes one range of all the numbers from 1 to `floor`.
-    fn close_gaps_through(&mut self, floor: u64) {
-        if floor == 0 {
+    /// Joins all the numbers from 1 through the request floor, `request_floor`, into one range.
+    fn close_gaps_through(&mut self, request_floor: u64) {
+        if request_floor == 0 {
             return;
         }
         let joined = self
             .ranges
-            .partition_point(|range| range.first.saturating_sub(1) <= floor);
+            .partition_point(|range| range.first.saturating_sub(1) <= request_floor);
         let last = self.ranges[..joined]
             .last()
-            .map_or(floor, |range| range.last.max(floor));
+            .map_or(request_floor, |range| range.last.max(request_floor));
         self.ranges.splice(..joined, [Span { first: 1, last }]);
         self.ranges.shrink_to_fit();
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use mendlog_base::varint;
 
-use super::numbers::{NextFloor, Numbers, Span};
+use super::numbers::{NextRequestFloor, Numbers, Span};
 use super::{Client, ClientLimits, Clients};
 use crate::chunks::{ChunkBuffer, require};
 use crate::codec::{take_array, take_flag, take_u32};
@@ -122,12 +122,12 @@ impl Reader {
             }
             (Some(_), Some((mut client, count))) => {
                 let ranges = &mut client.numbers.ranges;
-                let floor = ranges
+                let lowest_start = ranges
                     .last()
                     .map_or(Some(0), |range| range.last.checked_add(2));
                 ranges.push(
-                    floor
-                        .and_then(|floor| take_span(bytes, floor))
+                    lowest_start
+                        .and_then(|lowest_start| take_span(bytes, lowest_start))
                         .ok_or(BadSnapshot::UNREADABLE)?,
                 );
                 self.add_if_whole(client, count)?;
@@ -171,13 +171,13 @@ fn put_client(
     }
     varint::put(out, numbers.flushed);
     varint::put(out, numbers.last_epoch.into());
-    varint::put(out, numbers.next_floor.epoch.into());
-    varint::put(out, numbers.next_floor.number);
+    varint::put(out, numbers.next_request_floor.epoch.into());
+    varint::put(out, numbers.next_request_floor.number);
     varint::put(out, numbers.ranges.len() as u64);
-    let mut floor = 0;
+    let mut lowest_start = 0;
     for &range in &numbers.ranges {
-        put_span(out, range, floor);
-        floor = range.last.saturating_add(2);
+        put_span(out, range, lowest_start);
+        lowest_start = range.last.saturating_add(2);
     }
 }
 
@@ -199,7 +199,7 @@ fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
         },
         flushed: varint::take(bytes)?,
         last_epoch: take_u32(bytes)?,
-        next_floor: NextFloor {
+        next_request_floor: NextRequestFloor {
             epoch: take_u32(bytes)?,
             number: varint::take(bytes)?,
         },
@@ -214,15 +214,15 @@ fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
     ))
 }
 
-/// Encodes a range relative to `floor`, the lowest number at which it could start. No input can
-/// then decode to ranges that are out of order.
-fn put_span(out: &mut Vec<u8>, span: Span, floor: u64) {
-    varint::put(out, span.first - floor);
+/// Encodes a range relative to `lowest_start`, the lowest number at which it could start. No input
+/// can then decode to ranges that are out of order.
+fn put_span(out: &mut Vec<u8>, span: Span, lowest_start: u64) {
+    varint::put(out, span.first - lowest_start);
     varint::put(out, span.last - span.first);
 }
 
-fn take_span(bytes: &mut &[u8], floor: u64) -> Option<Span> {
-    let first = floor.checked_add(varint::take(bytes)?)?;
+fn take_span(bytes: &mut &[u8], lowest_start: u64) -> Option<Span> {
+    let first = lowest_start.checked_add(varint::take(bytes)?)?;
     Some(Span {
         first,
         last: first.checked_add(varint::take(bytes)?)?,

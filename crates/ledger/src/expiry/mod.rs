@@ -78,7 +78,8 @@ pub(crate) struct ExpiryQueues {
     /// The same mapping in sorted order, for iterating over the queues.
     ordered: BTreeMap<QueueId, usize>,
     earliest: Tournament,
-    /// The banks on whose accounts every hold is due.
+    /// The banks whose holds the operator has released. Every hold that debits one of their
+    /// accounts is due to expire at once.
     released: BTreeSet<BankId>,
     len: usize,
     opened_by_banks: usize,
@@ -207,8 +208,9 @@ impl ExpiryQueues {
         self.earliest.earliest()
     }
 
-    /// Up to `limit` holds whose time is up, in order of deadline. If more are due, every overdue
-    /// queue gets an equal share, and what one does not need goes to the others.
+    /// Returns the slots of up to `limit` holds that are due at `now`, in order of deadline. If
+    /// more are due, every overdue queue gets an equal share of `limit`, and any share that a queue
+    /// does not need goes to the others.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Slot> {
         let mut overdue = self.earliest.overdue(now);
         overdue.sort_unstable_by_key(|&(deadline, number)| (deadline, self.queues[number].0));

@@ -16,17 +16,17 @@ pub(super) type Key = (Timestamp, Position);
 
 type Chunk = VecDeque<(Key, Slot)>;
 
-/// The most holds in a chunk. Opening or closing one moves up to half as many.
+/// The most holds in a chunk. Inserting or removing a hold shifts at most half this many in memory.
 const CHUNK_HOLDS: usize = 32;
-/// The last chunk keeps room for this many, so that a queue which is often empty does not allocate
-/// each time.
+/// How many holds the last chunk always keeps capacity for, so that a queue which is often empty
+/// does not allocate each time.
 const SPARE_HOLDS: usize = 8;
 
 /// An ordered map from [`Key`] to [`Slot`].
 #[derive(Default)]
 pub(super) struct Queue {
-    /// No chunk here is empty. Each is under a key that is at or above its own keys, and below the
-    /// next chunk's.
+    /// All chunks but the last. None is empty. Each is stored under a map key that is at or above
+    /// all its own keys, and below those of the next chunk.
     earlier: BTreeMap<Key, Chunk>,
     /// Every key in `earlier` is at or below this, and every key in `last` is above it.
     boundary: Key,
@@ -80,7 +80,8 @@ impl Queue {
         };
         chunk.insert(index, (key, slot));
         if chunk.len() == CHUNK_HOLDS {
-            // Holds that arrive in order leave their chunks almost full.
+            // If the new hold came last, split near the end, so that holds which arrive in order
+            // leave their chunks almost full.
             let upper = chunk.split_off(if is_append {
                 CHUNK_HOLDS - 1
             } else {

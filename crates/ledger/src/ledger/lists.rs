@@ -12,17 +12,17 @@ use crate::{AccountId, AccountState, BankId, Caller, Ledger, TransferId};
 pub struct PlacedHold {
     /// The position of the entry that placed it.
     pub position: Position,
-    /// Who placed it.
+    /// The bank or operator that placed the hold.
     pub sender: Caller,
-    /// Its ID, in its sender's namespace.
+    /// The hold's transfer ID, in its sender's namespace.
     pub id: TransferId,
     /// The account on which the funds are reserved.
     pub debit: AccountId,
-    /// The account that a post pays.
+    /// The account that is paid if the hold is posted.
     pub credit: AccountId,
     /// The amount reserved.
     pub amount: u64,
-    /// When it times out.
+    /// When the hold times out.
     pub deadline: Timestamp,
 }
 

@@ -23,20 +23,21 @@ use crate::{
     Reference, Restores, Transfer, TransferId, TransferKind, WindowState,
 };
 
-/// How many operations are prefetched at a time: enough to overlap their misses, and few enough to
-/// stay in cache.
+/// How many operations are prefetched at a time: enough to overlap their cache misses, and few
+/// enough to stay in cache.
 const WINDOW: usize = 32;
 
-/// The in-memory state that transfers act on: the accounts, the open holds, the totals returned, and
-/// the banks' positions and limits.
+/// The in-memory state that transfers act on: the accounts, the open holds, the totals returned,
+/// and the banks' positions and limits.
 pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) holds: Holds,
     pub(crate) banks: Banks,
     pub(crate) returns: Returns,
-    /// Copied on write, so that a scan or the primary can keep a version.
+    /// The limits that the operator has set. They are copied on write, so that a snapshot scan or
+    /// the primary's admission can keep a version.
     pub(crate) limits: Arc<Limits>,
-    /// Copied on write, like the limits.
+    /// The history of restores. It is copied on write, so that a snapshot scan can keep a version.
     pub(crate) restores: Arc<Restores>,
     pub(crate) window: WindowState,
     pub(crate) scans: Scans,
@@ -243,12 +244,13 @@ impl Ledger {
         self.holds.queues().counts_by_bank()
     }
 
-    /// The memory of the accounts' records and their index.
+    /// The bytes of memory used by the accounts' records and their indexes.
     pub fn account_bytes(&self) -> usize {
         self.accounts.bytes()
     }
 
-    /// The memory of the holds' records and their index, without the queues for expiry.
+    /// The bytes of memory used by the holds' records and their index, not counting the expiry
+    /// queues.
     pub fn hold_bytes(&self) -> usize {
         self.holds.bytes()
     }
@@ -258,8 +260,8 @@ impl Ledger {
         self.window
     }
 
-    /// The position of the open hold that `sender` placed under this ID. It owns the ID, however
-    /// old it is.
+    /// The log position of the open hold that `sender` placed under this ID. An open hold keeps its
+    /// ID in use even after it has left the ID window.
     pub fn open_hold(&self, sender: Caller, id: TransferId) -> Option<Position> {
         self.holds
             .get(sender, id)

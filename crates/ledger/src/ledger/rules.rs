@@ -52,7 +52,8 @@ impl Ledger {
             Control::Restored(restored) => {
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
-            // These concern epochs, which the state machine around the ledger keeps track of.
+            // These controls change nothing in the ledger. They concern epochs, which the enclosing
+            // state machine keeps track of.
             Control::Archived { .. } | Control::AcceptArchiveLoss { .. } => {}
             Control::Open { incarnation } => {
                 return Arc::make_mut(&mut self.restores).open(incarnation);
@@ -264,7 +265,8 @@ impl Ledger {
             }
             _ => None,
         };
-        // A post is never refused here, since the cap has already counted its hold.
+        // Check the net debit cap, unless the transfer closes a hold. The cap already counted the
+        // hold when it was placed.
         if closed.is_none() && payer.row != payee.row {
             let position = &self.banks.row(payer.row).position;
             refuse_if(
@@ -292,8 +294,8 @@ impl Ledger {
         })
     }
 
-    /// Refuses a transfer that may have been sent before. These refusals come before all others,
-    /// since any other tells the sender that no money has moved under the ID.
+    /// Refuses a transfer that is, or may be, a repeat of an earlier one. These checks come first,
+    /// because any other refusal tells the sender that no money has ever moved under this ID.
     #[inline(always)]
     fn check_is_new(
         &self,
@@ -333,8 +335,9 @@ impl Ledger {
         let is_expiry = matches!(kind, TransferKind::Expire { .. });
         match self.hold_between(id, debit, credit) {
             Some(hold) if self.holds.queues().is_released(hold.expiry_key.queue) => Ok(hold),
-            // This is not the hold that was due. That one has been closed, and the other possible
-            // sender has since placed a hold with the same ID.
+            // This is not the hold that the expiry was meant for. That hold has been closed, and
+            // the other possible sender (the operator or the account's bank) has since placed one
+            // with the same ID.
             Some(hold) if is_expiry && hold.expiry_key.deadline > context.time => {
                 Err(Outcome::HoldNotOpen)
             }
@@ -348,8 +351,9 @@ impl Ledger {
         }
     }
 
-    /// Returns whether a bank may open another hold. The limit on the total bounds what many banks
-    /// can take together, and each bank's reserve keeps them from excluding the others altogether.
+    /// Returns whether a bank may open another hold. The limit on all banks' holds bounds their
+    /// total memory. Each bank also has a reserve that it may use even when that total is reached,
+    /// so that other banks cannot shut it out.
     fn has_room_for_hold(&self, bank: BankId) -> bool {
         let limit = |limit| self.limits.get(Some(bank), limit);
         let open = self.holds_opened_by(bank) as u64;
@@ -358,8 +362,8 @@ impl Ledger {
             && (open < limit(Limit::ReservedHolds) || total < limit(Limit::TotalOpenHolds))
     }
 
-    /// Carries out a change. No sum here can overflow: `balance - held` only falls to minus an
-    /// overdraft limit, and that fits in 63 bits.
+    /// Carries out a change. No sum here can overflow: `balance - held` never falls below the
+    /// negative of an overdraft limit, which fits in 63 bits.
     #[inline(always)]
     fn apply_change(&mut self, change: &Change, position: Position) -> Posting {
         if let Some(flow) = self.flow_of(change) {
@@ -399,7 +403,8 @@ impl Ledger {
         }
     }
 
-    /// What a change does to the banks' positions. One between a bank's own accounts does nothing.
+    /// What a change does to the banks' settlement positions. A transfer between two accounts of
+    /// one bank does not affect them.
     #[inline(always)]
     fn flow_of(&self, change: &Change) -> Option<Flow> {
         let (from, to) = self.rows_between(change.debit.0, change.credit.0)?;

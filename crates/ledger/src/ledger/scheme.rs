@@ -1,5 +1,6 @@
-//! The rules of the scheme: who may open accounts, the operator's controls on accounts and banks,
-//! and the checks that those and returns add to a transfer. `rules.rs` calls them.
+//! The payment scheme's rules: who may open accounts, the operator's controls on accounts and
+//! banks, and the extra checks on a transfer for freezes, suspensions and returns. `rules.rs` calls
+//! them.
 
 use mendlog_base::hash_table::Slot;
 use mendlog_base::{Position, Timestamp};
@@ -28,13 +29,14 @@ impl Ledger {
         self.banks.cycle
     }
 
-    /// Hands over the cycles that have been closed since the last call. Snapshots leave them out.
+    /// Removes and returns the settlement cycles that have been closed since the last call.
+    /// Snapshots do not include closed cycles, so the caller must store them.
     pub fn take_closed_cycles(&mut self) -> Vec<Cycle> {
         std::mem::take(&mut self.banks.closed)
     }
 
-    /// Takes note of a request that is about to be applied. The operator's first gives the key of
-    /// the seals.
+    /// Derives the key for sealing returnable payments, if this is the operator's first request.
+    /// Call it before applying each request.
     #[inline]
     pub fn note_request(&mut self, id: RequestId, time: Timestamp) {
         if self.returns.key.is_none() && id.caller == Caller::Operator {
@@ -42,8 +44,8 @@ impl Ledger {
         }
     }
 
-    /// Returns what a return of `payment` must state. The caller must know that it was accepted at
-    /// this position and time.
+    /// Returns the [`Original`], with its seal, that a return of `payment` must carry. The caller
+    /// must have verified that `payment` was accepted at this position and time.
     pub fn original(&self, payment: &Transfer, position: Position, time: Timestamp) -> Original {
         let mut original = Original {
             id: payment.id,
@@ -75,7 +77,8 @@ impl Ledger {
             Outcome::DuplicateId,
         )?;
         if let Caller::Bank(bank) = caller {
-            // A bank would otherwise have no cap in a currency of its own choosing.
+            // A bank may open accounts only in currencies in which it already has one. It could
+            // otherwise choose a currency in which it has no net debit cap.
             let is_admitted = self.banks.has_account(bank, account.currency);
             let is_permitted = account.bank == bank && account.overdraft_limit == 0 && is_admitted;
             refuse_if(!is_permitted, Outcome::NotPermitted)?;
@@ -149,8 +152,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Refuses to move or hold money if either account is closed or frozen, or its bank suspended.
-    /// A bank is told which only of its own accounts.
+    /// Refuses to move or hold money if either account is closed or frozen, or belongs to a
+    /// suspended bank. A bank is told the exact reason only if it concerns one of its own accounts.
     #[inline(always)]
     pub(super) fn check_unblocked(
         &self,
@@ -182,8 +185,9 @@ impl Ledger {
         blocks.into_iter().flatten().min().map_or(Ok(()), Err)
     }
 
-    /// Refuses a return unless it pays back what is left of a real payment. The total is consulted
-    /// only after the seal, so no bank can learn about a payment that it had no part in.
+    /// Refuses a return unless its original is a real payment and the amount is within what has not
+    /// been returned yet. The seal is checked before the amount, so that a bank learns nothing
+    /// about a payment that it had no part in.
     pub(super) fn check_return(
         &self,
         time: Timestamp,
@@ -197,7 +201,8 @@ impl Ledger {
         refuse_if(transfer.amount > remaining, Outcome::ReturnExceedsOriginal)
     }
 
-    /// Whether the caller may have this payment among those that it has returned.
+    /// Whether returning this payment keeps the caller within [`Limit::ReturnedPayments`]. A
+    /// payment that has already had a return does not count again.
     pub(super) fn has_room_for_return(&self, caller: Caller, original: &Original) -> bool {
         let Caller::Bank(bank) = caller else {
             return true;
@@ -206,7 +211,8 @@ impl Ledger {
         self.returned(original) > 0 || self.returns.count(bank) < limit
     }
 
-    /// The slots of the positions of two accounts' banks, if those differ.
+    /// The slots of the settlement positions of the two accounts' banks, or `None` if both accounts
+    /// use the same position.
     #[inline(always)]
     pub(crate) fn rows_between(&self, debit: Slot, credit: Slot) -> Option<(Slot, Slot)> {
         let from = self.accounts.records[debit].row;

@@ -166,7 +166,8 @@ impl Run {
         );
     }
 
-    /// Sometimes the account is one that the random transfers name, so that some stay within a bank.
+    /// Sometimes the account is one that the random transfers name, so that some stay within a
+    /// bank.
     fn open_own_account(&mut self, bank: BankId) {
         let account = Account {
             bank,
@@ -332,7 +333,8 @@ impl Run {
             },
             _ => recent,
         };
-        // Either side of the latest date that is allowed. No history leaves the window here.
+        // Date some transfers at the latest date that is allowed, or a nanosecond after it. No
+        // history leaves the ID window in this test.
         let latest = self.busy.time + MAX_DATE_LEAD;
         let is_dated = self.sent.len().is_multiple_of(16);
         let created_at = is_dated.then_some(latest + Duration::from_nanos(amount % 2));

@@ -169,13 +169,13 @@ fn idle_clients_and_old_gaps_leave_memory_with_the_window() {
 /// What the caller of [`Clients`] keeps on its disk.
 #[derive(Default)]
 struct Disk {
-    /// With the epoch of each.
+    /// The rows of the client tables, each with the epoch in which it was flushed.
     tables: Vec<(u32, Activity)>,
     spilled: BTreeMap<RequestId, u32>,
 }
 
 impl Disk {
-    /// A client's highest number in the epochs before `end`.
+    /// A client's highest request number in the epochs before `end`.
     fn highest(&self, id: RequestId, end: u32) -> u64 {
         let rows = self
             .tables

@@ -39,7 +39,7 @@ fn dated(transfer: Transfer, date: Timestamp) -> Transfer {
 #[test]
 fn the_window_holds_both_a_day_and_four_billion_entries() {
     let mut world = World::new(1);
-    // A clock that is a year fast does not empty it, and nor does a flood.
+    // Neither a clock that is a year fast nor a flood of entries is enough to empty the window.
     world.time = at(365 * 86_400);
     world.next = Position(4_000_000_100);
     assert_eq!(move_horizon(&mut world, 1, 100, 5), NotPermitted);

@@ -10,12 +10,12 @@ use mendlog_ledger::*;
 #[derive(Clone, Default)]
 pub struct Model {
     accounts: BTreeMap<AccountId, Account>,
-    /// Every accepted transfer. All else is worked out from these.
+    /// Every accepted transfer. Balances, holds and totals are all computed from this list.
     history: Vec<(Position, Timestamp, Caller, Transfer)>,
     owned: BTreeSet<(Caller, TransferId)>,
     /// Every accepted change of a limit.
     changes: Vec<SetLimit>,
-    /// Every other accepted control, with its position.
+    /// Every accepted control other than a change of a limit, with its position.
     controls: Vec<(Position, Control)>,
     /// The bank of each account that a bank opened for itself.
     self_opened: Vec<BankId>,
@@ -88,7 +88,7 @@ impl Model {
         last.unwrap_or(BankStatus::Active)
     }
 
-    /// The position of an account's bank, in that account's currency.
+    /// The settlement position of an account's bank, in that account's currency.
     pub fn position(&self, id: AccountId) -> Option<BankPosition> {
         let Account { bank, currency, .. } = *self.accounts.get(&id)?;
         let mut start = Position(0);
@@ -147,7 +147,8 @@ impl Model {
         }
     }
 
-    /// The refusals that the operator's controls give to moving or holding money.
+    /// The outcomes with which freezes, closed accounts and suspended banks would refuse a payment
+    /// or a hold between these accounts.
     fn blocks(&self, caller: Caller, payer: AccountState, payee: AccountState) -> Vec<Outcome> {
         let mut refusals = Vec::new();
         for (state, is_frozen) in [
@@ -172,7 +173,8 @@ impl Model {
         refusals
     }
 
-    /// The refusals that only a return can get. Its seal is taken to be the one that the ledger gave.
+    /// The refusals that only a return can get. Its seal is taken to be the one that the ledger
+    /// gave.
     fn refusals_of_return(
         &self,
         caller: Caller,
@@ -387,7 +389,7 @@ impl Model {
             .iter()
             .find(|(.., hold)| is_closed_by(hold, transfer))
             .or(own);
-        let twin = holds.iter().any(|(.., hold)| {
+        let is_hold_id_in_use = holds.iter().any(|(.., hold)| {
             (hold.id, hold.debit, hold.credit) == (transfer.id, transfer.debit, transfer.credit)
         });
         let misfit = hold.is_some_and(|(.., hold)| {
@@ -431,7 +433,7 @@ impl Model {
             ),
             (
                 HoldIdInUse,
-                matches!(transfer.kind, TransferKind::Hold { .. }) && twin,
+                matches!(transfer.kind, TransferKind::Hold { .. }) && is_hold_id_in_use,
             ),
             (
                 TooManyHolds,

@@ -91,7 +91,7 @@ fn a_cap_counts_open_holds_and_receipts_and_never_refuses_a_post() {
 }
 
 #[test]
-fn a_failed_chain_leaves_no_trace_in_a_cycle_whose_net_figures_sum_to_zero() {
+fn a_failed_chain_leaves_no_trace_in_a_cycle_whose_net_positions_sum_to_zero() {
     let mut world = World::with_limits([100, 100, 0]);
     world.request([
         pay(1, 2, 30),

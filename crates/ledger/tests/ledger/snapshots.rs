@@ -5,11 +5,12 @@ use mendlog_ledger::*;
 
 use crate::world::*;
 
-/// Two accounts, a payment and a hold.
-/// The scheme's part of [`small_world`]: cycle 1, no key, and two banks' totals of one payment of 3.
+/// The encoding of the payment scheme's part of [`small_world`]'s snapshot: cycle 1, no seal key,
+/// and two banks' totals for one payment of 3.
 const SMALL_SCHEME: [u8; 30] =
     *b"\x01\x01\0\0\0\x02\0\0\x01GBP\x03\0\0\0\x01\0\0\x02GBP\0\0\x03\0\0\x01\0";
 
+/// Creates a ledger with two accounts, a payment and a hold.
 fn small_world() -> World {
     let mut world = World::with_limits([100, 0]);
     world.accept(pay(1, 2, 3));

@@ -6,10 +6,12 @@ use std::time::Duration;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::*;
 
-/// In a snapshot: the default policy of the ID window, no horizon and no lead of dates.
+/// A new ledger's ID window, as a snapshot encodes it: the default policy, a horizon at the start
+/// of the log, and no transfer dated ahead.
 pub const UNTOUCHED_WINDOW: [u8; 12] = [0x80, 0xa3, 5, 0x80, 0xd0, 0xac, 0xf3, 14, 0, 0, 0, 0];
 
-/// In a snapshot: cycle 1, no key of seals, and no standings, positions, amendments or returns.
+/// A new ledger's payment scheme state, as a snapshot encodes it: cycle 1, no seal key, and no bank
+/// standings, positions, amendments or returns.
 pub const UNTOUCHED_SCHEME: [u8; 8] = [1, 1, 0, 0, 0, 0, 0, 0];
 
 pub struct World {
@@ -46,7 +48,7 @@ impl World {
             Vec::from_iter(transfers.map(|it| {
                 it.is_some_and(|transfer| !self.owned.insert((self.caller, transfer.id)))
             }));
-        // What is already in `out` must be left alone.
+        // Start with one posting in `out`, to check that `apply` only appends.
         let mut out = vec![Outcome::Overflow.into()];
         self.ledger.apply(
             self.caller,
@@ -235,7 +237,7 @@ pub fn expire(hold: Transfer) -> Transfer {
     }
 }
 
-/// Bank 0 stands for the default.
+/// Builds a control that sets a limit. Bank 0 stands for the default.
 pub fn set_limit(bank: u32, limit: Limit, value: Option<u64>) -> Operation {
     let bank = (bank != 0).then_some(BankId(bank));
     Operation::Control(Control::SetLimit(SetLimit { bank, limit, value }))

@@ -472,7 +472,7 @@ impl Applier {
 
     fn open(&mut self, state_machine: StateMachine, commit: Head) {
         if !self.is_recomputing() {
-            state_machine.hurry_to(Position(
+            state_machine.skip_checkpoint_before(Position(
                 commit.position.0.saturating_sub(SHORT_REPLAY_ENTRIES),
             ));
         }

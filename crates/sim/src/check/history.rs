@@ -28,7 +28,8 @@ pub struct History {
     feeds: Vec<(Caller, Page)>,
     /// The highest position that any client has been told of.
     seen: Position,
-    /// The positions of the `Restored` entries, which no client sends.
+    /// The positions of the `Restored` entries. The restore tool logs them, so no client's request
+    /// accounts for them.
     restores: BTreeSet<Position>,
 }
 
@@ -39,10 +40,11 @@ struct Begun {
     seen: Position,
 }
 
-/// All the attempts under one client ID and request number.
+/// Every attempt to send a write under one request ID, and the answers that those attempts got.
 #[derive(Default)]
 struct Write {
-    /// Each distinct request, with the highest position seen when it was first sent.
+    /// Each distinct content that was sent under this request ID, with the highest log position
+    /// that any client had seen when it was first sent.
     contents: Vec<(Request, Position)>,
     acknowledged: Option<(Request, Receipt)>,
     told_number_used: Vec<Request>,
@@ -103,7 +105,8 @@ impl History {
         received.through = received.through.min(last);
     }
 
-    /// Records a state hash, and returns whether it agrees with any other for that position.
+    /// Records a state hash, and returns whether it equals the hash recorded earlier for the same
+    /// position, if there is one.
     pub(crate) fn agrees_on_hash(&mut self, position: Position, hash: Hash) -> bool {
         *self.hashes.entry(position).or_insert(hash) == hash
     }
@@ -297,7 +300,8 @@ impl Write {
         );
     }
 
-    /// Checks this request's answers against `ran`, which is what the log shows under its ID.
+    /// Checks the answers that clients got for request `id`. `ran` is the request and the receipt
+    /// that the log shows under that ID, if any.
     fn check(&self, id: &RequestId, ran: Option<&(Request, Receipt)>, has_lapsed: bool) {
         if let Some((_, receipt)) = &self.acknowledged {
             ensure!(

@@ -20,8 +20,9 @@ pub(crate) struct WindowModel {
     policy: Option<IdWindow>,
     pub horizon: Horizon,
     archived_epochs: u32,
-    /// Each client's highest request number behind the horizon.
-    floors: BTreeMap<(Caller, ClientId), u64>,
+    /// Each client's request floor: its highest request number among the entries before the ID
+    /// window.
+    request_floors: BTreeMap<(Caller, ClientId), u64>,
 }
 
 impl WindowModel {
@@ -31,13 +32,14 @@ impl WindowModel {
         created_at.is_some_and(|date| date <= self.horizon.time || date > latest)
     }
 
-    /// Whether no request of this name may run any more, because its client had come at least as
-    /// far before the horizon.
+    /// Whether this request may no longer run, because its number is at or below its client's
+    /// request floor.
     pub fn has_lapsed(&self, id: RequestId) -> bool {
-        self.floors.get(&(id.caller, id.client)) >= Some(&id.number)
+        self.request_floors.get(&(id.caller, id.client)) >= Some(&id.number)
     }
 
-    /// Follows the last entry of `log`, which is a control that the cluster wrote itself.
+    /// Updates the model for the last entry of `log`, which must be a control that the cluster
+    /// wrote itself, and checks that entry's outcome.
     pub fn observe(&mut self, log: &[Entry]) {
         let entry = &log[log.len() - 1];
         let policy = self.policy.unwrap_or(IdWindow {
@@ -64,7 +66,8 @@ impl WindowModel {
                 let is_archived = (1..=self.archived_epochs).contains(&to.epochs);
                 goes_forward && keeps_window && is_archived && self.move_to(to, log)
             }
-            // A transfer that was logged just before may have made the proposed time too early.
+            // A move of the horizon may be refused: a dated transfer that was logged just before it
+            // may need a later horizon time than the one proposed.
             (Control::MoveHorizon(_), Outcome::NotPermitted) => true,
             _ => false,
         };
@@ -76,7 +79,8 @@ impl WindowModel {
         );
     }
 
-    /// Says whether the new horizon's time covers all that it leaves behind.
+    /// Moves the horizon to `to`, and raises the clients' request floors. Returns whether the new
+    /// horizon's time is at or after the date of every transfer that leaves the window.
     fn move_to(&mut self, to: Horizon, log: &[Entry]) -> bool {
         let Position(start) = self.horizon.position;
         let mut is_covered = true;
@@ -84,8 +88,11 @@ impl WindowModel {
             let (Some(id), Some((operation, outcome))) = (entry.request, entry.result) else {
                 continue;
             };
-            let floor = self.floors.entry((id.caller, id.client)).or_default();
-            *floor = id.number.max(*floor);
+            let request_floor = self
+                .request_floors
+                .entry((id.caller, id.client))
+                .or_default();
+            *request_floor = id.number.max(*request_floor);
             let date = operation.as_transfer().and_then(|it| it.created_at);
             let was_judged = !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
             is_covered &= entry.time <= to.time && (!was_judged || date <= Some(to.time));

@@ -25,20 +25,22 @@ pub(crate) struct Model {
     pub(crate) window: WindowModel,
     /// For each ID, every entry that has ever owned it, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
-    /// The deadlines of the holds that have ever been accepted under each name.
+    /// The deadlines of all the holds that have ever been accepted under each [`HoldName`].
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
     pub(crate) opened_at: BTreeMap<AccountId, Position>,
     cycles: Vec<Cycle>,
-    /// Each accepted immediate transfer and post, with its time and the log's incarnation then.
+    /// Each accepted immediate transfer and post, by position, with the time and the log
+    /// incarnation in which it was logged.
     payments: BTreeMap<Position, (Transfer, Timestamp, u64)>,
-    /// Seals are the one thing that the model computes with the product's code.
+    /// The key that authenticates the original payment in a return. These seals are the one thing
+    /// that the model computes with the product's code.
     seal_key: Option<SealKey>,
 }
 
 /// What identifies a hold to a post, void or expiry: its ID, debit account and credit account.
 pub(crate) type HoldName = (TransferId, AccountId, AccountId);
 
-/// The name of the hold that a transfer closes or, if it closes none, that it would open.
+/// Identifies the hold that `transfer` closes or, if it closes none, the hold that it would open.
 pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
     (
         transfer.kind.closes().unwrap_or(transfer.id),
@@ -57,8 +59,9 @@ struct Money {
     open_holds: BTreeMap<HoldName, (Caller, Transfer, Timestamp)>,
     /// Every accepted change of a limit, in order.
     limit_changes: Vec<SetLimit>,
-    /// The incarnation that the last restore began, and whether it has yet to be opened.
+    /// The log incarnation that the last restore began, or 0 if there has been no restore.
     incarnation: u64,
+    /// Whether the operator has yet to open the ledger after the last restore.
     closed: bool,
     scheme: SchemeModel,
 }
@@ -241,7 +244,8 @@ impl Model {
             })
     }
 
-    /// Takes note of a request that is about to run.
+    /// Derives the key for sealing returnable payments, if this is the operator's first request.
+    /// Call it before running each request.
     pub(crate) fn note_request(&mut self, id: RequestId, time: Timestamp) {
         if id.caller == Caller::Operator {
             self.seal_key
@@ -451,7 +455,8 @@ impl Money {
         }
     }
 
-    /// Whether `amount` more from `debit` to `credit` would pass a net debit cap.
+    /// Whether paying or holding `amount` from `debit` to `credit` would take the debit account's
+    /// bank over its net debit cap.
     fn passes_cap(&self, debit: Account, credit: Account, amount: i128) -> bool {
         let Some(&cap) = self.scheme.caps.get(&(debit.bank, debit.currency)) else {
             return false;
@@ -476,7 +481,8 @@ impl Money {
         Outcome::Accepted
     }
 
-    /// A release brings forward the deadline of every hold on the bank's accounts.
+    /// Changes a bank's status. Changing it to `Releasing` brings forward the deadline of every
+    /// hold on the bank's accounts.
     fn set_status(&mut self, bank: BankId, status: BankStatus, time: Timestamp) -> Outcome {
         let was_releasing = self.scheme.status(bank) == BankStatus::Releasing;
         for (_, hold, deadline) in self.open_holds.values_mut() {
@@ -563,7 +569,8 @@ impl Money {
             })
     }
 
-    /// How many open holds one bank has sent, or with `None` all banks.
+    /// The number of open holds that `bank` has placed. With `None`, the number that all banks have
+    /// placed.
     fn holds_of(&self, bank: Option<BankId>) -> u64 {
         self.hold_senders()
             .filter(|&sender| bank.is_none_or(|bank| bank == sender))

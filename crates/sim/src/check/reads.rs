@@ -249,8 +249,9 @@ fn look_up(
     answer
 }
 
-/// An entry as `caller` may see it. A bank sees who sent another's entry, but not its client ID or
-/// request number, nor which of the scheme's restrictions refused it.
+/// Returns an entry as `caller` may see it. In another sender's entry, a bank sees who the sender
+/// is. It does not see the client ID or the request number, nor which freeze, suspension or cap
+/// caused a refusal.
 fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     let request = entry.request.map(
         |id| match caller == Caller::Operator || caller == id.caller {
@@ -276,8 +277,8 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     }
 }
 
-/// A caller's feed over a stretch of the log. A bank's has exactly the entries, accepted or not,
-/// that name an account which was the bank's at their position.
+/// The entries of `stretch` that belong in a caller's feed. A bank's feed has exactly the entries,
+/// accepted or not, that name an account which the bank owned when the entry was logged.
 pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entry> {
     let is_due = |entry: &&Entry| {
         let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= entry.position;

@@ -1,8 +1,9 @@
 //! The checker of the log's times against real time, which no replica can know.
 //!
 //! A hold can last its full timeout by the log's times and still expire early in real time, if the
-//! log's time stood still and then jumped. This checker detects that. It applies only until a third
-//! of six clocks has been wrong, because the guarantee ends there.
+//! log's time stood still and then jumped. This checker detects that. The guarantee requires a
+//! quorum of replicas whose clocks have always been right (four of six), so the checker stops once
+//! too many clocks have been wrong.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,7 +18,8 @@ use crate::{Clock, Coverage, Mark, Setup, millis, seconds};
 
 /// A clock whose error is greater than this counts as wrong.
 const MAX_RIGHT_ERROR: Duration = millis(250);
-/// A hold may expire early by this much, plus the difference between right clocks.
+/// A hold may expire this much too early in real time, plus the difference between the clocks that
+/// count as right.
 const TOLERANCE: Duration = millis(50);
 /// How far the log's time may be ahead of a right clock.
 const MAX_AHEAD: Duration = seconds(2);
@@ -27,7 +29,8 @@ const MAX_AHEAD: Duration = seconds(2);
 pub(crate) struct RealTimeChecker {
     /// The replicas that have ever run with a wrong clock.
     pub(crate) wrong: ReplicaSet,
-    /// The largest error that any right clock has had.
+    /// The largest error seen on any clock that counts as right, meaning within
+    /// [`MAX_RIGHT_ERROR`].
     error: Duration,
     first_sent: BTreeMap<RequestId, Duration>,
     /// When each commit position was first reached. Recording stops once too many clocks have been

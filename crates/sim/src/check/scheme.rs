@@ -1,5 +1,5 @@
-//! The model's view of the scheme, as `ledger.proto` describes it: banks' statuses, caps and totals,
-//! and returns. It is part of what a failed chain rolls back.
+//! The model's view of the scheme, as `ledger.proto` describes it: banks' statuses, caps and
+//! totals, and returns. It is part of what a failed chain rolls back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,7 +18,7 @@ pub(super) struct SchemeModel {
     pub statuses: BTreeMap<BankId, BankStatus>,
     pub own_accounts: BTreeMap<BankId, u64>,
     pub caps: BTreeMap<(BankId, Currency), u64>,
-    /// Those of the open cycle.
+    /// Each bank's payment totals in each currency, for the open settlement cycle.
     pub totals: BTreeMap<(BankId, Currency), Totals>,
     /// Every accepted return, with its sender and amount.
     pub returns: Vec<(Original, Caller, u64)>,
@@ -49,7 +49,8 @@ impl SchemeModel {
             .extend([((from, currency), payer), ((to, currency), payee)]);
     }
 
-    /// The refusal, if any, that the operator's controls give to moving or holding money.
+    /// The outcome with which a freeze, a closed account or a suspended bank refuses a payment or a
+    /// hold between these accounts. `None` if none applies.
     pub fn block(
         &self,
         caller: Caller,

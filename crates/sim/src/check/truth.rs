@@ -28,8 +28,8 @@ pub struct GroundTruth {
     /// For each replica, the blocks that it has flushed but that do not count until it is
     /// confirmed.
     flushed_while_suspect: Vec<Vec<Hash>>,
-    /// For each replica, its last flushed superblock, which also does not count until it is
-    /// confirmed.
+    /// For each replica, the log state in its last flushed superblock. It does not count toward a
+    /// quorum until the replica is confirmed.
     flushed_superblocks: Vec<Option<RecordedLog>>,
     /// For each view, the highest head that each confirmed replica has flushed in a superblock of
     /// that view.
@@ -51,7 +51,7 @@ pub struct Loss {
     pub location: BlockLocation,
     /// Its bytes within that block.
     pub span: Range<usize>,
-    /// The replicas of the set that wrote the block, and on which it can be restored.
+    /// The replicas in that set that wrote the block. The entry can be put back on any of them.
     pub holders: ReplicaSet,
 }
 
@@ -89,7 +89,8 @@ impl GroundTruth {
         self.pruned
     }
 
-    /// Replaces the floors of the old disks by the highest that a restore has written.
+    /// Resets the pruned position after a restore has replaced every disk. `blocks` is the highest
+    /// prune floor that the restore wrote, as a number of log blocks.
     pub(crate) fn observe_restored_floor(&mut self, blocks: u64) {
         let below = self.committed[..blocks as usize].last();
         self.pruned = below.map_or(Position(0), LogBlock::last);
@@ -230,7 +231,8 @@ impl GroundTruth {
     }
 
     /// Checks that a replica is right to treat `head` as committed. `view` is called only if no
-    /// replica knew of this commit before, which means that this one counted the acks.
+    /// replica knew of this commit before, in which case `replica` is the one that counted the
+    /// acks.
     pub(crate) fn observe_commit(
         &mut self,
         replica: ReplicaId,

@@ -1,5 +1,5 @@
-//! Generates the reads that name something which only an earlier answer can tell: the position of a
-//! hold, the time of an entry, or the end of a page.
+//! Generates queries whose arguments must come from earlier answers: the position of a hold, the
+//! time of an entry, or the end of a page.
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Request, TransferKind};

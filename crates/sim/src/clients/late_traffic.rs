@@ -15,15 +15,17 @@ const MAX_CLIENTS: usize = 60;
 /// Changes some of the requests and reads that the workload has drawn.
 pub(crate) struct LateTraffic {
     rng: Rng,
-    /// When the run began, and the true time now.
+    /// The wall-clock time at which the run began.
     start: Timestamp,
+    /// The true wall-clock time, which the caller keeps up to date.
     pub now: Timestamp,
     sent: Vec<Request>,
 }
 
 impl LateTraffic {
-    /// Most runs with an archive get a window that is soon full. So do a few without one, where it
-    /// must make no difference.
+    /// Draws a small ID window, which the run will soon fill, or `None` for the default window.
+    /// Most runs with an archive get a small window. So do a few without an archive, in which the
+    /// window's size must make no difference.
     pub fn draw_window(setup: &Setup) -> Option<IdWindow> {
         let mut rng = Rng::new(setup.seed.rotate_left(23));
         let has_window = if setup.buckets > 0 {
@@ -46,7 +48,8 @@ impl LateTraffic {
         }
     }
 
-    /// Returns a request of transfers to send in the place of `drawn`. It may add a client.
+    /// Returns a variation of the request `drawn`, to send in its place. It may add a new client to
+    /// `clients`.
     pub fn vary_write(&mut self, drawn: Request, clients: &mut Vec<RequestId>) -> Request {
         let mut id = drawn.id();
         let mut operations: Vec<Operation> = drawn.operations().map(|it| self.date(it)).collect();
@@ -73,7 +76,8 @@ impl LateTraffic {
         request
     }
 
-    /// Half the time, a search of some range of time for these IDs and a few of any age.
+    /// Half of the time, returns a query that searches a random time range for `ids` and for a few
+    /// transfer IDs from any earlier request.
     pub fn search(&mut self, sender: Caller, ids: &[TransferId]) -> Option<Query> {
         if self.rng.one_in(2) {
             return None;

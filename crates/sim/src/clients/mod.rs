@@ -32,14 +32,16 @@ pub(crate) struct Clients {
     gap: Duration,
     /// When the next new call is due, or `None` once the clients have been told to stop.
     next: Option<Duration>,
-    /// Scheduled calls, by due time and sequence number. Each may name the replica to call.
+    /// Scheduled calls, by due time and sequence number. Each has the replica to call, or `None` to
+    /// pick one at random.
     waiting: BTreeMap<(Duration, u64), (ClientTask, Option<ReplicaId>)>,
     in_flight: BTreeMap<CallToken, ClientTask>,
     answered: Vec<Request>,
     tasks: u64,
     /// The operator who changes limits, in the runs that have one.
     limits: Option<LimitChanges>,
-    /// Those who run the scheme, in the runs that have them.
+    /// The operator and banks that send controls, close settlement cycles and return payments.
+    /// `None` in runs without that traffic.
     scheme: Option<SchemeTraffic>,
 }
 
@@ -50,12 +52,12 @@ enum ClientTask {
     Write(Request),
     /// A change of limits. It is sent until it is answered, and only then is the next one made.
     Limits(Request),
-    /// A call of the scheme's traffic. A write is sent until it is answered.
+    /// A call drawn by [`SchemeTraffic`]. If it is a write, it is retried until it is answered.
     Scheme(Call),
     /// A call that is made once, and not retried.
     Once(Call),
-    /// A reader of the log that has reached this position. The call reads the next page, or waits
-    /// for new entries.
+    /// A call by a client that has read the log up to the given position. It reads the next page,
+    /// or waits for new entries.
     Feed(Call, Position),
 }
 

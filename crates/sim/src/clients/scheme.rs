@@ -15,18 +15,20 @@ use mendlog_state::{Answer, Found, Query, Returnable};
 use super::workload::BANKS;
 use crate::Rng;
 
-/// The accounts that banks open here are numbered from this, far above the other clients'.
+/// The lowest number of the accounts that banks open in this module. It is far above the account
+/// numbers that the other clients use.
 const FIRST_OWN_ACCOUNT: u64 = 3_000_000;
-/// The other clients use their lowest few accounts most.
+/// How many of the lowest-numbered accounts count as busy. The other clients use those accounts
+/// most.
 const BUSY_ACCOUNTS: u64 = 6;
 
-/// Draws the calls, under a client ID of its own.
+/// Draws the calls that this module makes. It sends writes under a client ID of its own.
 pub(super) struct SchemeTraffic {
     rng: Rng,
     client: ClientId,
     requests: u64,
     cycles: u64,
-    /// Where the last of its writes was logged.
+    /// The log position of the first entry of this client's latest write.
     last_written: Position,
     returnable: Vec<Returnable>,
 }
@@ -43,7 +45,7 @@ impl SchemeTraffic {
         }
     }
 
-    /// Learns from the answer to its last call.
+    /// Remembers what the reply to the last call shows, such as a payment that can be returned.
     pub(super) fn observe(&mut self, reply: &Reply) {
         match reply {
             Reply::Written(receipt) => self.last_written = receipt.first,

@@ -26,7 +26,7 @@ pub(super) struct Workload {
     transfers: Vec<TransferId>,
     holds: Vec<Transfer>,
     pub(super) enquiries: Enquiries,
-    /// Only in runs that have a small ID window.
+    /// Varies the requests to test the ID window. `None` unless the run has a small ID window.
     pub(super) late_traffic: Option<LateTraffic>,
 }
 
@@ -202,7 +202,7 @@ impl Workload {
         };
         self.transfers.push(id);
         let text = &"invoice 2027/0042, with our thanks."[..self.rng.scale(0..=35) as usize];
-        let terms = match self.rng.below(8) {
+        let template = match self.rng.below(8) {
             0 | 1 if !self.holds.is_empty() => self.closing(),
             2 | 3 => {
                 let kind = TransferKind::Hold {
@@ -221,12 +221,12 @@ impl Workload {
         Transfer {
             id,
             reference: Reference::new(text).expect("it fits"),
-            ..terms
+            ..template
         }
     }
 
-    /// Draws a hold that reuses the ID of a recent hold. That is often another sender's, and
-    /// sometimes between the same accounts.
+    /// Draws a hold that reuses the ID of a recent hold. The recent hold is often another sender's,
+    /// and is sometimes between the same two accounts.
     fn rival_hold(&mut self, caller: Caller) -> Transfer {
         let original =
             self.holds[self.holds.len() - self.rng.scale(1..=self.holds.len() as u64) as usize];

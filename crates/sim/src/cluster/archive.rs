@@ -1,4 +1,4 @@
-//! What a script can do with the archive, and claim about it.
+//! Operations and assertions on the archive, for scripted tests.
 
 use std::sync::Arc;
 
@@ -14,14 +14,14 @@ impl Cluster {
         self.world.buckets[nth].clone()
     }
 
-    /// Adds an empty bucket. Each replica is given it when it next starts.
+    /// Adds an empty bucket to the archive. Each replica begins to use it after its next start.
     pub fn add_bucket(&mut self) -> &mut Self {
         let bucket = SimulatedBucket::new(self.world.buckets.len() as u8, self.world.setup.seed);
         self.world.buckets.push(Arc::new(bucket));
         self
     }
 
-    /// What a replica says about the archive.
+    /// The archive section of a replica's status.
     #[track_caller]
     pub fn archive_status(&self, replica: u8) -> ArchiveStatus {
         self.status(replica)
@@ -41,8 +41,9 @@ impl Cluster {
             .unwrap_or(0)
     }
 
-    /// Every bucket comes to hold the whole committed log and every epoch that has ended, the log
-    /// says so, and all running replicas report a healthy archive with no lag.
+    /// Asserts that the archive catches up. Every bucket must come to hold the whole committed log
+    /// and every epoch that has ended, an `Archived` entry must record that, and all running
+    /// replicas must report a healthy archive with no lag.
     #[track_caller]
     pub fn assert_archived(&mut self) -> &mut Self {
         let has_converged = |cluster: &Self| {

@@ -198,13 +198,13 @@ impl Cluster {
             .collect();
         for block in &committed {
             let keeps = |&(_, pruned): &(ReplicaId, Position)| pruned < block.last();
-            let keepers: ReplicaSet = floors
+            let expected_holders: ReplicaSet = floors
                 .iter()
                 .copied()
                 .filter(keeps)
                 .map(|it| it.0)
                 .collect();
-            let lacking = keepers.minus(self.world.intact(block, keepers));
+            let lacking = expected_holders.minus(self.world.intact(block, expected_holders));
             ensure!(
                 lacking.is_empty(),
                 Guarantee::Convergent,

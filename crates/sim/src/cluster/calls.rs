@@ -109,8 +109,8 @@ impl Cluster {
             tokens.push(self.world.call(replica, call.clone()));
             let succeeded =
                 |cluster: &Self, token| matches!(cluster.world.responses.get(&token), Some(Ok(_)));
-            // Vary the interval. A fixed one could stay in step with a flapping link, and always
-            // find it down.
+            // Randomize the wait between attempts. A fixed interval could stay in step with a
+            // flapping link, and always find it down.
             let silence = self.world.rng.about(SILENCE);
             self.wait(silence, silence, |cluster| {
                 tokens.iter().any(|&token| succeeded(cluster, token))

@@ -108,7 +108,7 @@ impl Cluster {
         })
     }
 
-    /// Cuts each replica's power once its disk has done this many more writes, flushes and
+    /// Cuts each replica's power once its disk has completed `calls` more writes, flushes or
     /// removals.
     pub fn crash_after(&mut self, whom: impl IntoIterator<Item = u8>, calls: u32) -> &mut Self {
         self.each(whom, |world, replica| {
@@ -296,7 +296,8 @@ impl Cluster {
             .collect()
     }
 
-    /// Cuts these replicas' power, and gives each its own number's disk from another ledger.
+    /// Cuts these replicas' power, and replaces the disk of each replica `n` with `disks[n]`, which
+    /// holds another ledger.
     pub fn mount_foreign(
         &mut self,
         whom: impl IntoIterator<Item = u8>,

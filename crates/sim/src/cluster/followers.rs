@@ -28,9 +28,10 @@ pub struct FollowerSpec {
     pub feed: Caller,
     /// The replica that it connects to first.
     pub replica: u8,
-    /// Its mean pause between pages, once it has caught up.
+    /// The follower's mean pause between pages, once it has caught up.
     pub pause: Duration,
-    /// The most entries that it asks for in one call, after which it makes another.
+    /// The most entries that the follower asks for in one call. After receiving that many, it makes
+    /// another call.
     pub limit: Option<usize>,
 }
 
@@ -49,13 +50,13 @@ struct ReplicaTail {
 
 struct Follower {
     spec: FollowerSpec,
-    /// The number under which it reports its pages to the history checker.
+    /// The number that identifies this follower when it reports pages to the history checker.
     number: usize,
     replica: ReplicaId,
     cursor: Cursor,
     through: Position,
     was_in_tail: bool,
-    /// When it last asked for a page of history.
+    /// When the follower last asked for a page of history.
     asked_at: Duration,
     next: Next,
 }

@@ -15,7 +15,7 @@ use super::Cluster;
 use crate::check::{Guarantee, ensure};
 use crate::{CrashKind, Image, Machine, Mark, Rng, SimulatedDisk, World, replicas};
 
-/// The operator reaches the buckets over this replica's links.
+/// The replica whose simulated connections to the buckets the operator's tools use.
 const OPERATOR: ReplicaId = ReplicaId(0);
 
 impl Cluster {
@@ -27,7 +27,7 @@ impl Cluster {
         images
     }
 
-    /// The buckets, and copies of these old disks. Any write to one of those fails.
+    /// The sources for a restore: the buckets, and read-only copies of the `salvaged` old disks.
     pub fn restore_sources<'a>(&self, salvaged: impl IntoIterator<Item = &'a Image>) -> Sources {
         let read_only = |image: &Image| {
             let disk = SimulatedDisk::new(image.medium.clone(), Rng::new(0));
@@ -86,7 +86,7 @@ impl Cluster {
             "== restored to {:?} as {}",
             plan.kept, plan.founding
         ));
-        // All that was written must have been flushed.
+        // Cut the power, to check that the restore has flushed everything that it wrote.
         members
             .iter()
             .for_each(|member| self.world.end(member, CrashKind::PowerCut));
@@ -99,7 +99,8 @@ impl Cluster {
     pub fn restore(&mut self, settings: &Settings, salvaged: &[Image]) -> Plan {
         let sources = self.restore_sources(salvaged);
         let plan = Plan::new(&sources, settings, &Sequential).expect("no plan could be made");
-        // The other machines have only the archive, if there is one.
+        // Only replica 0's machine has the old disks. The others restore from the archive alone,
+        // unless there is no archive.
         let others = if sources.buckets.is_empty() {
             sources.clone()
         } else {
@@ -144,8 +145,9 @@ impl Cluster {
             .collect()
     }
 
-    /// Replays one bucket's real contents from an epoch on, as `mendlog archive verify --replay`
-    /// does, and holds the state hash to any that a replica has given for that position.
+    /// Replays one bucket's real contents from `first_epoch` on, as
+    /// `mendlog archive verify --replay` does. Checks that the resulting state hash equals any that
+    /// a replica has reported for the same position.
     pub fn replay_archive(
         &mut self,
         nth: usize,
@@ -191,8 +193,8 @@ impl World {
         let unchanged = Position(pairs.take_while(|(old, new)| old == new).count() as u64);
         let old_end = before.last().map_or(Position(0), LogBlock::last);
 
-        // Salvage may keep entries that were never committed, and old disks may have such entries
-        // in place of committed ones.
+        // A restore that salvages old disks may keep entries that were never committed, and those
+        // may be at positions where other entries were committed.
         let kept = plan.kept.position;
         ensure!(
             unchanged >= kept || plan.salvage.is_some(),

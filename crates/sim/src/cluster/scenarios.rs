@@ -51,8 +51,9 @@ impl Cluster {
     /// Wipes a replica, and runs it until it has chosen a peer's checkpoint to rebuild from.
     #[track_caller]
     pub fn begin_rebuild(&mut self, replica: u8) -> &mut Self {
-        // A test's log is so short that the replica could pull all of it before any peer offers a
-        // checkpoint, so block pulls until then.
+        // Drop the replies to the replica's log pulls until it has chosen a checkpoint. A test's
+        // log is so short that the replica could otherwise pull all of it before any peer offers
+        // one.
         self.wipe([replica])
             .lose(Messages::of("pulled").to([replica]))
             .start([replica]);

@@ -129,7 +129,8 @@ pub struct Medium {
     pub(crate) struck: Vec<(Fault, FileName)>,
     /// The superblock that was last flushed, if the world has not collected it yet.
     pub(crate) flushed_superblock: Option<Bytes>,
-    /// The files that the replica has removed since then.
+    /// The files that the replica has removed since the world last collected them for the pruning
+    /// checker.
     pub(crate) unchecked_removals: Vec<FileName>,
 }
 
@@ -548,8 +549,8 @@ impl Medium {
 /// The class of files that a fault applies to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Files {
-    /// All files. Silent faults affect the superblock only while all its copies are intact, so that
-    /// they never turn the disk into an old one.
+    /// All files. A fault that reports no error affects the superblock only while all its copies
+    /// are intact, so that it never silently rolls the disk back.
     Any,
     /// The log files.
     Log,

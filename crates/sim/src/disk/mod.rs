@@ -29,7 +29,8 @@ pub struct ArmedFault {
     pub files: Files,
 }
 
-/// A misdirected write of fewer blocks than this cannot hit both copies of a superblock.
+/// A number of blocks that is less than the distance between the two copies of a superblock. A
+/// misdirected write that is shorter than this cannot hit both.
 const LESS_THAN_COPIES_APART: usize = 200;
 
 /// The state of a [`SimulatedDisk`], which tests may read and change.

@@ -17,7 +17,7 @@ pub enum Outage {
         files: Files,
         /// How many more reads fail before the outage ends.
         failures: u32,
-        /// One read in this many succeeds anyway.
+        /// One in every `spared` reads, at random, succeeds despite the outage.
         spared: u64,
     },
     /// These files cannot be opened, so every operation on them fails.
@@ -40,7 +40,7 @@ pub(super) enum Access {
 }
 
 impl Outage {
-    /// The kind of fault that it counts as.
+    /// The kind of fault that this outage is counted as in the coverage report.
     pub fn fault(self) -> Fault {
         match self {
             Self::Reads { .. } => Fault::ReadOutage,

@@ -20,9 +20,9 @@ pub enum Experiment {
     Patterns {
         /// The size of the cluster.
         replicas: u8,
-        /// How many entries may be damaged.
+        /// How many entries the damage patterns cover.
         entries: u8,
-        /// Whether those entries share a block.
+        /// Whether the entries that may be damaged share one log block.
         layout: Layout,
     },
     /// Log blocks are garbled or zeroed.
@@ -150,7 +150,7 @@ fn judge(mut cluster: Cluster) -> Verdict {
 pub struct RepairCost {
     /// The number of messages.
     pub messages: usize,
-    /// Their total encoded size.
+    /// The total encoded size of the messages, in bytes.
     pub bytes: usize,
 }
 

@@ -2,8 +2,9 @@
 //!
 //! A [`Scenario`] is drawn from a seed: a mix of request sizes, a number of banks, a distance
 //! between sites, and the speeds of disks and links. The replicas use the server's default timeouts
-//! and limits. Each [`Requirement`] first measures the *best rate* of that hardware, with one bank
-//! sending full requests, and then offers a load that is a fraction or multiple of it.
+//! and limits. Each [`Requirement`] first measures the *peak throughput* of that hardware, with one
+//! bank sending requests of the largest size, and then offers a load that is a fraction or multiple
+//! of it.
 //!
 //! Processors are infinitely fast here, so a disk or a link is always the bottleneck.
 
@@ -29,22 +30,25 @@ pub struct Scenario {
     pub setup: Setup,
     /// How many banks send transfers.
     pub banks: u32,
-    /// The sizes of their requests.
+    /// The sizes of the banks' requests.
     pub mix: Mix,
 }
 
 /// What flow control must achieve in any scenario.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Requirement {
-    /// Half of the best rate is served in any mix, with low latency and no refusals.
+    /// A load of half the hardware's measured peak throughput is served with low latency and no
+    /// refusals, whatever the mix of request sizes.
     Rate,
-    /// Offered twice the best rate, the cluster keeps 90% of it. Banks that offer too much get
-    /// equal shares, and those within their share have low latency and are never refused.
+    /// When it is offered twice its measured peak throughput, the cluster still serves 90% of that
+    /// peak. Banks that offer too much get equal shares, and those within their share have low
+    /// latency and are never refused.
     Overload,
-    /// A bank that floods keeps most of its rate when a small bank joins, and the small bank's
-    /// latency rises only a little.
+    /// A bank that sends as fast as it can keeps most of its throughput when a small bank also
+    /// sends, and the small bank's latency is only a little higher than on an idle cluster.
     Flood,
-    /// The backlog of an outage is served at nearly the best rate.
+    /// After an outage, the cluster works through the banks' backlog at nearly its measured peak
+    /// throughput.
     Drain,
 }
 
@@ -54,7 +58,8 @@ impl Requirement {
 }
 
 impl Scenario {
-    /// Draws a scenario. Its best rate is between about 100,000 and 1,000,000 transfers a second.
+    /// Draws a scenario. Its hardware has a peak throughput of between about 100,000 and 1,000,000
+    /// transfers a second.
     pub fn draw(seed: u64) -> Self {
         let rng = &mut Rng::new(seed);
         let setup = Setup {
@@ -90,7 +95,7 @@ impl Scenario {
     pub fn check(&self, requirement: Requirement) -> String {
         let mut run = Run::begin(self);
         let view = run.traffic.cluster.status(0).view;
-        let figures = match requirement {
+        let measurements = match requirement {
             Requirement::Rate => run.check_rate(),
             Requirement::Overload => run.check_overload(),
             Requirement::Flood => run.check_flood(),
@@ -104,7 +109,7 @@ impl Scenario {
             .collect();
         assert!(has_kept_view, "the load caused a view change: {resigned:?}");
         cluster.assert_guarantees_hold();
-        format!("best {:.0}/s; {figures}", run.best)
+        format!("peak {:.0}/s; {measurements}", run.peak)
     }
 }
 
@@ -130,14 +135,15 @@ impl fmt::Display for Scenario {
     }
 }
 
-/// One check of a scenario, after its best rate has been measured.
+/// One check of a scenario, after the peak throughput of its hardware has been measured.
 struct Run<'a> {
     scenario: &'a Scenario,
     traffic: Traffic,
-    /// The transfers a second that one bank gets when it is alone and sends full requests.
-    best: f64,
-    /// The best rate in bytes of log a second.
-    best_bytes: f64,
+    /// The peak throughput in transfers a second: what one bank gets when it is alone and sends
+    /// requests of the largest size.
+    peak: f64,
+    /// The peak throughput in bytes of log a second.
+    peak_bytes: f64,
 }
 
 impl<'a> Run<'a> {
@@ -148,18 +154,18 @@ impl<'a> Run<'a> {
         let span = traffic.run_for(seconds(1));
         traffic.abandon_backlogs(|_| true);
         traffic.finish();
-        let best = traffic.rate(&span, |_| true);
+        let peak = traffic.rate(&span, |_| true);
         Self {
             scenario,
-            best_bytes: traffic.byte_rate(&span),
+            peak_bytes: traffic.byte_rate(&span),
             traffic,
-            best,
+            peak,
         }
     }
 
     fn check_rate(&mut self) -> String {
         self.traffic
-            .offer(self.uneven_banks(1..self.scenario.banks + 1, self.best / 2.0));
+            .offer(self.uneven_banks(1..self.scenario.banks + 1, self.peak / 2.0));
         let span = self.traffic.run_for(seconds(2));
         self.traffic.finish();
         let p99 = self.traffic.p99(&span, |_| true);
@@ -181,9 +187,9 @@ impl<'a> Run<'a> {
     }
 
     fn check_overload(&mut self) -> String {
-        // Three banks offer too much, each in a different way. The other banks together offer a
-        // tenth of the best rate.
-        let rate = Some(self.best * 1.9 / 3.0);
+        // Three banks offer more than their share, each in a different way. The other banks
+        // together offer a tenth of the peak throughput.
+        let rate = Some(self.peak * 1.9 / 3.0);
         let greedy = [
             Offer {
                 bank: 1,
@@ -204,19 +210,19 @@ impl<'a> Run<'a> {
                 replicas: vec![1, 4],
             },
         ];
-        let modest = self.uneven_banks(4..self.scenario.banks + 1, self.best / 10.0);
-        let modest = modest.into_iter().map(|offer| Offer {
+        let small = self.uneven_banks(4..self.scenario.banks + 1, self.peak / 10.0);
+        let small = small.into_iter().map(|offer| Offer {
             mix: vec![(1, 0.5), (20, 0.5)],
             ..offer
         });
-        self.traffic.offer(greedy.into_iter().chain(modest));
+        self.traffic.offer(greedy.into_iter().chain(small));
         let began = self.traffic.run_for(WARM_UP).start;
         let span = self.traffic.run_for(seconds(2));
         self.traffic.abandon_backlogs(|bank| bank <= 3);
         self.traffic.finish();
 
-        let kept = self.traffic.byte_rate(&span) / self.best_bytes;
-        assert!(kept >= 0.9, "it kept only {kept:.2} of its best rate");
+        let kept = self.traffic.byte_rate(&span) / self.peak_bytes;
+        assert!(kept >= 0.9, "it kept only {kept:.2} of its peak throughput");
         let shares = [1, 2, 3].map(|greedy| self.traffic.rate(&span, |bank| bank == greedy));
         let mean = shares.iter().sum::<f64>() / 3.0;
         assert!(
@@ -231,9 +237,9 @@ impl<'a> Run<'a> {
         let limit = self.commit_time() * 2 + self.time_for(30_000);
         assert!(
             p99 <= limit,
-            "the modest banks' p99 is {p99:.1?}, and should be at most {limit:.1?}"
+            "the small banks' p99 is {p99:.1?}, and should be at most {limit:.1?}"
         );
-        format!("kept {kept:.2}; shares {shares:.0?}; modest banks' p99 {p99:.1?} of {limit:.1?}")
+        format!("kept {kept:.2}; shares {shares:.0?}; small banks' p99 {p99:.1?} of {limit:.1?}")
     }
 
     fn check_flood(&mut self) -> String {
@@ -250,7 +256,7 @@ impl<'a> Run<'a> {
         let span = self.traffic.run_for(seconds(1));
         self.traffic.finish();
 
-        let kept = self.traffic.rate(&span, |bank| bank == 1) / self.best;
+        let kept = self.traffic.rate(&span, |bank| bank == 1) / self.peak;
         assert!(kept >= 0.7, "the flood kept only {kept:.2} of its rate");
         let [before, beside] = [alone, span].map(|span| self.traffic.p99(&span, |bank| bank == 2));
         // Requests cannot be split. So a payment can find two full requests ahead of it in the
@@ -266,14 +272,14 @@ impl<'a> Run<'a> {
     }
 
     fn check_drain(&mut self) -> String {
-        let offered = self.best / 4.0;
+        let offered = self.peak / 4.0;
         self.traffic
             .offer(self.uneven_banks(1..self.scenario.banks + 1, offered));
         let before = self.traffic.run_for(WARM_UP);
         let stopped = before.end;
         let bytes_per_transfer =
             self.traffic.byte_rate(&before) / self.traffic.rate(&before, |_| true);
-        let best_for_mix = self.best_bytes / bytes_per_transfer;
+        let best_for_mix = self.peak_bytes / bytes_per_transfer;
         self.traffic.cluster.crash(0..REPLICAS);
         self.traffic.run_for(seconds(3));
         self.traffic.cluster.start(0..REPLICAS);
@@ -328,9 +334,9 @@ impl<'a> Run<'a> {
         setup.longest_latency() * 5 + setup.disk_latency * 20 + millis(10)
     }
 
-    /// How long this many transfers take at the best rate.
+    /// How long the cluster takes to serve `transfers` transfers at its peak throughput.
     fn time_for(&self, transfers: usize) -> Duration {
-        Duration::from_secs_f64(transfers as f64 / self.best)
+        Duration::from_secs_f64(transfers as f64 / self.peak)
     }
 }
 

@@ -29,11 +29,12 @@ pub type Mix = Vec<(usize, f64)>;
 pub struct Offer {
     /// The bank's number.
     pub bank: u32,
-    /// The sizes of its requests.
+    /// The sizes of the bank's requests.
     pub mix: Mix,
-    /// Its rate in transfers a second. With `None` it sends as fast as it is answered.
+    /// The offered load in transfers a second. With `None`, the bank sends as fast as it is
+    /// answered.
     pub rate: Option<f64>,
-    /// The replicas that it sends through, in turn.
+    /// The replicas that the bank sends its requests to, in turn.
     pub replicas: Vec<u8>,
 }
 
@@ -159,7 +160,7 @@ impl Traffic {
             .min()
     }
 
-    /// The transfers a second that were answered to some banks during a span.
+    /// The throughput in transfers a second that the banks selected by `banks` got during `span`.
     pub fn rate(&self, span: &Range<Duration>, banks: impl Fn(u32) -> bool) -> f64 {
         let answered = self
             .samples
@@ -169,16 +170,16 @@ impl Traffic {
             / (span.end - span.start).as_secs_f64()
     }
 
-    /// The bytes of log a second that were answered during a span. Different mixes are compared by
-    /// this rate, because disks and links are limited in bytes, and a transfer takes more bytes
-    /// alone than in a large request.
+    /// The throughput during `span`, in bytes of log a second. Different mixes of request sizes are
+    /// compared by this rate, because disks and links are limited in bytes, and a transfer takes
+    /// more bytes alone than in a large request.
     pub fn byte_rate(&self, span: &Range<Duration>) -> f64 {
         let answered = self.samples.iter().filter(|it| span.contains(&it.answered));
         answered.map(|it| it.bytes).sum::<usize>() as f64 / (span.end - span.start).as_secs_f64()
     }
 
-    /// The p99 wait of some banks' transfers that were due during a span. Call
-    /// [`finish`](Self::finish) first.
+    /// The p99 latency of the transfers that the banks selected by `banks` wanted to send during
+    /// `span`. Call [`finish`](Self::finish) first.
     pub fn p99(&self, span: &Range<Duration>, banks: impl Fn(u32) -> bool) -> Duration {
         let due = self
             .samples
@@ -195,7 +196,7 @@ impl Traffic {
         past_slowest.expect("the banks sent something").0
     }
 
-    /// How many of some banks' requests were refused as overloaded during a span.
+    /// How many requests of the banks selected by `banks` were refused as overloaded during `span`.
     pub fn refusals(&self, span: &Range<Duration>, banks: impl Fn(u32) -> bool) -> usize {
         self.refusals
             .iter()

@@ -1,7 +1,8 @@
 //! The archive in random runs: which seeds have one, and how its buckets misbehave.
 //!
-//! Outages and lies are not ended by a liveness check, because payments must not depend on the
-//! archive. They end only when a run is about to check that everything has been archived.
+//! A liveness phase does not end a bucket's outages or wrong answers, because payments must not
+//! depend on the archive. Those faults are all ended when a run is about to check that everything
+//! has been archived.
 
 use std::time::Duration;
 
@@ -13,10 +14,11 @@ use mendlog_store::LedgerId;
 use crate::check::{Guarantee, ensure};
 use crate::{BucketLie, Cluster, Fault, Rng, Setup, World, micros, millis, seconds};
 
-/// How long a call to a bucket hangs. It is shorter than a real one, to keep runs short.
+/// How long a call to a hung bucket takes to time out. It is shorter than the real timeout, to keep
+/// runs short.
 const HANG: Duration = seconds(4);
-/// At the end of a run, an epoch of up to so many blocks is filled, so that there is a fresh one to
-/// archive.
+/// If an epoch has at most this many blocks, a run ends by committing until the current epoch is
+/// full, so that there is a fresh epoch to archive.
 const SHORT_EPOCH_BLOCKS: u32 = 64;
 
 const LIES: [(BucketLie, Fault); 6] = [
@@ -28,8 +30,8 @@ const LIES: [(BucketLie, Fault); 6] = [
     (BucketLie::StaleList, Fault::StaleList),
 ];
 
-/// Injects the buckets' faults. It has its own generator, so that it does not disturb the choice of
-/// the others.
+/// Injects the buckets' faults. It has its own random number generator, so that it does not change
+/// which other faults a seed produces.
 pub(super) struct BucketFaults {
     rng: Rng,
 }
@@ -41,7 +43,8 @@ impl BucketFaults {
         }
     }
 
-    /// Gives a third of the seeds an archive, and half of those a reason to prune.
+    /// Gives a third of the seeds an archive. Many of those also keep local history for so short a
+    /// time that they prune it.
     pub(super) fn configure(&mut self, setup: &mut Setup) {
         if self.rng.one_in(3) {
             setup.buckets = self.rng.of(&[1, 2, 2]);
@@ -51,7 +54,8 @@ impl BucketFaults {
         }
     }
 
-    /// Draws each bucket's speed, and now and then gives the first one to another ledger.
+    /// Draws each bucket's speed, and occasionally fills the first bucket with another ledger's
+    /// objects.
     pub(super) fn prepare(&mut self, world: &mut World) {
         for bucket in &world.buckets {
             let mut service = bucket.service();
@@ -152,8 +156,9 @@ pub(super) fn heal_buckets(world: &mut World) {
     }
 }
 
-/// Heals the buckets if history has been pruned and some block has been found on no replica. The
-/// archive may then have the only copy. Payments go on without it, but no disk can be made whole.
+/// Heals the buckets if history has been pruned and a replica has had to wait for a block that no
+/// peer has. The archive may then hold the only copy. Payments continue without that block, but no
+/// disk can be fully repaired.
 pub(super) fn heal_buckets_if_needed(cluster: &mut Cluster) {
     let is_on_no_replica = |event: &Event| matches!(event, Event::AwaitingArchive(_));
     if cluster.world.truth.pruned().0 > 0 && cluster.has_event(is_on_no_replica) {
@@ -169,15 +174,16 @@ pub(super) fn await_healthy_buckets(cluster: &mut Cluster) {
     }
 }
 
-/// Every bucket must come to hold the whole log, whatever was done to it. A healthy cluster and a
-/// scrub are all that it takes.
+/// Asserts that every bucket comes to hold the whole log again, whatever faults it suffered. That
+/// must need nothing more than a healthy cluster and a scrub.
 pub(super) fn assert_archive_recovers(cluster: &mut Cluster) {
     if cluster.world.buckets.is_empty() {
         return;
     }
     let geometry = cluster.world.setup.geometry;
     if geometry.epoch_segments() * geometry.segment_blocks <= SHORT_EPOCH_BLOCKS {
-        // The files of the last base checkpoint may have been damaged on every replica.
+        // End one more epoch, because the files of the last base checkpoint may have been damaged
+        // on every replica.
         let ended = cluster.ended_epochs();
         while cluster.ended_epochs() == ended {
             cluster.assert_serves();

@@ -146,8 +146,8 @@ impl Nemesis {
     }
 
     /// Damages every copy of an uncommitted block that only an isolated minority has, and restarts
-    /// those replicas. The next candidate must then splice the block or set their reports aside,
-    /// which random damage seldom requires.
+    /// those replicas. The next candidate must then either splice the block from the damaged
+    /// copies, or choose a log without it (rule 8). Random damage seldom causes either.
     pub(super) fn damage_uncommitted_tail(&mut self, world: &mut World, side: ReplicaSet) {
         let rest = world.setup.everyone().minus(side);
         let uncommitted = world

@@ -102,9 +102,10 @@ impl Nemesis {
                 )
             });
         }
-        // An operator usually discovers the damage by starting the replicas. Skip that if they
-        // could legitimately lose entries, because as many disks are old as two quorums share. Also
-        // skip it if no log is left, because they could then found a new ledger.
+        // Start the replicas first, since that is how an operator usually discovers the damage.
+        // Skip this if the old disks could make up the whole overlap of two quorums, because the
+        // replicas could then legitimately lose entries. Also skip it if no log is left, because
+        // they could then found a new ledger.
         let old = cluster.world.those(|machine| machine.condition.old).len();
         let overlap = 2 * cluster.world.setup.quorum() - everyone.len();
         let has_log = |replica| {
@@ -139,12 +140,13 @@ impl Nemesis {
         match self.rng.below(8) {
             0 | 1 => cluster.world.wipe(victim),
             2 => cluster.world.format(victim),
-            // Wipe a disk that has foreign blocks instead. Without its superblock it could look
-            // like another ledger's disk, and would be refused.
+            // If the disk has blocks from another ledger, wipe it instead of deleting its
+            // superblocks. Without them it could look like the other ledger's disk, and would be
+            // refused.
             3..=5 if self.given_foreign_blocks.contains(victim) => cluster.world.wipe(victim),
             3 | 4 => _ = cluster.lose_superblocks([victim.0]),
-            // Do this only if the superblock is intact. Otherwise stray sectors in the spare file
-            // could make it look like another replica's.
+            // Delete the main superblock file only if all copies are intact. Otherwise stray
+            // sectors in the spare file could make the disk look like another replica's.
             5 if has_whole_superblock => {
                 cluster.crash([victim.0]).may_be_empty([victim.0]);
                 cluster

@@ -44,7 +44,7 @@ pub struct Run {
     pub simulated: Duration,
     /// How many entries were committed.
     pub entries: u64,
-    /// How many of those were committed during fault phases.
+    /// How many entries were committed during fault phases.
     pub entries_under_faults: u64,
     /// The longest that the cluster took to serve in a liveness phase.
     pub slowest_recovery: Duration,
@@ -53,9 +53,9 @@ pub struct Run {
 }
 
 impl Run {
-    /// Whether it took the cross-site commit path: a backup that counted acks was the first to know
-    /// of a commit, and a backup answered a write from its own state without waiting for the
-    /// primary.
+    /// Whether the run used the cross-site commit path. That is, a backup that counted acks was the
+    /// first to know of a commit, and a backup answered a write from its own state without waiting
+    /// for the primary.
     pub fn committed_across_sites(&self) -> bool {
         self.coverage.reached(Mark::AcksCountedByBackup) > 0
             && self.coverage.reached(Mark::WriteAnsweredByBackup) > 0
@@ -100,8 +100,8 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     if rng.one_in(100) {
         clients.send_largest(rng.about(seconds(2)));
     }
-    // Derived from the seed instead of drawn from `rng`, so that seeds which are kept as regression
-    // tests keep their later choices.
+    // Whether to add this traffic is derived from the seed instead of drawn from `rng`. An extra
+    // draw would change all the later choices of the seeds that are kept as regression tests.
     if seed % 7 < 3 {
         clients.change_limits(Rng::new(seed.rotate_left(32) ^ u64::from(replicas)));
     }
@@ -142,7 +142,8 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     if rng.one_in(4) {
         nemesis.split_clocks(&mut cluster);
     }
-    // Drawn last, so that the seeds without an archive are not affected.
+    // The number of restores is drawn last, and only with an archive, so that it changes no other
+    // random choice.
     let restores = if setup.buckets > 0 {
         rng.of(&[0, 0, 0, 1, 1, 2])
     } else {
@@ -188,7 +189,8 @@ fn draw_followers(cluster: &mut Cluster, mut rng: Rng) {
 }
 
 impl Nemesis {
-    /// Runs a liveness phase, and returns how long the core took to serve.
+    /// Runs a liveness phase on a quorum or more of the replicas (the core), and returns how long
+    /// they took to serve.
     fn check_liveness(&mut self, cluster: &mut Cluster) -> Duration {
         let world = &cluster.world;
         let size = world.setup.quorum()
@@ -238,7 +240,8 @@ impl Nemesis {
         core
     }
 
-    /// Restores each entry that the core needs and has no intact copy of.
+    /// Undoes the damage to each entry that the replicas in `core` need in order to serve, and that
+    /// none of them has intact.
     fn put_back_what_is_needed(&mut self, world: &mut World, core: ReplicaSet) {
         let mut losses = world.committed_losses(core);
         let doubtful: Vec<_> = world

@@ -48,9 +48,10 @@ pub(super) const LANES: [Lane; 6] = [
 /// How many earlier images of each disk are kept for rollbacks.
 const IMAGES: usize = 5;
 
-/// Injects random faults into a cluster, and schedules their ends.
+/// Injects random faults into a cluster, and schedules the end of each.
 pub(super) struct Nemesis {
-    /// Injects its faults along with the others, in runs that may have an archive.
+    /// The source of faults in the archive's buckets. `None` in kinds of run that never have an
+    /// archive.
     pub(super) bucket_faults: Option<BucketFaults>,
     pub(super) rng: Rng,
     /// The faults that this seed enables, each repeated in proportion to its probability.
@@ -163,8 +164,8 @@ impl Nemesis {
         }
     }
 
-    /// Runs until `deadline` or until a condition holds. Scheduled actions are carried out, but no
-    /// new fault is drawn.
+    /// Runs until `deadline` or until a condition holds. Actions that are already scheduled are
+    /// carried out, but no new fault is drawn.
     pub(super) fn pass_time(
         &mut self,
         cluster: &mut Cluster,

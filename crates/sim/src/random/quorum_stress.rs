@@ -41,8 +41,8 @@ impl Nemesis {
         }
     }
 
-    /// Crashes replicas and rolls back or wipes disks, favouring the last side. A lower
-    /// `fault_odds` means more faults.
+    /// Crashes replicas and rolls back or wipes disks, mostly among `side`, the replicas that were
+    /// connected in the last step. A lower `fault_odds` means more faults.
     fn between_steps(&mut self, cluster: &mut Cluster, side: ReplicaSet, fault_odds: u64) {
         let world = &mut cluster.world;
         let victim = |nemesis: &mut Self| {
@@ -79,8 +79,9 @@ impl Nemesis {
         }
     }
 
-    /// Partitions the network around a new side: usually a bare quorum that overlaps the last side
-    /// as little as possible.
+    /// Chooses the replicas that are connected in the next step, and partitions them from the rest.
+    /// They are usually a bare quorum that overlaps `last`, the previous step's set, as little as
+    /// possible.
     fn next_side(&mut self, cluster: &mut Cluster, last: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
         let everyone = world.setup.everyone();
@@ -119,7 +120,8 @@ impl Nemesis {
         side
     }
 
-    /// Runs one step with this side connected, until a critical moment or a timeout.
+    /// Runs one step in which only the replicas in `side` are connected. It ends after a timeout,
+    /// or when a view change or a commit has reached a critical moment.
     fn run_step(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
         let everyone = cluster.world.setup.everyone();
         for replica in everyone.iter() {

@@ -12,7 +12,7 @@ use super::nemesis::Nemesis;
 use crate::check::Guarantee;
 use crate::{Cluster, CrashKind, Image, Mark, World, millis, numbers, seconds};
 
-/// How often the operator tries a step before the buckets stop misbehaving.
+/// How many times the operator tries a step of the restore before the simulator heals the buckets.
 const TRIES: usize = 3;
 
 impl Nemesis {
@@ -31,7 +31,8 @@ impl Nemesis {
         let survivors = self.rng.several(count, cluster.all());
         let mut salvaged: Vec<Image> = survivors.iter().map(|&it| cluster.disk_image(it)).collect();
         let Some(plan) = self.plan_restore(cluster, &mut salvaged) else {
-            // The disks turn out not to be lost after all.
+            // No restore is possible, so the run continues on the old disks, which have not been
+            // wiped yet.
             return true;
         };
         cluster.wipe(cluster.all());
@@ -58,7 +59,8 @@ impl Nemesis {
         is_whole
     }
 
-    /// Returns `None` if there is no ledger to restore. Old disks that are refused are left out.
+    /// Plans a restore from the buckets and the `salvaged` old disks. A disk that the planner
+    /// refuses is removed from `salvaged`. Returns `None` if there is no ledger to restore.
     fn plan_restore(&mut self, cluster: &mut Cluster, salvaged: &mut Vec<Image>) -> Option<Plan> {
         let mut settings = Settings {
             target: self.draw_target(&cluster.world),
@@ -102,7 +104,7 @@ impl Nemesis {
     }
 
     /// Carries out the plan on one disk, starting again after each interruption. Returns whether
-    /// all of its log was found.
+    /// every block of the plan's log was found.
     fn install(
         &mut self,
         cluster: &mut Cluster,

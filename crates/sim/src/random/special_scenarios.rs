@@ -31,7 +31,8 @@ impl Nemesis {
     /// when the bytes are restored on one running replica.
     fn lose_an_entry(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
-        // An outage would leave it open whether the entry is lost.
+        // Heal the buckets first. While one is unreachable, the cluster cannot tell whether the
+        // entry is lost.
         await_healthy_buckets(cluster);
         let committed = cluster.world.truth.unpruned();
         if committed.is_empty() {
@@ -48,8 +49,8 @@ impl Nemesis {
             .trace(format_args!("== entry {position} is to be lost"));
         let holders = cluster.world.holders(&block, everyone);
         let scrubber = self.rng.pick(holders.iter()).expect("it is committed").0;
-        // Wait until the replica that will scrub has the entry in its superblock's head, because a
-        // scrub goes no further.
+        // Wait until the head in the scrubbing replica's superblock covers the entry, because a
+        // scrub reads no further than that head.
         let has_recorded = |status: Status| status.applied.min(status.durable) >= position;
         cluster
             .run_until("it is durable", |cluster| {
@@ -104,9 +105,9 @@ impl Nemesis {
             .reach(Mark::ResumedAfterLoss);
     }
 
-    /// Sets as many clocks wrong as the guarantee allows, all in the same way, and silences as many
-    /// right ones as a quorum can spare. The remaining replicas must serve, and the real-time
-    /// checker judges the holds that they accept.
+    /// Makes as many clocks wrong as the guarantee allows, all by the same offset, and takes away
+    /// as many replicas with right clocks as a quorum can spare. The remaining replicas must serve,
+    /// and the real-time checker verifies that the holds they accept do not expire early.
     pub(super) fn split_clocks(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         self.prepare_core(cluster, everyone);
@@ -178,8 +179,9 @@ impl Nemesis {
         holders
     }
 
-    /// Rolls back as many disks as the guarantees allow: three while the others keep running or,
-    /// after a power cut, three among six or two among five.
+    /// Rolls back as many disks as the guarantees allow. That is three while the other replicas
+    /// keep running. After a cluster-wide power cut, it is three if six replicas come back, or two
+    /// if five do.
     fn roll_several_back(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         everyone
@@ -213,16 +215,16 @@ impl Nemesis {
                 self.rng.pick(images).expect("one has just been taken"),
             );
         }
-        let witnesses = self.prepare_core(cluster, everyone.minus(absent));
-        cluster.assert_served_by(numbers(witnesses));
+        let core = self.prepare_core(cluster, everyone.minus(absent));
+        cluster.assert_served_by(numbers(core));
         self.prepare_core(cluster, everyone);
         await_health(cluster);
         cluster.world.coverage.reach(Mark::SeveralOldDisks);
     }
 }
 
-/// Fills every disk. Writes must be refused as such, reads must continue, and freeing space must be
-/// enough to resume.
+/// Fills every disk. Writes must be refused with `DisksFull`, reads must continue, and writes must
+/// resume once space is freed.
 fn fill_every_disk(cluster: &mut Cluster) {
     cluster
         .world

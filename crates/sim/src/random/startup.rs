@@ -10,8 +10,9 @@ use crate::{
     Cluster, CrashKind, DiskCondition, Fault, Files, Outage, SECTOR_SIZE, World, is_superblock,
 };
 
-/// The most reads that one outage fails. A starting replica makes more reads than this in the ten
-/// seconds before it gives sectors up as bad, so it must outlast every such outage.
+/// The most reads that one outage makes fail. A starting replica retries for ten seconds before it
+/// treats sectors as bad, and makes more reads than this in that time. So it must outlast every
+/// such outage.
 const MOST_FAILED_READS: u64 = 300;
 
 impl Nemesis {

@@ -1,7 +1,7 @@
 //! Checks what replicas put in the archive, and what the log says about it.
 //!
-//! It looks at the buckets' real contents, past any lies, and compares them with the committed log
-//! that the world has observed.
+//! It reads the buckets' real contents, bypassing any injected faults, and compares them with the
+//! committed log that the world has observed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,12 +16,12 @@ use super::World;
 use crate::Mark;
 use crate::check::{Guarantee, ensure};
 
-/// How far the checks have got.
+/// The checker's progress through the committed log and through each bucket's puts.
 #[derive(Default)]
 pub(crate) struct ArchiveChecker {
-    /// Committed blocks that have been searched for `Archived` entries.
+    /// How many committed blocks have been searched for `Archived` entries.
     blocks: usize,
-    /// The epochs that the last such entry covered.
+    /// How many epochs the latest committed `Archived` entry declares to be archived.
     pub(super) archived: u32,
     /// For each bucket, how many of its puts have been checked.
     puts: Vec<usize>,
@@ -58,8 +58,8 @@ impl World {
         }
     }
 
-    /// Passes over the calls that an operator has just made to the buckets, which are not a
-    /// replica's and take none of its time.
+    /// Skips the calls that an operator's tool has just made to the buckets. They are not checked
+    /// as a replica's uploads, and their duration is not charged to a replica's job.
     pub(crate) fn ignore_operators_calls(&mut self) {
         self.archive_checker.puts.clear();
         for bucket in &self.buckets {
@@ -80,7 +80,8 @@ impl World {
             .unwrap_or(0);
     }
 
-    /// Only committed blocks may be uploaded, and only by a replica of this ledger.
+    /// Checks the new puts to bucket `nth`. Only committed blocks may be uploaded, and only by a
+    /// replica of this ledger.
     fn check_puts(&mut self, nth: usize) {
         let service = self.buckets[nth].service();
         let checked = std::mem::replace(&mut self.archive_checker.puts[nth], service.puts.len());
@@ -90,7 +91,8 @@ impl World {
                 Guarantee::Wary,
                 "replica {replica} has another ledger on its disk, and wrote {key}"
             );
-            // A create-only put that the bucket turns down is no write, and a false 404 can invite one.
+            // Compare the contents instead of counting puts. After a false "not found", a replica
+            // may try a create-only put, which the bucket rejects without changing anything.
             let is_changed = |before| {
                 self.buckets[nth]
                     .objects
@@ -119,8 +121,8 @@ impl World {
         }
     }
 
-    /// One bucket's real contents, as its newest incarnation sees them. `None` if it has no
-    /// identity.
+    /// Opens the real contents of bucket `nth` as the archive of its newest incarnation. Returns
+    /// `None` if the bucket has no identity object.
     pub fn archive(&self, nth: usize) -> Option<Archive> {
         let objects = self.buckets[nth].objects.clone();
         let identity = Identity::read(&*objects).ok()?;
@@ -133,8 +135,8 @@ impl World {
         ))
     }
 
-    /// How many committed blocks, from the first, a restore would get from one bucket without
-    /// meeting a hole.
+    /// How many committed blocks, counted from the start of the log, bucket `nth` holds without a
+    /// gap.
     pub fn archived_blocks(&self, nth: usize) -> usize {
         let Some(archive) = self.archive(nth) else {
             return 0;
@@ -154,8 +156,9 @@ impl World {
         present.take_while(|&is_present| is_present).count()
     }
 
-    /// Checks that one bucket alone has a base checkpoint of at least `epochs` epochs that enough
-    /// replicas have read back, with all its tables and with the history from epoch `from` on.
+    /// Checks that bucket `nth` alone has all that a restore needs: a base checkpoint that covers
+    /// at least `epochs` epochs and that enough replicas have read back, all of that checkpoint's
+    /// tables, and the history from epoch `from` on.
     pub fn audit_epochs(&self, nth: usize, from: u32, epochs: u32) -> Result<(), String> {
         let archive = self.archive(nth).ok_or("there is no identity")?;
         let geometry = self.setup.geometry;
@@ -163,7 +166,8 @@ impl World {
             .seals(epochs * geometry.epoch_segments())
             .expect("the objects are in memory");
         let readers = usize::from(self.setup.replicas).min(2);
-        // After a restore, an epoch may have one reader in each of two incarnations.
+        // Count readers by the checkpoint's root hash. After a restore, one replica may have read
+        // an epoch back in the old incarnation, and another in the new one.
         let readers_of = |root| {
             let same = seals.iter().filter(|seal| seal.root == root);
             same.flat_map(|seal| seal.readers.iter())
@@ -217,8 +221,8 @@ impl World {
     }
 }
 
-/// What a block says is archived, if it holds such an entry. That entry has a batch to itself, and
-/// no request.
+/// If the block holds an `Archived` entry, returns the number of epochs that it declares archived.
+/// Such an entry is alone in its batch, and belongs to no request.
 fn archived_epochs(block: &LogBlock) -> Option<u32> {
     const CLUSTER_WRITTEN: u8 = 2;
     let entry = block.entries().next()?;

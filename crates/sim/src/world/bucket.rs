@@ -36,7 +36,7 @@ pub enum BucketLie {
 
 /// A bucket that all replicas share.
 pub struct SimulatedBucket {
-    /// What it really holds. A test may read or change this directly.
+    /// The objects that the bucket really holds. A test may read or change them directly.
     pub objects: Arc<MemoryBucket>,
     name: String,
     service: Mutex<Service>,
@@ -46,29 +46,33 @@ pub struct SimulatedBucket {
 pub struct Service {
     /// The time that each call takes.
     pub latency: Duration,
-    /// What each mebibyte adds to that.
+    /// The extra time that a call takes for each mebibyte transferred.
     pub time_per_mebibyte: Duration,
     /// The replicas whose calls hang until they time out.
     pub hangs_for: ReplicaSet,
-    /// How long a call hangs.
+    /// How long a hanging call takes to time out.
     pub timeout: Duration,
     /// If set, calls fail at once for this reason. [`OutageCause::Full`] fails only puts.
     pub outage: Option<OutageCause>,
-    /// Each kind of lie that it tells, with the chance that it strikes a call that it applies to.
+    /// The kinds of wrong result that the bucket returns, each with its probability for a call of
+    /// the matching type.
     pub lies: Vec<(BucketLie, f64)>,
-    /// Every put that reached it: who made it, the key, and the size.
+    /// Every put that reached the bucket: the replica that made it, the key, and the size in bytes.
     pub puts: Vec<(ReplicaId, String, usize)>,
     /// How many bytes each replica has read.
     pub bytes_read: [u64; ReplicaId::LIMIT as usize],
-    /// The lies that it has told so far.
+    /// The wrong results that the bucket has returned so far.
     pub told: Vec<BucketLie>,
-    /// Whether an object may have been destroyed since it was stored. The bucket is then not held
-    /// to what the log says about it, until a test has checked that it is whole again.
+    /// Whether an object may have been destroyed since it was stored. While this is set, the
+    /// checkers do not require the bucket to hold what `Archived` entries say it does. It is
+    /// cleared when a test has checked that the bucket is complete again.
     pub is_harmed: bool,
-    /// If it belongs to another ledger, its objects, which must not change.
+    /// If the bucket belongs to another ledger, a copy of its objects. The checkers require that
+    /// they never change.
     pub foreign_objects: Option<BTreeMap<String, Bytes>>,
-    /// If set, it heals when a replica has lost part of its state and must replay pruned history,
-    /// which no design could do without the archive. This is then cleared.
+    /// If set, the bucket's faults end as soon as a replica has lost part of its state and needs
+    /// pruned history to recover it, since no design could make progress then without the archive.
+    /// The flag is cleared when that happens.
     pub heals_when_needed: bool,
     pub(super) time_spent: Duration,
     rng: Rng,
@@ -106,12 +110,12 @@ impl SimulatedBucket {
         }
     }
 
-    /// Its behavior, to read or change.
+    /// Locks the bucket's current behavior, to inspect it or to inject faults.
     pub fn service(&self) -> MutexGuard<'_, Service> {
         self.service.lock()
     }
 
-    /// The handle that a replica is given.
+    /// Creates the connection through which `replica` uses this bucket.
     pub fn link(self: &Arc<Self>, replica: ReplicaId) -> Arc<dyn Bucket> {
         Arc::new(BucketLink {
             bucket: self.clone(),
@@ -120,7 +124,7 @@ impl SimulatedBucket {
     }
 
     /// Removes the objects whose keys contain `pattern`, and returns them. The empty pattern
-    /// empties it.
+    /// removes every object.
     pub fn remove(&self, pattern: &str) -> Vec<(String, Bytes)> {
         self.service().is_harmed = true;
         self.objects.with_objects(|objects| {
@@ -155,7 +159,8 @@ impl SimulatedBucket {
         })
     }
 
-    /// See [`Service::heals_when_needed`].
+    /// Reports that a replica cannot make progress without the archive. The bucket heals if
+    /// [`Service::heals_when_needed`] is set.
     pub(super) fn on_needed(&self) {
         let heals = std::mem::take(&mut self.service().heals_when_needed);
         if heals {
@@ -163,7 +168,7 @@ impl SimulatedBucket {
         }
     }
 
-    /// Ends all hangs, outages and lies. Damage that has been done stays.
+    /// Ends all hangs, outages and wrong results. Objects that have been lost or corrupted stay so.
     pub fn heal(&self) {
         let mut service = self.service();
         service.hangs_for = ReplicaSet::NONE;
@@ -248,8 +253,8 @@ impl Bucket for BucketLink {
         if service.lies(BucketLie::LostPut) {
             return Ok(());
         }
-        // Garbling a good object as it is overwritten would destroy it, which is a fault of its
-        // own.
+        // Garble only puts that create an object. Garbling an overwrite would destroy a good
+        // object, which is a separate kind of fault.
         if mode == PutMode::Create && service.lies(BucketLie::GarbledPut) {
             bytes = service.garble(&bytes);
         }

@@ -18,22 +18,23 @@ use crate::{Clock, Drive, Fault, Mark, Medium, Outage, Rng, SimulatedDisk, milli
 
 /// The hardware of one replica, and its process if that is up.
 pub struct Machine {
-    /// Its disk, which survives crashes.
+    /// The machine's disk, which survives crashes.
     pub disk: Arc<SimulatedDisk>,
-    /// Its clocks.
+    /// The drift and skew of the machine's clocks.
     pub clock: Clock,
-    /// Whether a fault has made its disk old or empty.
+    /// Whether a fault has rolled the disk back or left it empty.
     pub condition: DiskCondition,
-    /// How many times longer than usual its disk operations take.
+    /// How many times longer than usual the machine's disk operations take.
     pub slowness: u32,
-    /// No operation on its disk completes before this time.
+    /// No disk operation on this machine completes before this simulated time.
     pub stalled_until: Duration,
     /// How the replica crashes when [`Drive::crash_after_ops`] runs out.
     pub crash_kind: CrashKind,
-    /// Whether a test has corrupted its state machine on purpose. It may then report that its
-    /// checkpoint differs from its peers'.
+    /// Whether a test has deliberately corrupted this replica's state machine. The replica is then
+    /// allowed to report that its checkpoint differs from its peers'.
     pub forged: bool,
-    /// Whether its disk holds another ledger. If so, it must never be confirmed or answer a call.
+    /// Whether the disk holds another ledger. If so, the replica must never be confirmed or answer
+    /// a call.
     pub foreign: bool,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
@@ -74,9 +75,10 @@ pub struct Image {
 pub(super) struct Process {
     pub(super) replica: Replica,
     pub(super) started: Duration,
-    /// What its monotonic clock read when it started.
+    /// What the replica's monotonic clock read when the process started.
     pub(super) origin: Instant,
-    /// The commit position when it started. It must hold that much before it is confirmed.
+    /// The cluster's commit position when the process started. The replica must hold the log up to
+    /// there before it is confirmed.
     pub(super) committed_at_start: Position,
     pub(super) confirmed: bool,
     /// When the replica is next to be polled.
@@ -293,7 +295,8 @@ impl World {
                 ) = (Some(self.rng.below(6) as u32), false);
                 job.run();
             }
-            // Now, while the machine still has the disk that those jobs ran with.
+            // Check the uploads of those jobs now, before a fault can replace the disk that they
+            // ran with.
             self.check_archive();
             process.calls.into_keys().for_each(|token| {
                 self.reply(
@@ -363,7 +366,7 @@ impl World {
     /// pause, as in a suspended virtual machine.
     pub fn resume(&mut self, me: ReplicaId, clock_stood_still: bool) {
         let now = self.now;
-        let patience = self.time_limit();
+        let call_timeout = self.time_limit();
         let Some(process) = &mut self.machine(me).process else {
             return;
         };
@@ -377,7 +380,7 @@ impl World {
             .calls
             .values_mut()
             .flatten()
-            .for_each(|limit| *limit = now + patience);
+            .for_each(|limit| *limit = now + call_timeout);
         process.next_poll = None;
         self.trace(format_args!("r{me} resumes"));
         // A real process's threads wake in no particular order, so shuffle the queued events.
@@ -436,7 +439,7 @@ impl World {
     /// faults, it counts as empty.
     pub fn mount_foreign(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, CrashKind::PowerCut);
-        // The puts that the dying process made are not the new disk's.
+        // Check the crashed process's uploads now, so that they are not blamed on the foreign disk.
         self.check_archive();
         self.inject(Fault::ForeignDisk, format_args!("r{me}"));
         self.drive(me).medium = image.medium.clone();

@@ -475,7 +475,8 @@ impl World {
                 "replica {me} counts, with another ledger on its disk"
             )),
             Event::Pruned { through, .. } => self.truth.observe_pruned(through),
-            // Payments need every table but those that describe the history.
+            // Payments can continue without an old segment index or epoch table. They need every
+            // other kind of table, so the buckets must heal if a replica is waiting for one.
             Event::AwaitingArchive(Address::Table(name, _))
                 if !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch) =>
             {

@@ -94,13 +94,13 @@ impl Messages {
 /// What a network rule does with the messages that it matches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RuleAction {
-    /// They are lost.
+    /// The messages are lost.
     Dropped,
-    /// They are kept in [`Network::held`] until they are released.
+    /// The messages are kept in [`Network::held`] until they are released.
     Held,
-    /// They are delivered, and a copy of each is also held.
+    /// The messages are delivered, and a copy of each is also held.
     Copied,
-    /// They are delivered, even over a link that is cut.
+    /// The messages are delivered, even over a link that is cut.
     Delivered,
 }
 
@@ -119,7 +119,7 @@ pub struct Network {
     /// Filters, each with an action. The last that matches a message applies, whatever the state of
     /// the link.
     pub rules: Vec<(Messages, RuleAction)>,
-    /// The messages that rules have held back.
+    /// The messages that `Held` and `Copied` rules have kept, until a test releases them.
     pub held: Vec<Packet>,
     /// A few old messages of each kind, which the nemesis can replay when they are long obsolete.
     pub(crate) old_messages: Vec<Packet>,

@@ -1,6 +1,8 @@
-//! Checks each floor that a replica raises, and each file of history that it removes.
+//! Checks each prune floor that a replica records, and each file of history that it removes. The
+//! prune floor is the boundary below which a replica may delete its local history.
 //!
-//! A mistake here shows only if the other copies are lost as well, so it is caught when it is made.
+//! Deleting history too early would affect clients only if the other copies were lost as well, so
+//! this checker catches the deletion itself.
 
 use std::collections::BTreeMap;
 
@@ -11,10 +13,10 @@ use mendlog_store::{FileName, PruneFloor, TableKind};
 use super::World;
 use crate::check::{Guarantee, ensure};
 
-/// What the replicas have said about their floors.
+/// The prune floors that the replicas have recorded on their disks.
 #[derive(Default)]
 pub(super) struct PruningChecker {
-    /// For each replica, the floor in the last superblock that it flushed.
+    /// For each replica, the prune floor in the last superblock that it flushed.
     flushed: BTreeMap<ReplicaId, PruneFloor>,
 }
 
@@ -26,7 +28,7 @@ impl PruningChecker {
 }
 
 impl World {
-    /// The highest floor that any of these replicas has flushed.
+    /// The highest prune floor that any of these replicas has flushed.
     pub(crate) fn highest_floor(&self, among: ReplicaSet) -> PruneFloor {
         let floors = among
             .iter()
@@ -34,7 +36,8 @@ impl World {
         floors.copied().max().unwrap_or_default()
     }
 
-    /// A floor may pass only epochs that the committed log calls archived.
+    /// Checks that a prune floor of `epochs` epochs covers only epochs that the committed log
+    /// declares archived.
     pub(crate) fn check_floor(&self, replica: ReplicaId, epochs: u32) {
         let archived = self.archive_checker.archived;
         ensure!(
@@ -44,8 +47,9 @@ impl World {
         );
     }
 
-    /// History may be removed only below a floor that has been flushed, and only if every bucket
-    /// has it. A bucket that was harmed after it had been read back is excused.
+    /// Checks the removal of a file. History may be removed only below a flushed prune floor, and
+    /// only if every bucket has it. A bucket that lost objects after they had been read back is
+    /// exempt.
     pub(super) fn check_removal(&self, replica: ReplicaId, file: FileName) {
         let geometry = self.setup.geometry;
         let is_history = match file {

@@ -16,10 +16,11 @@ use mendlog_store::{BLOCK_SIZE, Table, TableKind, TableName};
 
 use crate::fixtures::*;
 
-/// The most that the archive may lack of a cluster that has a working bucket.
+/// How far the archive may lag behind the committed log while the bucket is working.
 const MAX_LAG: Duration = seconds(2);
 
-/// Six replicas led by A, with the server's sizes, so that no epoch ends.
+/// Starts six replicas led by A, with the server's default sizes, so that no epoch ends during a
+/// test.
 fn with_buckets(buckets: u8) -> Cluster {
     Cluster::led_by(
         A,
@@ -30,7 +31,7 @@ fn with_buckets(buckets: u8) -> Cluster {
     )
 }
 
-/// The same, with an epoch every few payments.
+/// Starts six replicas led by A, with sizes so small that an epoch ends every few payments.
 fn with_epochs(buckets: u8) -> Cluster {
     Cluster::led_by(
         A,
@@ -60,7 +61,7 @@ fn pay_for(cluster: &mut Cluster, span: Duration) -> Duration {
     worst
 }
 
-/// Who made each put of the log to the first bucket, in order.
+/// The replica that uploaded each log object to the first bucket, in order of upload.
 fn uploaders(cluster: &Cluster) -> Vec<u8> {
     let bucket = cluster.bucket(0);
     let service = bucket.service();
@@ -71,7 +72,7 @@ fn uploaders(cluster: &Cluster) -> Vec<u8> {
     puts.map(|(replica, ..)| replica.0).collect()
 }
 
-/// How many times over the log has been put in the first bucket.
+/// The bytes uploaded to the first bucket, divided by the size of the committed log.
 fn upload_ratio(cluster: &Cluster) -> f64 {
     let bytes: usize = cluster
         .bucket(0)
@@ -133,7 +134,7 @@ fn an_uploader_that_dies_stalls_or_is_cut_off_is_covered_within_two_seconds() {
         |cluster, it| _ = cluster.pause([it]),
         |cluster, it| _ = cluster.lose(Messages::all().to([it])),
         |cluster, it| cluster.bucket(0).service().hangs_for = replicas([it]),
-        // So do the two that would take over from it.
+        // The bucket hangs for the uploader, and for the two replicas that would take over from it.
         |cluster, it| {
             cluster.bucket(0).service().hangs_for = replicas([it, it % 5 + 1, (it + 1) % 5 + 1])
         },
@@ -181,7 +182,8 @@ fn a_failing_bucket_delays_no_payment_and_no_start_and_then_catches_up() {
         let restarted = cluster.reboot(ALL).world.now();
         assert!(cluster.assert_serves().world.now() < restarted + seconds(2));
         run_until_health(&mut cluster, cause.label());
-        // A bucket that can be listed shows how far behind it was before the restart.
+        // A full bucket can still be listed, so the restarted replica can see that the archive was
+        // already lagging before the restart.
         assert!(cause != OutageCause::Full || cluster.archive_status(C).lag > seconds(3));
 
         cluster.bucket(0).heal();
@@ -196,13 +198,13 @@ fn a_bucket_is_healthy_again_even_if_nothing_is_left_to_upload() {
         buckets: 1,
         ..Setup::of(6)
     };
-    // Each block is then an object, so that several uploads fail in a row.
+    // Make each block a separate object, so that several uploads fail in a row.
     setup.geometry.log_file_blocks = 1;
     let mut cluster = Cluster::led_by(A, setup);
     cluster.assert_archived().bucket(0).service().timeout = seconds(4);
     cluster.bucket(0).service().hangs_for = replicas([B, C, D, E, F]);
 
-    // The backups' uploads fail only after the primary has done their work.
+    // The backups' hanging uploads time out only after the primary has uploaded the same blocks.
     cluster
         .commit_blocks(3)
         .run_for(seconds(3))
@@ -328,7 +330,7 @@ fn nothing_is_archived_until_every_bucket_has_it() {
 }
 
 #[test]
-fn the_replica_that_uploaded_an_epoch_cannot_vouch_for_it_alone() {
+fn the_replica_that_uploaded_an_epoch_cannot_verify_it_alone() {
     let mut cluster = with_epochs(1);
     cluster.bucket(0).service().hangs_for = replicas([A, C, D, E, F]);
 
@@ -364,7 +366,7 @@ fn a_seal_of_another_history_counts_for_nothing() {
         },
     };
 
-    // As a copy of the cluster would have written it.
+    // Write the seal and its read-back markers, as a copy of the cluster would have.
     let archive = cluster.world.archive(0).unwrap();
     archive.put_seal(seal).unwrap();
     for reader in [B, C] {
@@ -394,7 +396,7 @@ fn the_read_back_repairs_what_was_damaged_after_it_was_uploaded() {
     assert_eq!(bucket.keys("read-by"), [""; 0]);
 
     assert!(bucket.corrupt("/tables/") > 0 && bucket.corrupt("/log/0000000000/000/") > 0);
-    // So that the `Archived` entry is checked against it.
+    // Clear the flag, so that the checker compares the `Archived` entry with the bucket's contents.
     bucket.service().is_harmed = false;
 
     cluster.assert_archived();
@@ -457,7 +459,7 @@ fn a_hole_in_the_log_since_the_last_seal_is_filled_without_waiting_for_the_epoch
     cluster.bucket(0).remove(&keys[2]);
     cluster.assert_archived();
 
-    // Only a scrub reads the objects themselves.
+    // Only a scrub reads the contents of uploaded objects, so only a scrub finds this corruption.
     cluster.bucket(0).corrupt(&keys[3]);
     cluster.scrub(C);
     cluster.assert_archived();
@@ -527,7 +529,8 @@ fn an_outage_is_not_a_loss_but_a_bucket_that_says_no_is() {
     let outages: [fn(&Cluster); 3] = [
         |cluster| cluster.bucket(0).service().outage = Some(OutageCause::Refused),
         |cluster| cluster.bucket(0).service().hangs_for = replicas(ALL),
-        // As from a directory that is not mounted: not even the identity is there.
+        // The bucket denies having any object, even its identity object, as a directory that is not
+        // mounted would.
         |cluster| cluster.bucket(0).service().lies = vec![(BucketLie::FalseNotFound, 1.0)],
     ];
     for outage in outages {
@@ -573,7 +576,8 @@ fn an_outage_is_not_a_loss_but_a_bucket_that_says_no_is() {
     }
 }
 
-/// Two buckets, and replicas that have all deleted the payment that is returned.
+/// Starts a cluster with two buckets, and returns it with a payment that every replica has pruned
+/// from its disk.
 fn pruned() -> (Cluster, Paid) {
     let mut cluster = Cluster::led_by(
         A,
@@ -666,7 +670,8 @@ fn lost_archived_entries_stop_writes_until_they_are_put_back() {
     let (mut cluster, x) = pruned();
     let objects = remove_block(&cluster, 0, x);
 
-    // While the other bucket cannot answer, nothing is known to be lost.
+    // While the second bucket is unreachable, the cluster cannot know that the block is lost, so
+    // writes continue.
     cluster.bucket(1).service().outage = Some(OutageCause::Refused);
     remove_block(&cluster, 1, x);
     cluster.scrub(C);
@@ -678,7 +683,8 @@ fn lost_archived_entries_stop_writes_until_they_are_put_back() {
         Err(Rejection::DataLoss)
     );
     assert!(cluster.status(C).trouble.contains("accept-loss --epochs 1"));
-    // The others have learned of it too.
+    // The other replicas have learned of the loss too, so writes are still refused after C
+    // restarts.
     assert_eq!(
         pay_once(cluster.reboot([C]).run_for(seconds(2))),
         Err(Rejection::DataLoss)

@@ -52,8 +52,8 @@ fn a_wiped_replica_takes_a_checkpoint_and_then_the_history() {
         cluster.commit(transfer(2, 3, 1));
     }
 
-    // Block pulls. Otherwise this short log could be pulled in full before any peer has offered its
-    // checkpoint.
+    // Drop the log pulls. Otherwise this short log could be pulled in full before any peer has
+    // offered its checkpoint.
     cluster.wipe([5]).lose(Messages::of("pull")).start([5]);
     cluster.run_until("it adopts", |cluster| {
         cluster

@@ -160,7 +160,7 @@ fn neighbours_of_damage_beyond_the_queues_limit_are_left_to_the_scrub() {
             .damage([F], neighbour.position)
             .stall([F], Lane::Background);
 
-        // Each hit queues 127 neighbouring blocks to be checked.
+        // Each read that finds damage queues the 127 neighbouring blocks to be checked.
         for paid in std::iter::repeat_n(x, hits).chain([y]) {
             let read = cluster
                 .damage([F], paid.position)
@@ -188,8 +188,8 @@ fn a_catch_up_goes_past_lost_blocks_but_does_not_pile_them_up() {
         .iter()
         .for_each(|paid| _ = cluster.damage_with([A, B, C, D, E], paid.position, Corruption::Zero));
 
-    // State sync tolerates four times as many lost steps as it runs at once. It runs six steps, of
-    // two blocks each.
+    // A state transfer gives up after four times as many failed steps as it runs at once. It runs
+    // six steps at once, of two blocks each.
     let lost = cluster
         .begin_rebuild(F)
         .run_for(seconds(3))

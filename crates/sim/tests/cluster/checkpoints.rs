@@ -119,8 +119,8 @@ fn case_10_a_new_checkpoint_that_is_damaged_on_every_replica_is_made_again() {
 #[test]
 fn case_11_a_block_that_the_peers_have_compacted_away_or_replaced_is_done_without() {
     for kind in [TableKind::Manifest, TableKind::Snapshot, TableKind::Run] {
-        // Use a large window, so that F is not so far behind that it would take a peer's checkpoint
-        // anyway.
+        // Use a large replication window, so that F is not so far behind that it would take a
+        // peer's checkpoint anyway.
         let mut setup = Setup::of(6).tiny();
         setup.tuning.window_blocks = 4096;
         let mut cluster = Cluster::led_by(A, setup);
@@ -316,8 +316,8 @@ fn replace(bytes: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
     }
 }
 
-/// Otherwise the backup would ack that checkpoint to its deposed primary, which would take it for
-/// an ack of its own log.
+/// If the backup skipped to that checkpoint, it would ack it to its deposed primary, which would
+/// mistake that for an ack of its own log.
 #[test]
 fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
     let mut cluster = six_tiny();

@@ -276,7 +276,7 @@ fn a_payment_that_meets_a_damaged_index_does_not_wait_for_the_repair_to_be_writt
     setup.tuning.cache_blocks = 1024;
     let mut cluster = Cluster::led_by(A, setup);
     let paid = cluster.commit(transfer(1, 2, 100));
-    // Restart, to empty the caches.
+    // Restart all replicas, to empty their caches.
     cluster
         .commit_blocks(9)
         .assert_converges()

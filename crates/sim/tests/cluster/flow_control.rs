@@ -8,17 +8,17 @@ use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
-/// The seed of a scenario with three sites, whose disks are slow enough that a run has few
-/// transfers to simulate.
+/// The seed of a scenario with three sites and slow disks. Slow disks keep the test quick, since
+/// there are fewer transfers to simulate.
 const SCENARIO: u64 = 3;
 
 #[test]
-fn half_the_best_rate_is_served_promptly_in_a_mix_of_sizes() {
+fn half_the_peak_throughput_is_served_promptly_in_a_mix_of_sizes() {
     Scenario::draw(SCENARIO).check(Requirement::Rate);
 }
 
 #[test]
-fn twice_the_best_rate_is_shared_fairly_and_modest_banks_are_not_refused() {
+fn twice_the_peak_throughput_is_shared_fairly_and_small_banks_are_not_refused() {
     Scenario::draw(SCENARIO).check(Requirement::Overload);
 }
 
@@ -28,7 +28,7 @@ fn a_flood_keeps_its_rate_and_a_small_bank_is_served_beside_it() {
 }
 
 #[test]
-fn the_backlog_of_an_outage_drains_at_nearly_the_best_rate() {
+fn the_backlog_of_an_outage_drains_at_nearly_the_peak_throughput() {
     Scenario::draw(SCENARIO).check(Requirement::Drain);
 }
 
@@ -141,9 +141,9 @@ fn a_lost_forward_is_sent_again_in_time_however_long_the_timeout_is() {
     );
 }
 
-/// A new ledger's first segments are small, and an idle ledger flushes them at a low rate. A sudden
-/// flood fills several before that rate has risen. Applying must not stop to wait for them to be
-/// flushed.
+/// A new ledger's first segments are small, and an idle replica flushes segments slowly. A sudden
+/// flood fills several segments before flushing has sped up. Applying must not stop to wait for
+/// those flushes.
 #[test]
 fn a_sudden_flood_on_a_quiet_ledger_does_not_make_payments_wait_for_maintenance() {
     let setup = Setup {

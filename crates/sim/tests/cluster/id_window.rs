@@ -17,7 +17,8 @@ const WINDOW: IdWindow = IdWindow {
     entries: 20,
 };
 
-/// Three replicas that delete history as soon as it is archived.
+/// The configuration of three replicas with a small ID window, which delete history as soon as it
+/// is archived.
 fn with_window() -> Setup {
     Setup {
         id_window: Some(WINDOW),
@@ -37,7 +38,8 @@ fn horizon(cluster: &Cluster, replica: u8) -> Position {
     cluster.status(replica).id_window.horizon.position
 }
 
-/// Pays until all that has been logged so far has left the window, and its index the disks.
+/// Makes payments until every entry logged so far has left the ID window, and its index runs have
+/// been deleted from the disks.
 fn forget(cluster: &mut Cluster) {
     let end = cluster.world.truth.commit_position();
     for _ in 0..60 {
@@ -72,7 +74,8 @@ fn after_the_window_only_an_undated_payment_in_a_new_request_is_paid_again() {
     let dated = dated_now(&cluster, transfer(1, 2, 100));
     let dated = cluster.commit(dated).transfer;
     forget(&mut cluster);
-    // One replica has only ever seen a checkpoint from after all that.
+    // Wipe C, so that it rebuilds from a checkpoint that was taken after those requests left the ID
+    // window.
     cluster.stop([C]).wipe([C]).start([C]).assert_converges();
     cluster.reboot([A, B]).assert_converges();
 
@@ -210,7 +213,8 @@ fn a_client_that_has_left_memory_carries_on_where_it_stopped() {
     cluster.assert_guarantees_hold();
 }
 
-/// The cluster's time is then the earliest that it could be, which may be hours behind.
+/// While the clocks disagree, the cluster uses the earliest plausible time. That may be hours
+/// behind, which makes a correctly dated payment look as if it were from the future.
 #[test]
 fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
     let mut cluster = Cluster::led_by(A, Setup::of(6));

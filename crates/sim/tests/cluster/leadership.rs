@@ -60,11 +60,11 @@ fn a_new_primary_whose_disk_hangs_before_it_is_confirmed_resigns() {
 #[test]
 fn a_primary_whose_reads_hang_resigns_though_it_still_commits() {
     let mut cluster = six();
-    let patience = cluster.world.setup.tuning.call_timeout;
+    let call_timeout = cluster.world.setup.tuning.call_timeout;
 
     cluster
         .stall([A], Lane::Read)
-        .run_for(patience + seconds(3));
+        .run_for(call_timeout + seconds(3));
     assert_ne!(cluster.primary(), A);
 }
 

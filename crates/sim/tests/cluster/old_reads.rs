@@ -14,7 +14,8 @@ use crate::pruning::{archived, cut_off_from_archive, pass_epochs, prune};
 
 const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
 
-/// Three replicas that have pruned their first payment, with its request and its answer.
+/// Starts a cluster, and makes it prune its first payment. Returns the cluster, with that payment's
+/// request and receipt.
 fn after_pruning(setup: Setup) -> (Cluster, Request, Receipt) {
     let mut cluster = Cluster::led_by(A, setup);
     let request = cluster.request(transfer(1, 2, 100));
@@ -81,7 +82,8 @@ fn a_late_retry_is_unavailable_while_the_archive_is_and_never_runs_again() {
     let (mut cluster, request, receipt) = after_pruning(archived(3, Duration::ZERO));
     let end = cluster.run_for(seconds(5)).status(A).commit;
 
-    // At first the calls hang. Once the replicas know that, they refuse at once.
+    // At first, calls to the archive hang. Once the replicas know that it is unreachable, they
+    // refuse the retry at once.
     cut_off_from_archive(&mut cluster, [A, B, C])
         .assert_refused(replicas([A, B, C]), &Call::Write(request.clone()));
     let began = cluster.run_for(seconds(15)).world.now();
@@ -138,7 +140,8 @@ fn old_reads_that_hang_delay_no_payment_and_no_other_read() {
     ] {
         assert!(cluster.ask(A, Call::Read(Caller::Operator, query)).is_ok());
     }
-    // The ID of a pruned payment is still taken, and the index alone says so.
+    // A pruned payment's ID is still taken. The local ID index is enough to show that, without the
+    // archive.
     let duplicate = Request::new(cluster.request(old).id(), &[Operation::Transfer(old)]).unwrap();
     assert_eq!(*cluster.write(&duplicate).outcomes, [Outcome::DuplicateId]);
     assert!(cluster.world.now() - began < millis(100));
@@ -176,7 +179,8 @@ fn a_long_statement_is_fetched_in_parallel() {
         .run_for(seconds(5));
     let round_trip = cluster.world.buckets[0].service().latency;
 
-    // Its lines are in a hundred segments. One after another, they would take over 600 round trips.
+    // The statement's entries are spread over a hundred segments. Reading them one after another
+    // would take over 600 round trips to the archive.
     let began = cluster.world.now();
     assert_eq!(statement(&mut cluster, 3, Some(end), 200).len(), 200);
     let round_trips = (cluster.world.now() - began).div_duration_f64(round_trip);

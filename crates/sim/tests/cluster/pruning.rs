@@ -14,11 +14,12 @@ use mendlog_store::{FileName, TableKind, TableName};
 
 use crate::fixtures::*;
 
-/// With the tiny geometry.
+/// The number of log blocks in an epoch, with the sizes of `Setup::tiny`.
 const EPOCH_BLOCKS: usize = 16;
 const FIRST_LOG_FILE: FileName = FileName::LogFile(0);
 
-/// Two buckets, and epochs of a few payments.
+/// The configuration of `count` replicas with two buckets and epochs of a few payments. They keep
+/// archived history on their disks for `keep`.
 pub fn archived(count: u8, keep: Duration) -> Setup {
     Setup {
         buckets: 2,
@@ -27,7 +28,8 @@ pub fn archived(count: u8, keep: Duration) -> Setup {
     }
 }
 
-/// Lets so many epochs go by, slowly enough for the archive to keep up.
+/// Commits enough payments for the given number of epochs to end, slowly enough for the archive to
+/// keep up.
 #[track_caller]
 pub fn pass_epochs(cluster: &mut Cluster, epochs: usize) -> &mut Cluster {
     for _ in 0..epochs * 4 {
@@ -36,7 +38,7 @@ pub fn pass_epochs(cluster: &mut Cluster, epochs: usize) -> &mut Cluster {
     cluster
 }
 
-/// Pays until these replicas have pruned a position.
+/// Makes payments until these replicas have pruned the entry at the given position.
 #[track_caller]
 pub fn prune(
     cluster: &mut Cluster,
@@ -67,7 +69,7 @@ fn six_pruned() -> (Cluster, Paid) {
     (cluster, paid)
 }
 
-/// From now on, every call of these replicas to the archive hangs.
+/// Makes every call from these replicas to the archive hang from now on.
 pub fn cut_off_from_archive(
     cluster: &mut Cluster,
     whom: impl IntoIterator<Item = u8>,
@@ -158,7 +160,7 @@ fn history_stays_for_as_long_as_keep_says() {
 fn a_replica_that_cannot_itself_read_the_archive_prunes_nothing() {
     let mut cluster = Cluster::led_by(A, archived(3, seconds(60)));
     pass_epochs(&mut cluster, 8);
-    // One bucket out of reach is enough.
+    // C cannot reach one of the two buckets, which is enough to stop it from pruning.
     cluster.world.buckets[1].service().hangs_for = replicas([C]);
     cluster.run_for(seconds(90));
     assert!(!has_first_file(&cluster, B) && has_first_file(&cluster, C));
@@ -169,7 +171,8 @@ fn a_replica_that_cannot_itself_read_the_archive_prunes_nothing() {
 
 #[test]
 fn nothing_is_pruned_until_the_log_calls_it_archived() {
-    // Only the backups are given the archive. They upload and verify everything, and nobody logs that.
+    // Configure the archive on the backups only. They upload and verify everything, but the primary
+    // never logs an `Archived` entry.
     let mut cluster = Cluster::led_by(
         A,
         Setup {
@@ -357,7 +360,8 @@ fn a_cluster_that_has_pruned_is_recovered_from_the_loss_of_every_superblock() {
     cut_off_from_archive(&mut cluster, [])
         .assert_holds(paid)
         .assert_repairs();
-    // The new incarnation goes on archiving, though it cannot upload what has been pruned.
+    // The recovered cluster goes on archiving, although it cannot upload the history that was
+    // pruned.
     let now = cluster.status(A).commit;
     prune(&mut cluster, ALL, now).assert_holds(paid);
 }
@@ -365,7 +369,8 @@ fn a_cluster_that_has_pruned_is_recovered_from_the_loss_of_every_superblock() {
 #[test]
 fn a_table_that_is_lost_everywhere_is_made_again_from_a_base_checkpoint() {
     let (mut cluster, paid) = six_pruned();
-    // It is older than both checkpoints, and its epoch has yet to end, so it is in no bucket either.
+    // Choose a segment index that is older than both checkpoints, and whose epoch has not ended, so
+    // that it is in no bucket either.
     let newest_index = |cluster: &Cluster| {
         let names = cluster.files(A).into_iter().filter_map(|file| match file {
             FileName::Table(name) if name.kind == TableKind::SegmentIndex => Some(name),

@@ -1,5 +1,5 @@
-//! `mendlog restore` and `mendlog archive verify`. The checkers hold every plan to the log that was
-//! really committed.
+//! Tests of `mendlog restore` and `mendlog archive verify`. The checkers compare every restore plan
+//! with the log that was really committed.
 
 use mendlog_archive::OutageCause;
 use mendlog_base::ReplicaId;
@@ -42,7 +42,8 @@ fn pay(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
         .collect()
 }
 
-/// Makes payments that the archive does not get.
+/// Makes the bucket unreachable, and then commits `count` payments, which are therefore not
+/// archived.
 fn pay_unarchived(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
     cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Unreachable);
     let paid = pay(cluster, count);
@@ -207,7 +208,8 @@ fn disks_alone_can_be_restored_from() {
 fn a_restore_to_a_position_keeps_whole_requests_even_inside_a_batch() {
     let mut cluster = with_bucket();
     let start = cluster.world.truth.commit_position();
-    // Six requests of 60 entries at one moment, so that some share a batch and span blocks.
+    // Send six requests of 60 entries at the same moment, so that some share a batch and span
+    // blocks.
     for _ in 0..6 {
         let request =
             cluster.request_all((1..=60).map(|it| Operation::Transfer(transfer(1, 2, it))));
@@ -246,14 +248,15 @@ fn a_restore_to_an_earlier_epoch_takes_nothing_from_the_abandoned_history() {
     assert!(first.kept.position >= paid[17].position && first.kept.position < paid[18].position);
     assert_goes_on(&mut cluster, &first);
 
-    // The new incarnation now has other tables under names that its parent has used.
+    // The new incarnation has now written tables with the same names as its parent's, but with
+    // different contents.
     cluster.destroy_all_disks();
     let second = cluster.restore(&Settings::default(), &[]);
     assert_goes_on(&mut cluster, &second);
     assert_eq!(cluster.verify_archive(0), []);
     cluster.replay_archive(0, 1).unwrap();
 
-    // And the abandoned history is still there to go back to.
+    // The history that the first restore abandoned is still in the archive, and can be restored.
     let back = plan(
         &cluster,
         &Settings {
@@ -273,7 +276,8 @@ fn a_restored_ledger_takes_no_write_and_expires_no_hold_until_it_is_opened() {
     cluster.run_for(seconds(30));
     let plan = cluster.restore(&Settings::default(), &[]);
 
-    // Not even from a primary that has yet to apply the `Restored` entry.
+    // A restored ledger accepts no write until it is opened, not even at a primary that has yet to
+    // apply the `Restored` entry.
     let request = Call::Write(cluster.request(transfer(1, 2, 1)));
     cluster.start(ALL);
     cluster.stall(ALL, Lane::Resolve);
@@ -286,7 +290,7 @@ fn a_restored_ledger_takes_no_write_and_expires_no_hold_until_it_is_opened() {
     );
     assert_eq!(cluster.read_log().len() as u64, plan.head().position.0);
 
-    // Nor after a late retry of an `Open` from before the restore.
+    // A late retry of an `Open` from before the restore must not open the ledger.
     let late = cluster.commit_all([Operation::Control(Control::Open { incarnation: 0 })]);
     assert_eq!(late.outcomes[..], [Outcome::NotPermitted]);
     cluster
@@ -419,7 +423,7 @@ fn a_restore_can_be_cut_short_at_any_write_and_run_again() {
             .carry_out_restore(&plan, &sources, [A], History::Recent)
             .unwrap();
 
-        // With only four disks, the cluster needs this one to count.
+        // Only four disks are restored, so the cluster has no quorum unless A's disk is usable.
         cluster.accept_restore(&plan, replicas([A, B, C, D]), &[]);
         cluster.assert_verifies(A).start([A, B, C, D]).open(&plan);
         if has_finished {
@@ -438,7 +442,8 @@ fn a_restore_overwrites_no_disk_that_holds_anything_else() {
     );
     let keys = cluster.bucket(0).keys("");
 
-    // An old replica's disk, and one that has lost its superblock.
+    // The restore must refuse to overwrite an old replica's disk (C), even one that has lost its
+    // superblock (D).
     cluster.lose_superblocks([D]);
     for other in [C, D] {
         let result = cluster.carry_out_restore(&plan, &sources, [A, other], History::Recent);
@@ -641,7 +646,8 @@ fn a_store_that_lost_its_identity_does_not_keep_a_restore_from_using_the_other()
     }
 }
 
-/// The second run finds the marker that the first wrote, which a power cut could still undo.
+/// The second run of the restore finds the marker file that the killed first run wrote. That file
+/// may not be durable yet, so a power cut could still remove it.
 #[test]
 fn a_restore_that_is_killed_and_then_loses_power_can_be_run_again() {
     let mut cluster = with_epochs(1);

@@ -45,7 +45,7 @@ fn batches_and_padding(disk_latency: Duration, per_second: u32) -> (u64, usize) 
     )
 }
 
-/// How many linger intervals fit in [`SPAN`].
+/// How many times the batching delay (`linger`) fits in [`SPAN`].
 fn lingers() -> u64 {
     SPAN.div_duration_f64(Setup::of(6).tuning.linger) as u64
 }

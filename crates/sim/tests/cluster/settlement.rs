@@ -34,7 +34,8 @@ fn every_cycle_can_be_read_after_pruning_and_a_restart() {
     for round in 1..=4 {
         let payments = (1001..=1000 + BANKS).map(|bank| transfer(bank, 1, round));
         cluster.commit_all(payments.map(Operation::Transfer));
-        // The first of the two has totals that fill more than a leaf, and the second has none.
+        // Close two cycles. The first has totals that fill more than one leaf, and the second has
+        // no totals.
         ends.push(cluster.commit_all([close, close]).first);
         if round < 4 {
             pass_epochs(&mut cluster, 1);

@@ -61,7 +61,7 @@ fn a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another() {
 }
 
 #[test]
-fn a_candidate_asks_the_one_witness_for_its_block_even_if_told_that_it_has_disconnected() {
+fn a_candidate_asks_the_only_holder_of_a_block_even_if_told_that_it_has_disconnected() {
     let mut cluster = Cluster::led_by(0, Setup::of(6));
     let images = [0, 1, 2].map(|replica| cluster.disk_image(replica));
     let paid = cluster

@@ -38,13 +38,14 @@ pub struct Cursor {
     /// How many more entries the consumer wants.
     remaining: usize,
     follow: bool,
-    /// Entries that were logged before this are left out.
+    /// Entries that were logged before this time are left out.
     since: Timestamp,
     /// The last position that the consumer wants.
     last: Position,
     /// Where the log ended when the first page was read.
     opened_at: Option<Position>,
-    /// How many positions the log had beyond the last page. `None` before the first page.
+    /// How many log positions came after the last page when it was read. `None` before the first
+    /// page.
     behind: Option<u64>,
     page_size: usize,
     /// The size limit that applied to the last page.
@@ -75,8 +76,9 @@ impl Cursor {
         }
     }
 
-    /// Leaves out the entries that were logged before `since`. All those up to `earlier` are known
-    /// to be, and are not read. If `since` is in the future, there will be more.
+    /// Leaves out the entries that were logged before `since`. The entries up to position `earlier`
+    /// are known to be that old, so they are skipped without being read. Later entries are still
+    /// checked, because `since` may be in the future.
     pub fn start_at_time(&mut self, since: Timestamp, earlier: Position) {
         self.since = since;
         self.after = self.after.max(earlier);
@@ -87,7 +89,7 @@ impl Cursor {
         self.last = self.last.min(last);
     }
 
-    /// Whose feed it reads. Queries must be made as this caller.
+    /// The caller whose feed the cursor reads. Queries must be made as this caller.
     pub fn feed(&self) -> Caller {
         self.feed
     }
@@ -112,7 +114,7 @@ impl Cursor {
             .is_some_and(|positions| positions > Tail::CAPACITY as u64)
     }
 
-    /// How far the log has been read.
+    /// The position up to which the cursor has read the log.
     pub fn position(&self) -> Position {
         self.after
     }
@@ -135,8 +137,8 @@ impl Cursor {
         }
     }
 
-    /// The page in the answer to [`query`](Self::query). `None` if it is the answer to another kind
-    /// of query.
+    /// Takes the page from the answer to [`query`](Self::query), and advances the cursor. Returns
+    /// `None` if `answer` is for another kind of query.
     pub fn on_answer(&mut self, answer: Answer) -> Option<Page> {
         let Found::Log { entries, through } = answer.found else {
             return None;

@@ -28,7 +28,7 @@ pub struct TailChunk {
 }
 
 impl TailChunk {
-    /// The position of its last entry, after which the next chunk should be asked for.
+    /// The position of the chunk's last entry. The next chunk starts after it.
     pub fn through(&self) -> Position {
         self.after + self.entries.len() as u64
     }
@@ -38,14 +38,14 @@ impl TailChunk {
         self.reaches_end
     }
 
-    /// Each bank that has entries in it, once.
+    /// Iterates over the banks that have entries in the chunk, without repeats.
     pub fn banks(&self) -> impl Iterator<Item = BankId> {
         self.keys
             .chunk_by(|a, b| a.bank() == b.bank())
             .map(|keys| keys[0].bank())
     }
 
-    /// Adds a feed's entries after `after` to `out`, until `out` has `limit`.
+    /// Adds a feed's entries after position `after` to `out`, until `out` has `limit` entries.
     fn copy(&self, feed: Caller, after: Position, limit: usize, out: &mut Vec<Entry>) {
         let skipped = after.max(self.after) - self.after;
         let room = limit - out.len();
@@ -115,8 +115,8 @@ impl Default for Tail {
 }
 
 impl Tail {
-    /// How many entries a tail usually keeps: about 25 MB, and most of a second at 150,000 a
-    /// second.
+    /// How many entries a tail keeps by default. They take about 25 MB, and cover most of a second
+    /// at 150,000 transfers a second.
     pub const CAPACITY: usize = 1 << 17;
 
     /// Creates an empty tail that keeps at most `capacity` entries, but always at least one chunk.
@@ -127,7 +127,7 @@ impl Tail {
         }
     }
 
-    /// The position of its last entry. `None` until it has been given a chunk.
+    /// The position of the tail's last entry. `None` until the tail has been given a chunk.
     pub fn through(&self) -> Option<Position> {
         self.chunks.back().map(TailChunk::through)
     }
@@ -152,15 +152,15 @@ impl Tail {
         follows
     }
 
-    /// Roughly how much memory its entries and their keys hold.
+    /// Estimates the bytes of memory used by the tail's entries and their keys.
     pub fn bytes(&self) -> usize {
         let ends = self.chunks.front().zip(self.through());
         let entries = ends.map_or(0, |(oldest, through)| through - oldest.after) as usize;
-        // A transfer is usually between two banks.
+        // Allow two keys for each entry, since a transfer is usually between two banks.
         entries * (size_of::<Entry>() + 2 * size_of::<BankKey>())
     }
 
-    /// Forgets all its entries.
+    /// Drops all of the tail's entries.
     pub fn clear(&mut self) {
         self.chunks = VecDeque::new();
     }

@@ -1,4 +1,5 @@
-//! Builds a run, either by flushing a memtable or by compacting other runs.
+//! Builds a run, either by flushing a memtable or by compacting other runs. The code calls a
+//! compaction a *merge*.
 //!
 //! Both are k-way merges, since a memtable is first sorted in pieces. Each step does its I/O first
 //! (writing the previous step's output, and reading ahead), and only then advances. So a step that
@@ -17,8 +18,8 @@ use crate::{BoxedWork, Work};
 
 /// How many pairs one step merges: about a megabyte.
 const STEP_PAIRS: usize = 49_152;
-/// Each input is read ahead by up to this many steps' worth, because a step waits for its reads one
-/// after another.
+/// How many steps' worth of pairs are read from an input at once. A step waits for its reads one
+/// after another, so fewer and larger reads are faster.
 const READ_STEPS: usize = 4;
 
 impl Run {
@@ -142,7 +143,8 @@ impl Work for Build {
 
 struct Merge {
     sources: Vec<Source>,
-    /// The shape of the output. Its key count is the number written so far.
+    /// The key count and position range of the output run. The count is the number of keys written
+    /// so far.
     shape: Shape,
     /// Merged pairs that do not fill a leaf yet, in order.
     pending: Vec<Pair>,
@@ -290,8 +292,8 @@ impl Source {
             for nth in 0..pairs.len {
                 decoded.push(pairs.get(nth)?);
             }
-            // Check the order across leaves too. The pair at the merge limit is never consumed, so
-            // there is always a previous pair to compare with.
+            // Check that keys are in order across leaves too. A merge step never consumes the last
+            // pair in memory, so there is always a previous pair to compare with.
             if !self
                 .pairs
                 .last()

@@ -110,8 +110,8 @@ impl Filter {
         }
     }
 
-    /// `full` and `rest` are the tiles in a plane of a full shard, and of one with the keys left
-    /// over.
+    /// Works out where in the filter `key` is to be tested. `full` is the number of tiles in one
+    /// plane of a full shard, and `rest` is the number in the last, partly filled shard.
     #[inline]
     fn probe(&self, key: Key, nth: usize, [full, rest]: [usize; 2]) -> Probe {
         let shard = self.shard_for(key);

@@ -13,7 +13,7 @@
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId};
 
-/// The kind of a bank's transfer ID.
+/// The [`Key::kind`] of a transfer ID that a bank sent.
 const BANK_TRANSFER: u8 = 3;
 /// The bits of a bank transfer key's `low` word that depend on the bank.
 const BANK_BITS: u64 = u32::MAX as u64;
@@ -102,8 +102,8 @@ impl Key {
 /// A search key that matches one transfer ID in the namespace of any bank.
 #[derive(Clone, Copy, Debug)]
 pub struct AnyBankKey {
-    /// The highest key that can match. If a run has any matching key, the filter shard that covers
-    /// this key has one.
+    /// The highest key that can match. If a run has any matching key, then the filter shard that
+    /// covers `last` has at least one, so probing that shard is enough.
     pub(super) last: Key,
 }
 
@@ -122,8 +122,8 @@ impl AnyBankKey {
     }
 }
 
-// The fractional parts of the golden ratio and of two square roots: dense, odd, and not chosen by
-// us.
+// Constants for hashing: the fractional parts of the golden ratio and of the square roots of 3
+// and 5. They are odd, have well-mixed bits, and were not picked for any hidden property.
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 const ROOT_THREE: u64 = 0xbb67_ae85_84ca_a73b;
 const ROOT_FIVE: u64 = 0x3c6e_f372_fe94_f82b;

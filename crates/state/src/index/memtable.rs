@@ -20,7 +20,7 @@ pub struct Memtable {
     /// The pairs, in insertion order.
     chunks: Vec<Vec<Pair>>,
     len: usize,
-    /// The first pair with each tag.
+    /// A hash index from a tag, which is a short hash of a key, to the first pair with that tag.
     index: Index,
     /// The later pairs with each tag. A key's tag ignores its bank, so any number of keys may share
     /// one, and [`Index`] has room for only a page of those.

@@ -46,7 +46,7 @@ impl Run {
         self.summary.shape.keys
     }
 
-    /// The bytes of memory that it holds.
+    /// The bytes of memory used by the run's filter and fence pointers.
     pub fn memory(&self) -> usize {
         let Summary { fences, filter, .. } = &*self.summary;
         size_of_val(&fences[..]) + size_of_val(&filter.shards[..]) + size_of_val(&filter.tiles[..])

@@ -1,5 +1,5 @@
 //! The compaction schedule: which runs exist, as a function of only the number of segments and the
-//! geometry.
+//! geometry. The code calls one compaction a *merge*.
 //!
 //! Compaction is size-tiered. Each segment produces a run of the lowest tier, and each aligned
 //! group of `merge_width` runs of one tier is merged into one run of the next, so a key is written
@@ -15,27 +15,29 @@ use mendlog_store::Geometry;
 /// The range of segment numbers that a run covers, which identifies the run.
 pub type Span = Range<u32>;
 
-/// A merge holds both its inputs' filters and its output's in memory. For a run longer than this,
-/// that extra memory matters, so the merge is delayed until the run is a small part of the whole
-/// index.
-const MODEST_SEGMENTS: u64 = 128;
+/// The largest output, in segments, of a merge (a compaction) that may start as soon as its inputs
+/// are complete. A merge holds both its inputs' filters and its output's in memory. For a longer
+/// run that extra memory matters, so the merge is delayed until the run is a small part of the
+/// whole index.
+const MAX_UNDELAYED_MERGE_SEGMENTS: u64 = 128;
 
-/// One compaction: several consecutive runs that become one.
+/// One compaction, which merges several consecutive runs into one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Merge {
-    /// The run that it produces.
+    /// The run that the compaction produces.
     pub output: Span,
-    /// The runs that it replaces, oldest first.
+    /// The runs that the compaction replaces, oldest first.
     pub inputs: Vec<Span>,
 }
 
-/// The runs that a checkpoint after so many segments lists, oldest first. They cover each segment
-/// once.
+/// The runs listed by a checkpoint that is taken when the log has `segments` segments, oldest
+/// first. They cover each segment once.
 pub fn runs(segments: u32, geometry: Geometry) -> Vec<Span> {
     runs_after(0, segments, geometry)
 }
 
-/// Those of [`runs`] that come after so many epochs, which must be no more than [`merged_epochs`].
+/// The [`runs`] that come after the first `epochs` epochs. `epochs` must be no more than
+/// [`merged_epochs`].
 pub fn runs_after(epochs: u32, segments: u32, geometry: Geometry) -> Vec<Span> {
     let mut spans = Vec::new();
     let mut first = u64::from(epochs) * u64::from(geometry.epoch_segments());
@@ -48,7 +50,8 @@ pub fn runs_after(epochs: u32, segments: u32, geometry: Geometry) -> Vec<Span> {
     spans
 }
 
-/// How many epochs have a single run each in a checkpoint after so many segments.
+/// How many epochs have each been compacted into a single run, in a checkpoint that is taken when
+/// the log has `segments` segments.
 pub fn merged_epochs(segments: u32, geometry: Geometry) -> u32 {
     let size = u64::from(geometry.epoch_segments());
     let is_due = |epoch: &u32| {
@@ -59,8 +62,8 @@ pub fn merged_epochs(segments: u32, geometry: Geometry) -> u32 {
     last.map_or(0, |epoch| epoch + 1)
 }
 
-/// The merges that may be under way after so many segments, smallest first. Each input is one of
-/// [`runs`], or the output of a merge earlier in the list.
+/// The merges (compactions) that may be under way when the log has `segments` segments, smallest
+/// first. Each input is one of [`runs`], or the output of a merge earlier in the list.
 pub fn merges(segments: u32, geometry: Geometry) -> Vec<Merge> {
     let listed = runs_after(merged_epochs(segments, geometry), segments, geometry);
     let mut merges = Vec::new();
@@ -84,8 +87,8 @@ pub fn merges(segments: u32, geometry: Geometry) -> Vec<Merge> {
     merges
 }
 
-/// Whether any checkpoint after this many segments or more lists the run. Once false, it stays
-/// false.
+/// Whether the run is listed by any checkpoint that is taken when the log has `segments` segments
+/// or more. Once false, it stays false as the log grows.
 pub fn is_needed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     let first = u64::from(span.start);
     let size = span.len() as u64;
@@ -114,7 +117,8 @@ pub fn is_listed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     is_needed(span, segments, geometry) && group.due() <= u64::from(segments)
 }
 
-/// The segments in a run of each tier, from the lowest. A run of the highest covers an epoch.
+/// How many segments a run of each tier covers, from the lowest tier up. A run of the highest tier
+/// covers an epoch.
 fn sizes(geometry: Geometry) -> Vec<u64> {
     (0..=geometry.epoch_tiers)
         .map(|tier| u64::from(geometry.merge_width).pow(tier.into()))
@@ -132,17 +136,19 @@ impl Group {
         self.first as u32..(self.first + self.size) as u32
     }
 
+    /// The segment count at which the compaction that produces this run may start.
     fn start(self) -> u64 {
         let end = self.first + self.size;
-        // Delayed merges then start one at a time, at twice the usual rate, until they have caught
-        // up.
-        if self.size > MODEST_SEGMENTS {
+        // Delay the compactions that produce long runs. With this formula they start one at a time,
+        // at twice the usual rate, until they have caught up.
+        if self.size > MAX_UNDELAYED_MERGE_SEGMENTS {
             end.max(4 * self.size + self.first / 2)
         } else {
             end
         }
     }
 
+    /// The segment count from which checkpoints list this run in place of its inputs.
     fn due(self) -> u64 {
         self.start() + self.size / 2
     }
@@ -152,7 +158,7 @@ impl Group {
 mod tests {
     use super::*;
 
-    /// The geometry with the longest epochs of up to 512 segments.
+    /// The geometry with this merge width whose epochs are as long as possible, up to 512 segments.
     fn of_width(merge_width: u8) -> Geometry {
         Geometry {
             merge_width,
@@ -220,8 +226,8 @@ mod tests {
                     (0, segments)
                 );
 
-                // A replica that restarts here has only what is listed, and must come to have all
-                // that it needs.
+                // A replica that restarts here has only the runs that the checkpoint lists. The
+                // scheduled compactions must produce every other run that it needs.
                 let mut restarted = listed;
                 for Merge { output, inputs } in merges(segments, of_width(width)) {
                     assert!(inputs.iter().all(|input| restarted.contains(input)));

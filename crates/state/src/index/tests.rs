@@ -87,7 +87,7 @@ fn keys(ids: Range<u64>) -> Vec<Key> {
     ids.map(key).collect()
 }
 
-/// Transfer `n` is at position `n`.
+/// Builds a memtable in which each transfer ID `n` of `ids` is at position `n`.
 fn memtable(ids: Range<u64>) -> Arc<Memtable> {
     let mut memtable = Memtable::new(0);
     ids.for_each(|id| assert!(memtable.claim(key(id), Position(id))));
@@ -402,7 +402,7 @@ fn work_that_keeps_failing_ends_with_the_same_bytes() {
 }
 
 #[test]
-fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_mended() {
+fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_repaired() {
     let (store, disk) = store_on(TestDisk::default(), 0);
     let runs = vec![run(&store, 0, 0..300), run(&store, 1, 300..3000)];
     let victim = runs[1].table();
@@ -448,7 +448,7 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_mended() {
 }
 
 #[test]
-fn nonsense_with_good_hashes_is_damage_and_never_a_panic() {
+fn malformed_bytes_with_good_hashes_are_damage_and_never_a_panic() {
     let honest = store();
     let table = run(&honest, 0, 0..500).table();
     let leaves = table.read_leaves(&honest, 0..u64::MAX).unwrap();

@@ -11,10 +11,11 @@ use super::key::Pair;
 use super::layout::Shape;
 use super::{AnyBankKey, Key};
 
-/// After this many guesses the keys are not spread evenly, and halving is safer.
+/// The most interpolation steps in a search for a key's leaf. If that many miss, the keys are not
+/// spread evenly, and the search switches to bisection.
 const GUESSES: usize = 6;
 
-/// The position of each key in the run.
+/// Returns the log position that the run has for each key, or `None` for a key that it lacks.
 pub fn look_up_unloaded(
     store: &Store,
     run: Table,
@@ -31,7 +32,8 @@ pub fn look_up_unloaded(
     keys.iter().map(find).collect()
 }
 
-/// The positions of all the run's keys that any of `wanted` stands for, in no order.
+/// Returns the log positions of all the run's keys that match any of `wanted`, in no particular
+/// order.
 pub fn look_up_any_bank_unloaded(
     store: &Store,
     run: Table,
@@ -80,7 +82,7 @@ impl<'a> Unloaded<'a> {
     /// The first leaf that has a key with this high word or a higher one.
     fn first_leaf_reaching(&self, high: u64) -> Result<usize, Damage> {
         let mut leaves = 0..self.shape.pair_leaves();
-        // Bounds on the high words in those leaves.
+        // Bounds on the high words of the keys in `leaves`.
         let mut words = 0..=u64::MAX;
         let mut guesses = 0;
         while !leaves.is_empty() {
@@ -108,7 +110,7 @@ impl<'a> Unloaded<'a> {
         Ok(leaves.start)
     }
 
-    /// At least one pair.
+    /// Reads the pairs in one leaf. There is always at least one.
     fn leaf(&self, leaf: usize) -> Result<Vec<Pair>, Damage> {
         let block = self.table.block(self.store, leaf as u64)?;
         let pairs = self.shape.pairs(&block)?;

@@ -15,12 +15,12 @@ use crate::work::{self, BoxedWork, STEP_BLOCKS};
 /// How many leaves are filled each time the ledger's lock is taken: about 2,000 accounts.
 const SLICE_LEAVES: usize = 8;
 
-/// How many account tables the ledger's accounts fill.
+/// How many account tables the ledger has enough accounts to fill completely.
 pub(crate) fn count(ledger: &Ledger, geometry: Geometry) -> u32 {
     ledger.account_count() as u32 / geometry.account_table_accounts
 }
 
-/// Writes account table `number`, which the ledger's accounts must fill.
+/// Writes account table `number`. The ledger must have enough accounts to fill it.
 pub(crate) fn write(state_machine: &Shared, number: u32) -> BoxedWork<Table> {
     let state = state_machine.state.clone();
     let size = state_machine.store.geometry().account_table_accounts;

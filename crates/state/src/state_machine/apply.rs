@@ -14,7 +14,7 @@ use mendlog_ledger::{
 use mendlog_store::Damage;
 use parking_lot::RwLockWriteGuard;
 
-use super::resolve::{Decoded, Findings, Group};
+use super::resolve::{Decoded, Group, IdSearchResult};
 use super::snapshot::{CheckpointMark, Scan};
 use super::{State, Stats};
 use super::{account_table, id_window};
@@ -31,10 +31,10 @@ use crate::{Resolved, StateMachine};
 /// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and a bug in
 /// them does not stay hidden until the ledger is large.
 const FIRST_SEGMENT_BLOCKS: u64 = 64;
-/// The bytes of memory, for each account, that cache the newest index runs. Retries, duplicates and
-/// look-ups are usually of recent IDs, and a duplicate that misses the cache costs a read on every
-/// replica. This comes out of the budget of 128 bytes for an account, of which the account itself
-/// uses 87.
+/// The memory budget for caching the newest index runs, in bytes for each account. Retries,
+/// duplicates and look-ups are usually of recent IDs, and a duplicate that misses the cache costs a
+/// read on every replica. This comes out of the total of 128 bytes for an account, of which the
+/// account itself uses 87.
 const FRESH_RUN_BYTES: usize = 16;
 /// Requests with fewer operations than this are prefetched together. The ledger prefetches within
 /// larger ones.
@@ -64,8 +64,9 @@ struct Results {
     request_results: Vec<RequestResult>,
     records: Vec<OutcomeRecord>,
     recipients: Vec<Recipients>,
-    /// Index keys other than transfer IDs: statements' skip keys, the closings of earlier segments'
-    /// holds, and the IDs of requests that cannot be found by their first transfer.
+    /// The index keys to add, other than transfer IDs. They are the skip keys for statements, the
+    /// keys of entries that close holds from earlier segments, and the IDs of requests that cannot
+    /// be found by their first transfer.
     keys: Vec<(Key, Position)>,
     annotations: Annotations,
     /// The last position before the open segment.
@@ -83,9 +84,9 @@ impl StateMachine {
             None,
             "an entry of an unknown kind cannot be applied"
         );
-        let (catalog, findings) =
+        let (catalog, search_result) =
             self.with_catalog(|catalog| Ok((catalog.clone(), self.refresh(catalog, batch)?)))?;
-        Ok(self.execute(&catalog, &batch.decoded, findings, None))
+        Ok(self.execute(&catalog, &batch.decoded, search_result, None))
     }
 
     /// Like [`apply`](Self::apply), but only if that takes a short, bounded time. It returns `None`
@@ -94,7 +95,7 @@ impl StateMachine {
     pub fn try_apply(&self, batch: &Resolved) -> Option<Vec<RequestResult>> {
         let catalog = self.catalog();
         let is_quick = batch.unknown_entry().is_none()
-            && self.is_current(&catalog, &batch.findings)
+            && self.is_current(&catalog, &batch.search_result)
             && !self.ends_segment(catalog.open(), batch.batch().head())
             && batch
                 .decoded
@@ -106,9 +107,9 @@ impl StateMachine {
         }
         // `refresh` takes a read lock on the client table. That cannot block, since only `apply`
         // takes the write lock.
-        let findings = self.refresh(&catalog, batch).ok()?;
+        let search_result = self.refresh(&catalog, batch).ok()?;
         let locks = (self.0.state.try_write()?, self.0.clients.try_write()?);
-        Some(self.execute(&catalog, &batch.decoded, findings, Some(locks)))
+        Some(self.execute(&catalog, &batch.decoded, search_result, Some(locks)))
     }
 
     /// The part of applying that cannot fail. If `locks` is `None`, it takes each lock itself and
@@ -117,7 +118,7 @@ impl StateMachine {
         &self,
         catalog: &Catalog,
         decoded: &Decoded,
-        mut findings: Findings,
+        mut search_result: IdSearchResult,
         locks: Option<(RwLockWriteGuard<State>, RwLockWriteGuard<Clients>)>,
     ) -> Vec<RequestResult> {
         let open = catalog.open();
@@ -130,22 +131,26 @@ impl StateMachine {
         );
         let held = match &locks {
             _ if catalog.horizon == 0 => Vec::new(),
-            Some((state, _)) => id_window::take_held_claims(&state.ledger, decoded, &mut findings),
-            None => {
-                id_window::take_held_claims(&self.0.state.read().ledger, decoded, &mut findings)
+            Some((state, _)) => {
+                id_window::take_held_claims(&state.ledger, decoded, &mut search_result)
             }
+            None => id_window::take_held_claims(
+                &self.0.state.read().ledger,
+                decoded,
+                &mut search_result,
+            ),
         };
-        open.claim(&findings.claims, |lost| {
-            findings.taken[decoded.offset(lost)] = true
+        open.claim(&search_result.claims, |lost| {
+            search_result.taken[decoded.offset(lost)] = true
         });
 
         // Readers get the position under this lock. So everything that they may look up for that
         // position must be in place before it is released.
         let (state, clients) = locks.unzip();
         let mut state = state.unwrap_or_else(|| self.0.state.write());
-        let mut results = self.run(&mut state, catalog, decoded, &mut findings, &held);
+        let mut results = self.run(&mut state, catalog, decoded, &mut search_result, &held);
         let clients = clients.unwrap_or_else(|| self.0.clients.write());
-        Self::note_requests(clients, decoded, &findings, &mut results.keys);
+        Self::note_requests(clients, decoded, &search_result, &mut results.keys);
         open.claim(&results.keys, |_| {});
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
@@ -158,7 +163,8 @@ impl StateMachine {
         }
         let ends_segment = self.ends_segment(open, head);
         if ends_segment {
-            // Under the state's lock, so that a state hash at this position is the same everywhere.
+            // Flush the client table while holding the state's lock, so that every replica computes
+            // the same state hash at this position.
             self.flush_clients_if_due(open.number + 1, horizon);
         }
         let stats = Stats::at(&state.ledger, state.archive);
@@ -184,29 +190,34 @@ impl StateMachine {
         head.blocks - open.start.blocks >= limit.min(FIRST_SEGMENT_BLOCKS << open.number.min(32))
     }
 
-    /// Whether these findings cover every segment that is on disk, so that the rest of the search
-    /// is in memory. They must also have been made with the present horizon and clients.
-    fn is_current(&self, catalog: &Catalog, findings: &Findings) -> bool {
-        findings.state_machine.as_ptr() == Arc::as_ptr(&self.0)
-            && findings.segments >= catalog.written()
-            && findings.horizon == catalog.horizon
-            && findings.clients_flushed_through == catalog.clients.flushed_through()
+    /// Whether an earlier search is still valid and covers every segment that is on disk, so that
+    /// the rest of the search is in memory. It is valid only if neither the ID window's horizon nor
+    /// the set of clients in memory has changed since.
+    fn is_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
+        search_result.state_machine.as_ptr() == Arc::as_ptr(&self.0)
+            && search_result.segments >= catalog.written()
+            && search_result.horizon == catalog.horizon
+            && search_result.clients_flushed_through == catalog.clients.flushed_through()
     }
 
-    /// Updates a batch's findings for whatever has been applied since it was resolved, except for
-    /// the transfer IDs in the open segment, which `execute` checks.
+    /// Brings a batch's ID search up to date with whatever has been applied since the batch was
+    /// resolved. It leaves the transfer IDs in the open segment for `execute` to check.
     fn refresh(
         &self,
         catalog: &Catalog,
-        Resolved { decoded, findings }: &Resolved,
-    ) -> Result<Findings, Damage> {
-        let usable = self.is_current(catalog, findings);
-        let mut findings = if usable {
-            findings.clone()
+        Resolved {
+            decoded,
+            search_result,
+        }: &Resolved,
+    ) -> Result<IdSearchResult, Damage> {
+        let usable = self.is_current(catalog, search_result);
+        let mut search_result = if usable {
+            search_result.clone()
         } else {
             self.search(catalog, decoded)?
         };
-        let unsearched = &catalog.open_segments[(findings.segments - catalog.written()) as usize..];
+        let unsearched =
+            &catalog.open_segments[(search_result.segments - catalog.written()) as usize..];
         let look_up = |open_segments: &[Arc<OpenSegment>], keys: &[Key]| {
             let mut found = vec![None; keys.len()];
             open_segments
@@ -214,19 +225,20 @@ impl StateMachine {
                 .for_each(|open_segment| open_segment.look_up(keys, &mut found));
             Ok::<_, Damage>(found)
         };
-        let known = findings.repeated.clone();
-        // Whatever the client tables had to say has been taken into account.
+        let known = search_result.repeated.clone();
+        // The search has already read the client tables on disk, so only the in-memory client table
+        // and the newest segments are left to check.
         let unsure = Self::mark_used(
             self.0.clients.read(),
             &decoded.groups,
-            &mut findings.repeated,
+            &mut search_result.repeated,
         );
-        Self::mark_spilled(&unsure, &mut findings.repeated, |keys| {
+        Self::mark_spilled(&unsure, &mut search_result.repeated, |keys| {
             look_up(unsearched, keys)
         })?;
-        if findings.repeated != known {
-            findings.claims.retain(|&(_, position)| {
-                !findings.repeated[decoded
+        if search_result.repeated != known {
+            search_result.claims.retain(|&(_, position)| {
+                !search_result.repeated[decoded
                     .groups
                     .partition_point(|group| group.first <= position)
                     - 1]
@@ -235,18 +247,19 @@ impl StateMachine {
         if let [finished @ .., _open] = unsearched
             && !finished.is_empty()
         {
-            findings.drop_owned_claims(decoded, |keys| look_up(finished, keys))?;
+            search_result.drop_owned_claims(decoded, |keys| look_up(finished, keys))?;
         }
-        Ok(findings)
+        Ok(search_result)
     }
 
-    /// `held` has the claims, in order, to the IDs of holds that were open when the batch began.
+    /// Runs the batch's requests and expiries on the ledger. `held` lists, in log order, the
+    /// transfers that reuse the ID of a hold that was open when the batch began.
     fn run(
         &self,
         state: &mut State,
         catalog: &Catalog,
         decoded: &Decoded,
-        findings: &mut Findings,
+        search_result: &mut IdSearchResult,
         held: &[(Key, Position)],
     ) -> Results {
         let mut held = held.iter().copied().peekable();
@@ -265,7 +278,7 @@ impl StateMachine {
         let time = decoded.batch.stamp().time;
         let mut postings = Vec::new();
         let mut prefetched = 0;
-        for (group, &repeated) in decoded.groups.iter().zip(&findings.repeated) {
+        for (group, &repeated) in decoded.groups.iter().zip(&search_result.repeated) {
             if repeated {
                 results.request_results.push(RequestResult::Repeated);
                 continue;
@@ -281,7 +294,7 @@ impl StateMachine {
                 prefetched = group.operations.start + PREFETCH_WINDOW;
             }
             let caller = group.request.map_or(Caller::Operator, |id| id.caller);
-            let taken = &mut findings.taken[offset..][..operations.len()];
+            let taken = &mut search_result.taken[offset..][..operations.len()];
             let end = group.first + operations.len() as u64;
             while let Some((key, position)) = held.next_if(|&(_, position)| position < end) {
                 let nth = (position - group.first) as usize;
@@ -319,26 +332,31 @@ impl StateMachine {
     fn note_requests(
         mut clients: RwLockWriteGuard<Clients>,
         decoded: &Decoded,
-        findings: &Findings,
+        search_result: &IdSearchResult,
         keys: &mut Vec<(Key, Position)>,
     ) {
         for (nth, group) in decoded.groups.iter().enumerate() {
-            let Some(id) = group.request.filter(|_| !findings.repeated[nth]) else {
+            let Some(id) = group.request.filter(|_| !search_result.repeated[nth]) else {
                 continue;
             };
-            let flushed = findings.highest_flushed.get(&nth).copied().unwrap_or(0);
+            let flushed = search_result
+                .highest_flushed
+                .get(&nth)
+                .copied()
+                .unwrap_or(0);
             let owns_first_id = matches!(
                 decoded.operations[group.operations.start],
                 Operation::Transfer(_)
-            ) && !findings.taken[decoded.offset(group.first)];
+            ) && !search_result.taken[decoded.offset(group.first)];
             if clients.insert(id, flushed) == TrackedBy::Spilled || !owns_first_id {
                 keys.push((Key::request(id), group.first));
             }
         }
     }
 
-    /// At the end of an epoch, or of a segment that leaves too many clients in memory, hands what
-    /// the clients have used over to the client tables.
+    /// Flushes the in-memory client table's recent request numbers toward the client tables on
+    /// disk. That is due at the end of an epoch, or at the end of a segment if too many clients are
+    /// in memory.
     fn flush_clients_if_due(&self, segments: u32, horizon: u32) {
         let epoch_segments = self.0.store.geometry().epoch_segments();
         // The lock is held until the rows are in the catalog, so that readers miss no client.

@@ -14,8 +14,8 @@ use crate::StateMachine;
 
 /// How many accounts or entries a query reads before it releases the lock for `apply`.
 pub(crate) const ITEMS_PER_TURN: usize = 256;
-/// A tracker stops collecting at this many accounts, since reading everything again is then just as
-/// fast.
+/// A change tracker stops collecting at this many accounts, since reading all the requested
+/// accounts again is then just as fast.
 const TOO_MANY: usize = 2 * MAX_ITEMS;
 
 type ChangedAccounts = Mutex<Vec<AccountId>>;

@@ -1,9 +1,9 @@
 //! Finds out what has become of holds, for [`Query::Holds`](crate::Query).
 //!
 //! The ledger knows which holds are open. For any other, the entry that closed it is recorded in
-//! one of two places: in an [annotation](crate::annotations) if it is in the hold's own segment, and
-//! otherwise under a [key](Key::closing) in the index. Both are archived with the log, so a hold of
-//! any age can be asked about.
+//! one of two places: in an [annotation](crate::annotations) if it is in the hold's own segment,
+//! and otherwise under a [key](Key::closing) in the index. Both are archived with the log, so a
+//! hold of any age can be asked about.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -81,7 +81,8 @@ fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
     })
 }
 
-/// The entries that had closed these holds by the reader's position, by the position of the hold.
+/// Maps the position of each of these holds to the entry that closed it, if that entry is at or
+/// before the reader's position.
 fn closing_entries(
     reader: &LogReader,
     holds: &[PlacedHold],

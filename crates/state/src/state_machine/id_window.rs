@@ -8,7 +8,7 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Horizon, Ledger, WindowState};
 use mendlog_store::Geometry;
 
-use super::resolve::{Decoded, Findings};
+use super::resolve::{Decoded, IdSearchResult};
 use crate::catalog::Catalog;
 use crate::index::{Key, schedule};
 use crate::{ArchiveMarks, StateMachine};
@@ -17,8 +17,8 @@ use crate::{ArchiveMarks, StateMachine};
 const PREFETCH_HOLDS: usize = 32;
 
 impl StateMachine {
-    /// The furthest that an entry at this position and time may move the horizon, if it may at all.
-    /// Quick.
+    /// The furthest horizon to which an entry at this position and time may move the ID window, or
+    /// `None` if it may not move. This does no I/O.
     pub fn next_horizon(&self, position: Position, time: Timestamp) -> Option<Horizon> {
         let stats = self.stats();
         let geometry = self.0.store.geometry();
@@ -34,8 +34,9 @@ impl StateMachine {
     }
 }
 
-/// How many epochs may leave the window, as far as the archive is concerned. Late retries need an
-/// epoch's merged run, and that is in the archive once an archived checkpoint lists it.
+/// How many epochs the archive's progress allows to leave the ID window. A late retry needs the
+/// single compacted run of its epoch, and that run is in the archive only once an archived
+/// checkpoint lists it.
 fn forgettable(archive: ArchiveMarks, geometry: Geometry) -> u32 {
     let segments = archive
         .archived_epochs
@@ -48,8 +49,9 @@ fn horizon_after(catalog: &Catalog, window: WindowState, epochs: u32) -> Option<
     Some(window.horizon_after(epochs, end.position, end.time))
 }
 
-/// Whether a proposed horizon is the end of an epoch that may be forgotten, with a time that covers
-/// every date behind it. A later transfer may have raised the lead of dates since it was proposed.
+/// Whether a proposed horizon is valid. It must be the end of an epoch that may leave the ID
+/// window, and its time must be at or after the date of every transfer before it. The time is
+/// checked here because a transfer that was logged after the proposal may have raised `date_lead`.
 pub(crate) fn is_sound(
     proposed: Horizon,
     catalog: &Catalog,
@@ -61,12 +63,13 @@ pub(crate) fn is_sound(
         && horizon_after(catalog, window, proposed.epochs) == Some(proposed)
 }
 
-/// Takes out of `findings` the claims to IDs that open holds have. The index may have forgotten
-/// those holds, and each may close during the batch, so the claims must wait for their turn.
+/// Removes and returns the batch's claims to transfer IDs that belong to open holds. An open hold
+/// keeps its ID even after the index has dropped it, and may close during this batch. So each such
+/// claim must be decided when its own entry is applied.
 pub(crate) fn take_held_claims(
     ledger: &Ledger,
     decoded: &Decoded,
-    findings: &mut Findings,
+    search_result: &mut IdSearchResult,
 ) -> Vec<(Key, Position)> {
     if ledger.hold_count() == 0 {
         return Vec::new();
@@ -84,5 +87,5 @@ pub(crate) fn take_held_claims(
         return Vec::new();
     }
     let is_held = |(_, position): &mut (Key, Position)| held.binary_search(position).is_ok();
-    findings.claims.extract_if(.., is_held).collect()
+    search_result.claims.extract_if(.., is_held).collect()
 }

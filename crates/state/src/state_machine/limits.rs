@@ -19,7 +19,8 @@ pub type HoldCounts = Arc<[(BankId, u64)]>;
 pub(crate) struct Published {
     /// The limits as of the last batch applied.
     pub limits: Arc<Limits>,
-    /// The hold counts, and their position, as of the last request that found the ledger unlocked.
+    /// The hold counts that [`StateMachine::hold_counts`] last computed, and the log position at
+    /// which it computed them.
     pub hold_counts: (Position, HoldCounts),
 }
 
@@ -50,8 +51,8 @@ impl StateMachine {
         counts
     }
 
-    /// Returns true if a request from this client has certainly run. It does not block, so false
-    /// may only mean that the table was locked or out of date.
+    /// Returns true if a request from this client has certainly run. It does not block, so it may
+    /// wrongly return false if the client table is locked, or if the client is no longer in memory.
     pub fn knows_client(&self, id: RequestId) -> bool {
         self.0
             .clients
@@ -59,8 +60,8 @@ impl StateMachine {
             .is_some_and(|clients| clients.contains(id.caller, id.client))
     }
 
-    /// Returns true if no request with this ID has been applied. It does not block. After false,
-    /// only [`StateMachine::look_up_retry`] can give a definite answer.
+    /// Returns true if it is certain that no request with this ID has been applied. It does not
+    /// block. If it returns false, only [`StateMachine::look_up_retry`] can give a definite answer.
     pub fn has_never_run(&self, id: RequestId) -> bool {
         self.0
             .clients

@@ -20,7 +20,7 @@ use crate::reader::LogReader;
 use crate::{Entry, Found, StateMachine};
 
 impl StateMachine {
-    /// Answers `caller`'s look-up in the ID window.
+    /// Answers `caller`'s look-up of transfer IDs in the ID window.
     pub(crate) fn transfers(
         &self,
         caller: Caller,
@@ -59,7 +59,8 @@ impl StateMachine {
         ))
     }
 
-    /// Answers `caller`'s look-up among the entries that were logged at these times.
+    /// Answers `caller`'s look-up of transfer IDs among the entries that were logged within
+    /// `times`.
     pub(crate) fn transfers_during(
         &self,
         caller: Caller,
@@ -88,7 +89,7 @@ impl StateMachine {
         ))
     }
 
-    /// Those of the entries at some positions that `caller` is shown.
+    /// Reads the entries at the `candidates` positions, and returns those that `caller` may see.
     fn visible_at(
         &self,
         position: Position,
@@ -119,8 +120,9 @@ impl StateMachine {
     }
 }
 
-/// The stretches of the log that have entries from these times, in each of which an ID has at most
-/// one owner: single epochs before the horizon, and then the whole window.
+/// Returns the ranges of epochs to search for entries logged within `times`. Each epoch before the
+/// ID window is a range of its own, and the whole window is one range. Within one range, a sender's
+/// transfer ID has at most one owner.
 fn epochs_during(
     reader: &LogReader,
     horizon: u32,

@@ -1,6 +1,6 @@
 //! Background maintenance, which keeps memory bounded and restarts short: flushing segments,
-//! compaction of the index, account tables and checkpoints. This module decides which task comes
-//! next, and installs each result.
+//! compacting the index (which the code calls a *merge*), and writing account tables and
+//! checkpoints. This module decides which task comes next, and installs each result.
 //!
 //! *What* is written depends only on the log, and *when* is up to the replica: tasks may run at any
 //! pace, and finish in any order. No task waits for another. One that needs another's result is not
@@ -28,13 +28,15 @@ use crate::{ArchiveMarks, Epoch, Manifest, SegmentIndex, StateMachine};
 /// How many segments may be flushed at the same time. Each needs memory for a sorted copy of its
 /// keys.
 const SEGMENTS_AT_ONCE: usize = 2;
-/// A compaction of at least this many segments builds a filter that takes more memory than a
-/// segment does.
+/// A merge (a compaction) whose output covers at least this many segments counts as large. The
+/// filter that it builds takes more memory than an in-memory segment does.
 const LARGE_MERGE: usize = 64;
-/// With this many snapshots unwritten, applying waits. Each holds the old balances of the accounts
-/// that have changed since it began, and base checkpoints cannot be skipped.
+/// Applying stops while this many snapshots are unwritten. Each keeps in memory the old balances of
+/// the accounts that have changed since it began. They can pile up because an epoch's base
+/// checkpoint is never skipped.
 const MAX_OPEN_SNAPSHOTS: usize = 4;
-/// With this many flushes of clients unwritten, applying waits, since each is held in memory.
+/// Applying stops while this many flushes of the client table are unwritten, since each is held in
+/// memory.
 const MAX_PENDING_FLUSHES: usize = 4;
 
 /// The kinds of [`MaintenanceTask`].
@@ -42,11 +44,12 @@ const MAX_PENDING_FLUSHES: usize = 4;
 pub enum MaintenanceKind {
     /// Flushing a finished segment: either its table or its index run.
     SegmentIndex,
-    /// Compacting index runs.
+    /// A compaction, which merges several index runs into one.
     Merge,
     /// Writing an account table.
     AccountTable,
-    /// Writing a flush of the clients in memory, merged with the newest client tables.
+    /// Writing a flush of the in-memory client table, and compacting the newest client tables on
+    /// disk into it.
     ClientTable,
     /// Writing a checkpoint's snapshot or manifest.
     Checkpoint,
@@ -73,26 +76,29 @@ pub(crate) struct Maintenance {
     flush_tasks_begun: u32,
     /// The finished flush results of segments that are not in the catalog yet.
     flushed: BTreeMap<u32, FlushResults>,
-    /// The outputs of the merges that are under way.
+    /// The output run of each merge (compaction) that is under way.
     merging: Vec<Span>,
-    /// The highest segment count for which every scheduled merge has been done.
+    /// The highest segment count for which every scheduled merge (compaction) has finished.
     merged_through: u32,
-    /// The account tables that are on disk. The next two fields say how many the accounts fill, and
-    /// whether the next one is being written.
+    /// The account tables that are on disk.
     account_tables: Vec<Table>,
+    /// How many account tables the ledger has enough accounts to fill, written or not.
     pub account_tables_full: u32,
+    /// Whether the next account table is being written.
     writing_account_table: bool,
     /// The segment count of the newest complete checkpoint.
     checkpointed: u32,
-    /// That checkpoint's horizon in epochs, and its client tables.
+    /// How many epochs had left the ID window at the newest complete checkpoint.
     checkpointed_horizon: u32,
+    /// The client tables that the newest complete checkpoint lists.
     checkpointed_clients: Vec<Table>,
     /// Whether the next client table is being written.
     is_writing_clients: bool,
     /// The checkpoints in progress, oldest first. All but the first are base checkpoints.
     checkpoints: VecDeque<PendingCheckpoint>,
-    /// The next checkpoint is skipped if it falls due before this position.
-    hurry_to: Position,
+    /// The next checkpoint to fall due is skipped if it is before this position. See
+    /// [`StateMachine::skip_checkpoint_before`].
+    skip_checkpoint_before: Position,
 }
 
 #[derive(Default)]
@@ -106,11 +112,13 @@ struct PendingCheckpoint {
     segments: u32,
     account_tables: u32,
     archive: ArchiveMarks,
-    /// How many epochs had left the ID window.
+    /// How many epochs had left the ID window at this checkpoint.
     horizon: u32,
-    /// Once every flush of clients up to this checkpoint has been written.
+    /// The client tables that the manifest will list. `None` until every flush of the client table
+    /// up to this checkpoint has been written.
     client_tables: Option<Vec<Table>>,
-    /// The view to snapshot. `None` once the task that writes it has been handed out.
+    /// The consistent view of the state that the snapshot is written from. `None` once the task
+    /// that writes the snapshot has been handed out.
     scan: Option<Scan>,
     /// The snapshot, once it is on disk. The manifest then waits for the segments, runs and account
     /// tables that it lists.
@@ -136,8 +144,8 @@ impl StateMachine {
     /// Skips the next checkpoint if it falls due before `position`, because an open snapshot scan
     /// halves the speed of a replay. Only one is ever skipped, so repeated crashes cannot make
     /// replays ever longer.
-    pub fn hurry_to(&self, position: Position) {
-        self.0.maintenance.lock().hurry_to = position;
+    pub fn skip_checkpoint_before(&self, position: Position) {
+        self.0.maintenance.lock().skip_checkpoint_before = position;
     }
 
     /// Returns how far behind maintenance is, in segments, without blocking. It is 0 while the
@@ -260,7 +268,8 @@ impl StateMachine {
         loop {
             let (segment, run) = self.0.maintenance.lock().take_next_segment()?;
             let catalog = self.catalog();
-            // Pruned segments are forgotten, provided that an epoch's table leads to them.
+            // Drop pruned segments from the catalog, provided that they can be found through an
+            // epoch's table.
             let listed = catalog.epochs.last().map_or(0, |epoch| epoch.span().end);
             let kept = catalog.segments_in(self.0.store.floor().segments.min(listed)..u32::MAX);
             let segments = kept.iter().copied().chain([segment]).collect();
@@ -321,7 +330,8 @@ impl StateMachine {
         ))
     }
 
-    /// One at a time, since each table may be an input of the next.
+    /// Returns the task that writes the next client table. Only one runs at a time, since each
+    /// table may be an input of the next.
     fn client_table_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         if maintenance.is_writing_clients {
             return None;
@@ -354,7 +364,8 @@ impl StateMachine {
             .filter(|pending| !pending.is_listing)?;
         let segments = pending.segments;
         let snapshot = pending.snapshot?;
-        // The manifest names the runs behind its horizon too, in their epochs, so it waits for all.
+        // Wait for the runs that have left the ID window too, because the manifest names them in
+        // its list of epochs.
         let geometry = maintenance.geometry;
         let mut runs = schedule::runs_after(maintenance.checkpointed_horizon, segments, geometry)
             .iter()
@@ -434,14 +445,14 @@ impl StateMachine {
         )
     }
 
-    /// Adds the history to a listing and writes it. For a base checkpoint, the epoch's table is
-    /// written first.
+    /// Adds the epochs and segments to a manifest's listing, and writes it. For a base checkpoint,
+    /// the epoch's table is written first.
     fn write_manifest(&self, count: u32, mut listing: Listing) -> BoxedWork<Manifest> {
         let store = self.0.store.clone();
         let catalog = self.catalog();
         let geometry = store.geometry();
-        // Replicas finish a merge at different times, so only the schedule may decide whether its
-        // run is listed.
+        // Replicas finish a compaction at different times. So the schedule alone decides whether
+        // the epoch's run is listed, or manifests would differ between replicas.
         let row = |epoch: &Epoch| EpochRow {
             end: epoch.end,
             table: epoch.table,
@@ -518,14 +529,14 @@ impl Maintenance {
             account_tables,
             writing_account_table: false,
             checkpoints: VecDeque::new(),
-            hurry_to: Position(0),
+            skip_checkpoint_before: Position(0),
         }
     }
 
     /// Decides whether to begin a checkpoint that has fallen due. It is skipped if the previous one
     /// is unfinished, unless it is the base checkpoint of an epoch.
     pub fn admit_checkpoint(&mut self, position: Position, is_base: bool) -> bool {
-        let is_replaying = position < std::mem::take(&mut self.hurry_to);
+        let is_replaying = position < std::mem::take(&mut self.skip_checkpoint_before);
         self.checkpoints
             .iter_mut()
             .for_each(|pending| pending.late = true);
@@ -552,18 +563,20 @@ impl Maintenance {
         self.revise_catalog(|catalog| catalog.open_segments.push(Arc::new(next)));
     }
 
-    /// From now on, the ID window begins after so many epochs. The runs before that are dropped
-    /// when the next segment has been written, so that `apply` does not wait for their memory.
+    /// Moves the start of the ID window to the end of the first `epochs` epochs. The runs before
+    /// that are dropped only when the next segment has been written, so that `apply` does not spend
+    /// time freeing their memory.
     pub fn move_horizon(&mut self, epochs: u32) {
         self.revise_catalog(|catalog| catalog.horizon = epochs);
     }
 
-    /// Takes the rows of a flush of the clients in memory.
+    /// Queues the rows from a flush of the in-memory client table, to be written to disk.
     pub fn add_client_flush(&mut self, flush: Flush) {
         self.revise_catalog(|catalog| catalog.clients.pending.push_back(Arc::new(flush)));
     }
 
-    /// Gives the present client tables to each checkpoint that was waiting for just these.
+    /// Records the current client tables in each pending checkpoint whose client flushes have now
+    /// all been written.
     fn note_client_tables(&mut self) {
         let clients = &self.catalog.clients;
         let next_flush = clients.pending.front().map(|flush| flush.segments);
@@ -599,11 +612,11 @@ impl Maintenance {
         old
     }
 
-    /// Chooses the next compaction. One of each size may run at a time, so that a long merge does
-    /// not delay the short ones.
+    /// Chooses the next merge (compaction). One of each size may run at a time, so that a long
+    /// merge does not delay the short ones.
     fn next_merge(&self) -> Option<(Span, Vec<Run>)> {
-        // An overdue merge is not on the schedule for the current segment count, so search from the
-        // oldest count that has one outstanding.
+        // An overdue compaction is no longer on the schedule for the current segment count. So
+        // search from the oldest segment count that still has one unfinished.
         let live = |span: &Span| {
             self.catalog
                 .runs
@@ -626,7 +639,8 @@ impl Maintenance {
             })
     }
 
-    /// Whether all the runs that a checkpoint after so many segments lists have been made.
+    /// Whether every run has been written that a checkpoint of the first `segments` segments would
+    /// list.
     fn has_runs_for(&self, segments: u32) -> bool {
         schedule::runs_after(self.checkpointed_horizon, segments, self.geometry)
             .iter()

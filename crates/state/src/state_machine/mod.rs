@@ -52,7 +52,8 @@ use crate::{ArchiveMarks, MAX_EXPIRIES, Manifest};
 #[derive(Clone)]
 pub struct StateMachine(
     pub(crate) Arc<Shared>,
-    /// The store that this handle reads history from, if it is not the usual one.
+    /// The store through which this handle's queries read history, if it differs from the shared
+    /// one. See [`StateMachine::reading_through`].
     Option<Store>,
 );
 
@@ -60,7 +61,7 @@ pub struct StateMachine(
 pub(crate) struct Shared {
     pub store: Store,
     pub seed: u64,
-    /// Shared with the scans that are under way.
+    /// The ledger and its applied position. The snapshot scans that are under way share it.
     pub state: Arc<RwLock<State>>,
     pub clients: RwLock<Clients>,
     pub change_trackers: ChangeTrackers,
@@ -69,8 +70,8 @@ pub(crate) struct Shared {
     pub published: Mutex<Published>,
 }
 
-/// Figures about the ledger as of the last batch applied, which can be read without waiting for its
-/// lock.
+/// Statistics about the ledger as of the last batch applied, which can be read without waiting for
+/// its lock.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
     /// The number of accounts.
@@ -87,7 +88,7 @@ pub struct Stats {
     pub incarnation: u64,
     /// The position of the last `Restored` entry.
     pub restored_at: Option<Position>,
-    /// Whether the operator has yet to open the ledger after that.
+    /// Whether the operator has yet to open the ledger after the last restore.
     pub closed: bool,
     /// What the log says about the archive.
     pub archive: ArchiveMarks,
@@ -96,7 +97,7 @@ pub struct Stats {
 }
 
 impl Stats {
-    /// Reads the figures from the ledger.
+    /// Collects the statistics from the ledger.
     pub(crate) fn at(ledger: &Ledger, archive: ArchiveMarks) -> Self {
         let accounts = ledger.account_count() as u64;
         let open_holds = ledger.hold_count() as u64;
@@ -119,7 +120,8 @@ impl Stats {
 pub(crate) struct State {
     pub ledger: Ledger,
     pub position: Position,
-    /// Where a checkpoint last fell due, whether or not this replica made it.
+    /// The point in the log at which a checkpoint last fell due, whether this replica wrote that
+    /// checkpoint or skipped it.
     pub last_due: CheckpointMark,
     pub archive: ArchiveMarks,
 }
@@ -130,12 +132,13 @@ struct Loaded {
     seed: u64,
     manifest: Manifest,
     snapshot: Option<(Ledger, Clients)>,
-    /// In the order in which they were finished.
+    /// The index runs that have been loaded, in the order in which they finished loading.
     runs: Vec<Run>,
 }
 
 impl Loaded {
-    /// Adds a part, and returns the state machine if that was the last.
+    /// Adds a loaded part of the checkpoint. Returns the state machine if no part is missing any
+    /// more.
     fn add(&mut self, put: impl FnOnce(&mut Self)) -> Option<StateMachine> {
         put(self);
         let has_all_runs = self.runs.len() == self.manifest.runs.len();
@@ -289,15 +292,15 @@ impl StateMachine {
         Self(Arc::new(shared), None)
     }
 
-    /// A handle whose queries and [retry look-ups](Self::look_up_retry) read through this store,
-    /// and so can reach archived history. They may then wait for the network. Resolving and
-    /// applying never use it.
+    /// Returns a handle whose queries and [retry look-ups](Self::look_up_retry) read through
+    /// `store`, so that they can reach archived history. Those calls may then wait for the network.
+    /// Resolving and applying never use `store`.
     pub fn reading_through(&self, store: Store) -> Self {
         Self(self.0.clone(), Some(store))
     }
 
-    /// Returns true if this request has certainly run. It does not block, so false may only mean
-    /// that the table was locked or out of date.
+    /// Returns true if this request has certainly run. It does not block, so it may wrongly return
+    /// false if the client table is locked, or does not have the answer in memory.
     pub fn has_run(&self, id: RequestId) -> bool {
         self.0
             .clients
@@ -305,7 +308,7 @@ impl StateMachine {
             .is_some_and(|clients| clients.check(id) == Seen::Used)
     }
 
-    /// Returns the current figures, without blocking.
+    /// Returns the current statistics, without blocking.
     pub fn stats(&self) -> Stats {
         *self.0.stats.lock()
     }
@@ -363,8 +366,8 @@ impl StateMachine {
         loop {
             let catalog = self.catalog();
             let result = read(&catalog);
-            // The catalog changes sooner than a call to a hung archive times out, so trying again
-            // could last for ever.
+            // Do not retry if the archive was unreachable. The catalog changes more often than a
+            // call to a hung archive times out, so the retries could go on for ever.
             let is_final = result
                 .as_ref()
                 .map_or_else(|damage| damage.flaw == Flaw::Unreachable, |_| true);

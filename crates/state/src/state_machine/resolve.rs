@@ -28,7 +28,7 @@ use crate::payload::{Label, payloads};
 /// A decoded batch whose IDs have already been looked up on disk.
 pub struct Resolved {
     pub(crate) decoded: Decoded,
-    pub(crate) findings: Findings,
+    pub(crate) search_result: IdSearchResult,
 }
 
 impl Resolved {
@@ -59,29 +59,36 @@ pub(crate) struct Decoded {
 pub(crate) struct Group {
     pub request: Option<RequestId>,
     pub first: Position,
-    /// Its part of [`Decoded::operations`].
+    /// The indexes of the group's operations in [`Decoded::operations`].
     pub operations: Range<usize>,
 }
 
-/// The number of a group, its name, and where to find out whether that has been used.
+/// A request that the in-memory client table cannot classify as new or repeated: the index of its
+/// [`Group`], its ID, and where on disk to look.
 type Unsure = (usize, RequestId, Seen);
 
-/// What the search of history has found so far for a batch.
+/// The result of searching history for a batch's transfer IDs and request IDs, as far as the search
+/// has got.
 #[derive(Clone)]
-pub(crate) struct Findings {
-    /// The state machine that was searched. After a state transfer another one may be at a
-    /// different position, so it must not use these findings.
+pub(crate) struct IdSearchResult {
+    /// The state machine that was searched. A state transfer replaces it with another that may be
+    /// at a different position, and this result must not be used with that one.
     pub state_machine: Weak<Shared>,
-    /// How many segments have been searched.
+    /// How many segments, counted from the start of the log, the search has covered.
     pub segments: u32,
-    /// The horizon and the last flush of clients that the search was made with.
+    /// How many epochs had left the ID window when the search was made. The search must be repeated
+    /// if this changes.
     pub horizon: u32,
+    /// The segment count at the last flush of the client table before the search. The search must
+    /// be repeated after another flush.
     pub clients_flushed_through: u32,
-    /// By group, the highest number of its client in the client tables, if those were asked.
+    /// For each group whose client had to be looked up in the client tables on disk, that client's
+    /// highest request number there. The key is the group's index.
     pub highest_flushed: BTreeMap<usize, u64>,
     /// For each group, whether its request ID is known to have been used.
     pub repeated: Vec<bool>,
-    /// The transfer IDs that were not found, each with the position of the entry that would own it.
+    /// The index keys of the transfer IDs that were not found, each with the position of the entry
+    /// in this batch that would own the ID.
     pub claims: Vec<(Key, Position)>,
     /// For each entry, whether its transfer ID was found.
     pub taken: Vec<bool>,
@@ -92,8 +99,11 @@ impl StateMachine {
     /// batches at once, well ahead of `apply`, even for one that is never committed.
     pub fn resolve(&self, batch: Batch) -> Result<Resolved, Damage> {
         let decoded = Decoded::new(batch);
-        let findings = self.with_catalog(|catalog| self.search(catalog, &decoded))?;
-        Ok(Resolved { decoded, findings })
+        let search_result = self.with_catalog(|catalog| self.search(catalog, &decoded))?;
+        Ok(Resolved {
+            decoded,
+            search_result,
+        })
     }
 
     /// [`resolve`](Self::resolve), unless it would have to read the disk or wait for `apply`.
@@ -105,7 +115,7 @@ impl StateMachine {
                 .look_up_finished_cached(&self.0.store, keys)
                 .ok_or(())
         };
-        let findings = self
+        let search_result = self
             .search_with(
                 &catalog,
                 &decoded,
@@ -114,11 +124,18 @@ impl StateMachine {
                 |_| Err(()),
             )
             .ok()?;
-        Some(Resolved { decoded, findings })
+        Some(Resolved {
+            decoded,
+            search_result,
+        })
     }
 
     /// Searches every finished segment in the catalog.
-    pub(crate) fn search(&self, catalog: &Catalog, decoded: &Decoded) -> Result<Findings, Damage> {
+    pub(crate) fn search(
+        &self,
+        catalog: &Catalog,
+        decoded: &Decoded,
+    ) -> Result<IdSearchResult, Damage> {
         let look_up = |keys: &[Key]| catalog.look_up_finished(&self.0.store, keys);
         let history = |id| catalog.clients.history(&self.0.store, id);
         self.search_with(catalog, decoded, self.0.clients.read(), look_up, history)
@@ -131,7 +148,7 @@ impl StateMachine {
         clients: RwLockReadGuard<Clients>,
         look_up: impl Fn(&[Key]) -> Result<Vec<Option<Position>>, E>,
         history: impl Fn(RequestId) -> Result<ClientHistory, E>,
-    ) -> Result<Findings, E> {
+    ) -> Result<IdSearchResult, E> {
         let groups = &decoded.groups;
         let mut repeated = vec![false; decoded.groups.len()];
         // `apply` checks for repeats again. Checking here does the disk reads early, and lets the
@@ -141,7 +158,7 @@ impl StateMachine {
         for (nth, id, seen) in Self::mark_used(clients, groups, &mut repeated) {
             if seen == Seen::AskTables {
                 let history = history(id)?;
-                repeated[nth] = id.number <= history.floor(catalog.horizon);
+                repeated[nth] = id.number <= history.request_floor(catalog.horizon);
                 highest_flushed.insert(nth, history.highest());
             }
             if !repeated[nth] {
@@ -170,7 +187,7 @@ impl StateMachine {
         let taken = vec![false; decoded.entries()];
         let state_machine = Arc::downgrade(&self.0);
         let segments = catalog.open().number;
-        let mut findings = Findings {
+        let mut search_result = IdSearchResult {
             state_machine,
             segments,
             horizon: catalog.horizon,
@@ -180,12 +197,12 @@ impl StateMachine {
             claims,
             taken,
         };
-        findings.drop_owned_claims(decoded, look_up)?;
-        Ok(findings)
+        search_result.drop_owned_claims(decoded, look_up)?;
+        Ok(search_result)
     }
 
-    /// Marks the groups whose names are known in memory to be used, and gives those that it is
-    /// unsure of.
+    /// Sets `repeated` for each group whose request ID the in-memory client table knows to be used.
+    /// Returns the groups that cannot be decided without reading the disk.
     pub(crate) fn mark_used(
         clients: RwLockReadGuard<Clients>,
         groups: &[Group],
@@ -212,7 +229,8 @@ impl StateMachine {
         unsure
     }
 
-    /// Marks those of these groups whose names `look_up` finds in the index.
+    /// Sets `repeated` for each of the `unsure` groups whose request ID `look_up` finds in the
+    /// index.
     pub(crate) fn mark_spilled<E>(
         unsure: &[Unsure],
         repeated: &mut [bool],
@@ -229,7 +247,7 @@ impl StateMachine {
     }
 }
 
-impl Findings {
+impl IdSearchResult {
     /// Removes the claims to IDs that `look_up` finds, and marks their entries as `taken`.
     pub fn drop_owned_claims<E>(
         &mut self,
@@ -339,7 +357,7 @@ impl Decoded {
         self.offset(self.batch.head().position) + 1
     }
 
-    /// How many of the batch's entries come before this one.
+    /// How many of the batch's entries come before `position`.
     pub fn offset(&self, position: Position) -> usize {
         (position - self.batch.stamp().first) as usize
     }

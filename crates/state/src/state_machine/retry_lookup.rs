@@ -1,9 +1,9 @@
 //! Answers a retried request by finding the original in the log.
 //!
-//! No answers are kept. Nearly every request is the owner of its first transfer's ID, so the index
-//! of IDs already leads to it; only the others are indexed under their own names. A retry with the
-//! same contents is therefore always found, and a used name that is not found must have had other
-//! contents.
+//! No answers are kept. Nearly every request is the owner of its first transfer's ID, so the ID
+//! index already leads to it. Only the other requests are indexed under their own request IDs. A
+//! retry with the same contents is therefore always found, and a used request ID that is not found
+//! must have had other contents.
 //!
 //! A request that has left the ID window is found in the same way, in the archived index of its
 //! epoch. The client tables say which epoch that is.
@@ -23,9 +23,10 @@ use crate::{Receipt, StateMachine};
 /// The result of looking for an earlier request with the same ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RetryLookup {
-    /// It ran with the same contents, and this was its answer.
+    /// The request has run with the same contents, and this was its answer.
     Same(Receipt),
-    /// The name was used for other contents, or was skipped and has lapsed.
+    /// The request ID was used for other contents, or its number was skipped and is now at or below
+    /// its client's request floor.
     OtherContents,
     /// No request with this ID has been applied.
     NeverRan,
@@ -58,7 +59,7 @@ impl StateMachine {
                         return Ok(found);
                     }
                 }
-                is_used |= number <= history.floor(horizon);
+                is_used |= number <= history.request_floor(horizon);
             }
             Ok(if is_used {
                 RetryLookup::OtherContents
@@ -69,7 +70,8 @@ impl StateMachine {
     }
 }
 
-/// Searches some epochs, in which no transfer ID can have had two owners.
+/// Searches a range of epochs for the original of `request`. The range must be one in which no
+/// transfer ID can have had two owners: a single epoch, or the ID window.
 fn find(
     reader: &LogReader,
     epochs: Range<u32>,

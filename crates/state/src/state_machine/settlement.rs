@@ -80,7 +80,8 @@ impl StateMachine {
         let Some(mut returnable) = found else {
             return Ok((position, Found::Returnable(None)));
         };
-        // The ledger forgets the total of a payment once that is too old.
+        // Nothing remains to be returned of a payment that is too old. Check that here, because the
+        // ledger no longer keeps the total returned for such a payment.
         let last = self.read(position, |reader| entry_at(reader, position))?;
         if last.is_none_or(|last| returnable.original.is_too_old(last.time)) {
             returnable.remaining = 0;

@@ -23,20 +23,22 @@ use super::{Shared, State};
 use crate::Manifest;
 use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
 
-/// The first byte of each leaf, which says whether it continues the ledger's stream or the client
-/// table's.
+/// The values of a leaf's first byte, which says whether the leaf continues the ledger's stream or
+/// the client table's.
 const LEDGER: u8 = 0;
 const CLIENTS: u8 = 1;
 
-/// The budget for one slice, which holds the ledger's lock for about 0.1 ms.
+/// The scan budget in bytes for one slice of a snapshot. A slice holds the ledger's lock for about
+/// 0.1 ms.
 const SLICE_BYTES: usize = 48 << 10;
 const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
 
-/// The next snapshot is due when the log has grown by this many times the snapshot's size.
+/// The next snapshot is due when the log has grown by this multiple of the snapshot's size.
 const LOG_PER_SNAPSHOT: u64 = 8;
 /// A snapshot smaller than this many bytes is due as soon as the log has grown by its size.
 const CHEAP_SNAPSHOT: u64 = 4 << 20;
-/// The number of entries that take about five seconds to replay.
+/// A number of entries that takes about five seconds to replay. Once the log has grown by this
+/// many, a checkpoint falls due sooner.
 const LONG_REPLAY: u64 = 10_000_000;
 
 /// The end of a segment, and the estimated size in bytes of a snapshot taken there. A replica that
@@ -116,7 +118,7 @@ impl Scan {
         }
     }
 
-    /// Writes the snapshot as the table for the checkpoint after `segments` segments.
+    /// Writes the snapshot's table, for the checkpoint that covers the first `segments` segments.
     pub fn write(mut self, store: &Store, segments: u32) -> BoxedWork<Table> {
         let name = TableName {
             kind: TableKind::Snapshot,
@@ -251,7 +253,7 @@ mod tests {
 
     #[test]
     fn snapshots_are_a_small_part_of_what_is_written_unless_a_replay_would_be_long() {
-        // In steps of 100,000 entries, which fill 1,200 blocks.
+        // Grow the log in steps of 100,000 entries, each of which fills 1,200 blocks.
         let first_due = |accounts: u64| {
             let mark = |steps: u64| CheckpointMark {
                 head: Head {

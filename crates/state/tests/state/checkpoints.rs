@@ -52,11 +52,12 @@ fn a_replica_that_lags_and_skips_checkpoints_makes_the_same_ones() {
 }
 
 #[test]
-fn a_replay_in_a_hurry_skips_one_checkpoint_and_no_more() {
+fn a_replay_skips_one_checkpoint_and_no_more() {
     let mut rig = Rig::after(&mut Traffic::new(4), 30);
     let mut all = std::mem::take(&mut rig.checkpoints);
     let batches = rig.reopen(None, 1).unwrap();
-    rig.state_machine.hurry_to(rig.head().position);
+    rig.state_machine
+        .skip_checkpoint_before(rig.head().position);
     for batch in batches {
         rig.replay(&batch).unwrap();
         rig.finish_maintenance();
@@ -145,7 +146,8 @@ fn only_the_last_checkpoint_is_kept_and_it_is_whole() {
         expected
     );
 
-    // A late replica starts before it has fetched any history.
+    // Remove the log and the segment indexes, as on a replica that starts from a peer's checkpoint
+    // before it has fetched any history.
     for file in rig.disk.list().unwrap() {
         if !matches!(file, FileName::Table(name) if name.kind != TableKind::SegmentIndex) {
             rig.disk.remove(file).unwrap();

@@ -18,7 +18,8 @@ fn a_replica_that_lags_skips_other_checkpoints_but_no_base_checkpoint() {
     assert!(epochs.len() > 4);
 
     for batch in rig.reopen(None, 2).unwrap() {
-        rig.state_machine.hurry_to(rig.head().position);
+        rig.state_machine
+            .skip_checkpoint_before(rig.head().position);
         rig.replay(&batch).unwrap();
     }
     rig.finish_maintenance();
@@ -62,7 +63,7 @@ fn segments_below_the_floor_leave_the_memory_and_are_found_through_their_epochs(
     assert_eq!(rig.state_machine.tables().0[0].number(), floor.segments);
     (0..200).for_each(|_| rig.spot_check(traffic));
 
-    // A start needs no table of a pruned epoch.
+    // Startup must not need the table of any pruned epoch.
     for file in rig.disk.list().unwrap() {
         if matches!(file, FileName::Table(name) if name.kind == TableKind::Epoch && floor.covers_table(name))
         {

@@ -31,7 +31,7 @@ fn every_block(rig: &Rig) -> Vec<Address> {
 }
 
 /// Repeats `call` until it succeeds, repairing each block that it reports as damaged.
-fn mending<T>(
+fn retry_with_repairs<T>(
     rig: &mut Rig,
     damaged: &mut BTreeSet<Address>,
     mut call: impl FnMut(&mut Rig) -> Result<T, Fault>,
@@ -52,32 +52,34 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
     let traffic = &mut Traffic::new(6);
     let mut rig = Rig::after(traffic, 60);
     let checkpoint = rig.checkpoints.values().last().copied();
-    let mut mended = BTreeSet::new();
+    let mut repaired = BTreeSet::new();
     let mut batches = Vec::new();
-    let mut in_ruins = |rig: &mut Rig, call: &mut dyn FnMut(&mut Rig) -> Result<(), Fault>| {
+    let mut with_damage = |rig: &mut Rig, call: &mut dyn FnMut(&mut Rig) -> Result<(), Fault>| {
         let all = every_block(rig);
         all.iter().for_each(|&address| flip(rig, address));
         let mut damaged = all.iter().copied().collect();
-        mending(rig, &mut damaged, call);
+        retry_with_repairs(rig, &mut damaged, call);
         damaged.iter().for_each(|&address| flip(rig, address));
-        mended.extend(all.into_iter().filter(|it| !damaged.contains(it)).map(
-            |address| match address {
-                Address::Log(_) => None,
-                Address::Table(name, _) => Some(name.kind),
-            },
-        ));
+        repaired.extend(
+            all.into_iter()
+                .filter(|it| !damaged.contains(it))
+                .map(|address| match address {
+                    Address::Log(_) => None,
+                    Address::Table(name, _) => Some(name.kind),
+                }),
+        );
     };
-    in_ruins(&mut rig, &mut |rig| {
+    with_damage(&mut rig, &mut |rig| {
         rig.reopen(checkpoint, 2).map(|later| batches = later)
     });
     batches.iter().for_each(|batch| rig.replay(batch).unwrap());
     for _ in 0..60 {
-        // The maintenance tasks write the segment that it was resolved against, so that `apply`
-        // must search again.
+        // Resolve several batches ahead. Maintenance then writes the segment that was open when a
+        // batch was resolved, so `apply` must search the disk again.
         let batches = [(); 3].map(|()| rig.seal(&traffic.requests()));
         let mut resolved = Vec::new();
         for batch in batches {
-            in_ruins(&mut rig, &mut |rig| {
+            with_damage(&mut rig, &mut |rig| {
                 Ok(rig
                     .state_machine
                     .resolve(batch.clone())
@@ -85,8 +87,8 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
             });
         }
         for resolved in resolved {
-            in_ruins(&mut rig, &mut |rig| Ok(rig.apply(&resolved)?));
-            in_ruins(&mut rig, &mut |rig| {
+            with_damage(&mut rig, &mut |rig| Ok(rig.apply(&resolved)?));
+            with_damage(&mut rig, &mut |rig| {
                 while rig.step_task(&mut traffic.rng)? {}
                 Ok(())
             });
@@ -94,7 +96,7 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
         rig.remove_unneeded_files();
         let query = traffic.query(rig.model.log.len());
         let retry = traffic.rng.choice(&traffic.sent).unwrap();
-        in_ruins(&mut rig, &mut |rig| {
+        with_damage(&mut rig, &mut |rig| {
             Ok(rig
                 .check_query(Caller::Operator, &query)
                 .and(rig.check_retry_lookup(retry))?)
@@ -107,7 +109,7 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
         TableKind::Manifest,
         TableKind::AccountTable,
     ];
-    assert!(mended.contains(&None) && kinds.iter().all(|&kind| mended.contains(&Some(kind))));
+    assert!(repaired.contains(&None) && kinds.iter().all(|&kind| repaired.contains(&Some(kind))));
 
     // Everything written meanwhile must match what an undamaged state machine writes.
     for batch in rig.reopen(None, 3).unwrap() {
@@ -186,8 +188,8 @@ fn a_committed_entry_that_makes_no_sense_only_holds_its_place() {
             }
             garbled.push(payload);
         }
-        // Some now look like entries of an unknown kind, at which a replica would stop. Those are
-        // emptied.
+        // Some garbled payloads look like entries of an unknown kind, at which a replica would
+        // stop. Replace those with empty payloads.
         let resolved = loop {
             let mut writer = BatchWriter::new(
                 rig.store.ledger(),

@@ -20,7 +20,7 @@ fn bank(number: u64) -> Caller {
     Caller::Bank(BankId(number as u32))
 }
 
-/// Bank N has account N.
+/// Creates a rig in which bank N owns account N.
 fn rig_with_banks() -> Rig {
     let mut rig = Rig::new(Geometry::default());
     let open = |id| Account {
@@ -37,7 +37,7 @@ fn rig_with_banks() -> Rig {
     rig
 }
 
-/// One request, whose first transfer pays the quiet bank.
+/// Commits one request of `count` transfers, the first of which pays [`QUIET_BANK`].
 fn pay(rig: &mut Rig, count: u64) {
     let first = rig.head().position.0 + 1;
     let credit = |nth| {
@@ -77,8 +77,8 @@ fn a_bank_that_is_far_behind_reads_only_the_blocks_with_its_own_entries() {
         Some((21, rig.head().position))
     );
     assert!(cursor.is_finished());
-    // With no cache at all, each entry costs its block, its row of the table, and the tree above
-    // that.
+    // With no cache at all, each entry costs a read of its log block, of its row in the segment
+    // index, and of the Merkle tree above that row.
     assert!(
         rig.head().blocks > 1500 && reads < 150,
         "{reads} reads in {} blocks",

@@ -18,7 +18,7 @@ use mendlog_store::{
 use crate::rig::{Rig, TINY};
 use crate::traffic::{Traffic, account, payment, request, transfer};
 
-/// Epochs of four blocks.
+/// A geometry whose epochs have four blocks.
 const GEOMETRY: Geometry = Geometry {
     epoch_tiers: 1,
     ..TINY
@@ -27,7 +27,7 @@ const WINDOW: IdWindow = IdWindow {
     seconds: 2,
     entries: 10,
 };
-/// The client that only fills the log.
+/// The ID of the client that sends requests only to make the log grow.
 const FILLER: u128 = 1000;
 
 /// A rig that removes the files that it does not need, after copying the runs to an archive.
@@ -124,7 +124,8 @@ impl Archived {
         self.rig.commit(&[request(FILLER, self.filler, [filling])]);
     }
 
-    /// Goes on until the horizon could be moved past all that has been logged so far.
+    /// Commits filler requests until the horizon could move past everything logged so far, and
+    /// returns that horizon.
     fn age(&mut self) -> Horizon {
         let position = self.rig.head().position;
         loop {
@@ -137,7 +138,8 @@ impl Archived {
         }
     }
 
-    /// Goes on until all that has been logged so far has left the window, and its runs the disk.
+    /// Commits filler requests until everything logged so far has left the ID window, and its index
+    /// runs have been removed from the disk.
     fn forget(&mut self) {
         let horizon = self.age();
         self.commit_control(Control::MoveHorizon(horizon));
@@ -195,7 +197,8 @@ fn hold(id: u128) -> Transfer {
 #[test]
 fn a_request_that_was_kept_only_in_a_forgotten_run_never_runs_again() {
     let mut archived = Archived::new(GEOMETRY);
-    // Memory has room for three clients, and for two ranges of each.
+    // The client table has room for three clients, with two ranges of request numbers each. Exceed
+    // both limits.
     let visitors = (1..=6).map(|client| request(client, 1, [payment(client, 1, 2)]));
     let gaps =
         [3, 5, 7].map(|number| request(1, number, [payment(100 + u128::from(number), 1, 2)]));
@@ -215,7 +218,8 @@ fn a_retry_from_before_the_window_gets_its_first_answer_from_the_archive_or_none
     let first = request(1, 1, [payment(1, 1, 2), payment(2, 1, 99)]);
     archived.send(&first).unwrap();
     archived.forget();
-    // Its first ID now leads to another request.
+    // Reuse the first transfer ID of the old request, so that the ID index now leads to another
+    // request.
     assert_eq!(archived.outcome(2, 1, transfer(1, 3, 4)), Outcome::Accepted);
 
     let found = archived.reading_archive().look_up_retry(&first).unwrap();
@@ -272,12 +276,13 @@ fn a_batch_that_was_resolved_before_the_horizon_moved_is_judged_by_the_new_one()
 #[test]
 fn a_batch_that_was_resolved_before_its_client_left_memory_does_not_make_it_a_stranger() {
     let mut archived = Archived::new(GEOMETRY);
-    // With these, memory has no room for another client.
+    // These clients fill the in-memory client table.
     archived.fill();
     archived.outcome(1, 1, transfer(1, 1, 2));
     archived.rig.finish_maintenance();
 
-    // The visitor leaves memory at the end of the segment, between its two requests.
+    // Client 9 does not fit in the client table. It is dropped from memory at the end of the
+    // segment, between its two requests.
     let first = request(9, 1, [payment(2, 1, 2)]);
     let mut before = vec![archived.rig.seal(std::slice::from_ref(&first))];
     for number in 2..5 {
@@ -432,8 +437,9 @@ fn the_horizon_moves_only_to_the_end_of_an_archived_epoch() {
     }
 }
 
-/// The traffic's request under another name: mostly of a new client or with a rising number, since
-/// random numbers would nearly all have lapsed. Some get a date.
+/// Draws a request, and usually gives it another request ID: a new client's, or one with a rising
+/// number. Random numbers would nearly all be below their clients' request floors. Some of the
+/// transfers also get a date.
 fn draw_request(traffic: &mut Traffic, now: Timestamp) -> Request {
     let drawn = traffic.request();
     let rng = &mut traffic.rng;
@@ -569,7 +575,8 @@ fn a_statement_from_before_the_window_starts_near_its_page_and_not_at_the_window
         };
         for before in (0..end.0).step_by(37) {
             let [_, steady, _, _] = [1, 2, 3, 5].map(|id| reads_for(id, before));
-            // A walk back from the window takes up to 3,000.
+            // Walking the links back from the ID window, without skip keys, would take up to 3,000
+            // reads.
             assert!(steady < 400, "{steady} reads for the page before {before}");
         }
     });

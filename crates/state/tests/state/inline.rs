@@ -7,7 +7,8 @@ use mendlog_store::Geometry;
 use crate::rig::{Rig, TINY};
 use crate::traffic::Traffic;
 
-/// Says whether the batch was applied inline.
+/// Applies a batch with `try_apply` if possible, and otherwise with `apply`. Returns whether
+/// `try_apply` succeeded.
 fn apply_either_way(rig: &Rig, resolved: &Resolved) -> bool {
     let mut request_results = None;
     assert_eq!(

@@ -1,5 +1,5 @@
-//! The state machine against a plain model, on a disk in memory, with sizes so small that a few
-//! hundred batches go through many segments, merges and checkpoints.
+//! Tests of the state machine against a simple model, on an in-memory disk. The sizes are so small
+//! that a few hundred batches go through many segments, compactions and checkpoints.
 
 mod account_tables;
 mod answers;

@@ -56,7 +56,8 @@ impl Model {
         self.ledger.window().horizon
     }
 
-    /// Whether the client used this number or a higher one before the horizon.
+    /// Whether the request's number is at or below its client's request floor, because the client
+    /// used this number or a higher one before the ID window.
     pub fn has_lapsed(&self, id: RequestId) -> bool {
         let mut higher = self.requests.range(
             id..=RequestId {

@@ -93,13 +93,14 @@ struct Reader {
     held: Vec<(Slot, u64)>,
     held_in_all: u128,
     last_hold: ExpiryKey,
-    /// The accounts that are beyond the overdraft limits that they were opened with.
+    /// The accounts that are overdrawn beyond the limit that they were opened with. Each must turn
+    /// out to have an amendment.
     overdrawn: Vec<Slot>,
     scheme: SchemeReader,
-    /// How many settings of limits are still to come. `None` until their count has been read.
+    /// How many limit settings are still to be read. `None` until their count has been read.
     settings_left: Option<u32>,
     last_setting: Option<(Option<BankId>, Limit)>,
-    /// How many restores are still to come. `None` until their count has been read.
+    /// How many restores are still to be read. `None` until their count has been read.
     forks_left: Option<u32>,
 }
 
@@ -173,7 +174,8 @@ impl Reader {
         Ok(())
     }
 
-    /// Reads the ID window and the count of settings, or the next setting.
+    /// On the first call, reads the ID window and the count of limit settings. Each later call
+    /// reads one setting.
     fn read_limits(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let Some(left) = &mut self.settings_left else {
             self.ledger.window = take_window(bytes).ok_or(BadSnapshot::UNREADABLE)?;

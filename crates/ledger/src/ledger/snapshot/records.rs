@@ -191,7 +191,8 @@ fn deadline_before(queue: QueueId, previous: ExpiryKey) -> Timestamp {
     }
 }
 
-/// Appends the policy, the horizon and the lead of dates.
+/// Appends the ID window's state: its policy, its horizon, and the furthest that any transfer has
+/// been dated ahead of its entry.
 pub(super) fn put_window(out: &mut Vec<u8>, window: WindowState) {
     window.policy.encode(out);
     window.horizon.encode(out);

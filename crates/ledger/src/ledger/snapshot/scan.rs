@@ -110,9 +110,9 @@ impl Ledger {
         let end = out
             .len()
             .saturating_add(budget.saturating_sub(walk * ACCOUNT_WEIGHT) as usize);
-        // Skipping holds that were opened after the view takes time, so it is bounded too. The
-        // bound exceeds the number that can have arrived since the last call, so the scan always
-        // makes progress.
+        // Skipping holds that were opened after the scan began takes time, so the number skipped is
+        // bounded too. The bound exceeds the number that can have arrived since the last call, so
+        // the scan always makes progress.
         let arrived = self.applied - std::mem::replace(&mut scan.last_slice, self.applied);
         scan.write_holds(
             &self.holds,
@@ -136,7 +136,8 @@ impl Ledger {
         self.scans.open.retain(|scan| scan.id != id);
     }
 
-    /// Roughly how much of a budget a whole scan would take. The same on every replica.
+    /// Estimates the total `budget`, in bytes, that a whole scan would use. The estimate is the
+    /// same on every replica.
     pub fn scan_size_hint(&self) -> u64 {
         let others = self.accounts.amendments.len() + self.returns.totals.len();
         self.account_count() as u64 * ACCOUNT_WEIGHT
@@ -158,9 +159,9 @@ struct Scan {
     /// The last statement link written, which the next is encoded relative to.
     last_newest: PackedLink,
     digest: Digest,
-    /// The key of the last hold that was visited. `last_written` is that of the last one that was
-    /// not skipped.
+    /// The key of the last hold that the scan visited, whether it wrote that hold or skipped it.
     last_hold: ExpiryKey,
+    /// The key of the last hold that was written, which the next is encoded relative to.
     last_written: ExpiryKey,
     holds_left: u32,
     closed_holds: BTreeMap<ExpiryKey, Hold>,
@@ -222,7 +223,7 @@ impl Scan {
         }
     }
 
-    /// Writes the holds that were open at the view's position, by merging those that are still open
+    /// Writes the holds that were open when the scan began, by merging those that are still open
     /// with those that have closed since. It skips at most `skips` newer holds.
     fn write_holds(&mut self, holds: &Holds, out: &mut Vec<u8>, end: usize, mut skips: u64) {
         let mut open = holds.after(self.last_hold).peekable();

@@ -1,8 +1,9 @@
-//! The part of a snapshot that follows the holds: the open cycle, the key of the seals, banks'
-//! standings and positions, amended accounts, and the totals of returned payments.
+//! The part of a snapshot that follows the holds: the open settlement cycle, the key for sealing
+//! returnable payments, banks' statuses and settlement positions, amended accounts, and the totals
+//! of returned payments.
 //!
-//! What a bank holds, and whether it has an account in a currency, are left out. The loader works
-//! them out from the holds and the accounts.
+//! Two things are left out: each bank's total on hold, and whether it has an account in a currency.
+//! The loader works them out from the holds and the accounts.
 
 use std::collections::BTreeMap;
 
@@ -23,9 +24,10 @@ use crate::{
 /// The typical size of the record of an amendment or of a returned payment, in bytes.
 pub(super) const USUAL_RECORD_SIZE: u64 = 16;
 
-/// Writes this part as it was when the scan began.
+/// Writes the payment scheme's part of a snapshot, as it was when the scan began.
 pub(super) struct SchemeScan {
-    /// The counts and the banks' records. There are few, so they are encoded at once.
+    /// The encoded counts and per-bank records. There are few of them, so they are all encoded when
+    /// the scan begins.
     header: Vec<u8>,
     amendments: ChunkedMap<Slot, Amendment>,
     last_amendment: Option<Slot>,
@@ -108,10 +110,11 @@ struct Left {
     returns: u32,
 }
 
-/// Reads this part into a ledger that has all its accounts and holds.
+/// Reads the payment scheme's part of a snapshot into a ledger that already has all its accounts
+/// and holds.
 #[derive(Default)]
 pub(super) struct SchemeReader {
-    /// `None` until the header has been read.
+    /// How many records of each kind are still to be read. `None` until the header has been read.
     left: Option<Left>,
     last_bank: Option<BankId>,
     last_position: Option<(BankId, Currency)>,
@@ -166,7 +169,7 @@ impl SchemeReader {
         read.ok_or(BadSnapshot::UNREADABLE)
     }
 
-    /// Checks that the banks' net figures sum to zero in each currency.
+    /// Checks that the banks' net positions sum to zero in each currency.
     pub fn check_positions(ledger: &Ledger) -> Result<(), BadSnapshot> {
         let mut sums = BTreeMap::<Currency, i128>::new();
         for position in ledger.banks.positions() {

@@ -54,7 +54,7 @@ fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
 }
 
 /// Asserts that the staging cluster's log is still on the replica's disk, and that the replica
-/// never began state sync.
+/// never began a state transfer.
 #[track_caller]
 fn assert_not_overwritten(cluster: &Cluster, replica: u8, staging: &[Image]) {
     let before = &staging[usize::from(replica)].medium;

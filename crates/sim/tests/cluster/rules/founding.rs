@@ -237,8 +237,8 @@ fn rule_16_a_formatted_replica_is_no_evidence_that_nothing_was_committed() {
     let mut cluster = six();
     let x = super::commit_on_four(&mut cluster);
 
-    // The guarantees allow one old disk, which B will be. The formatted disks must count as empty,
-    // and not as more old ones.
+    // The guarantees allow one old disk, and B's will be that one. The formatted disks must count
+    // as empty, and not as further old disks.
     cluster
         .format([C, D])
         .start([C, D, E, F])
@@ -366,7 +366,8 @@ fn rule_16_founders_that_crash_after_one_has_finished_still_count() {
         .unstall(others, Lane::Superblock);
     assert!(cluster.verify(F).founding.is_some());
 
-    // Once one replica is a member, the founding completes without all of them.
+    // Once one replica has become a member of the new cluster, the founding can complete without
+    // every replica being up.
     cluster.wipe([A]).start([C, D, E, F]).assert_converges();
     cluster.start(ALL).assert_converges();
 }
