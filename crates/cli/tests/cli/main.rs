@@ -34,4 +34,5 @@ mod simulate;
 mod soak;
 mod tls;
 mod transfer_ids;
+mod tutorial;
 mod volatile_storage;
