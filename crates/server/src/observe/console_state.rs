@@ -107,7 +107,7 @@ impl ConsoleState {
     }
 
     /// The body of `/console.json`. It says nothing about banks.
-    pub fn to_json(&self, now: Instant, config: &Config, tls: bool) -> String {
+    pub fn to_json(&self, now: Instant, config: &Config, version: &str, tls: bool) -> String {
         let event = |event: &ConsoleEvent| {
             json!({
                 "time": event.time,
@@ -123,6 +123,7 @@ impl ConsoleState {
             "cluster": config.cluster.name,
             "replica": config.me.0,
             "events": self.events.iter().rev().map(event).collect::<Vec<_>>(),
+            "version": version,
             "tls": tls,
             "replicas": self.latest.iter().map(|latest| latest.as_ref().map(replica)).collect::<Vec<_>>(),
             "history": self.history,

@@ -177,8 +177,11 @@ impl Monitor {
     }
 
     fn console(&self) -> String {
-        self.console_state
-            .lock()
-            .to_json(Instant::now(), &self.config, self.has_tls())
+        self.console_state.lock().to_json(
+            Instant::now(),
+            &self.config,
+            self.version,
+            self.has_tls(),
+        )
     }
 }

@@ -251,7 +251,7 @@ function drawBanks(banks, own) {
   put($("#banks header span"), `${shown.length} of ${counted(all.length, "caller")}; those being refused first, then the busiest`);
 }
 
-function draw({ cluster, replica, tls, replicas, history, events }, banks) {
+function draw({ cluster, replica, version, tls, replicas, history, events }, banks) {
   // A replica has no sample of its own in its first second.
   if (!replicas[replica]) return;
   const own = replicas[replica].sample;
@@ -261,7 +261,7 @@ function draw({ cluster, replica, tls, replicas, history, events }, banks) {
   put($("#cluster"), cluster);
   put($("#verdict"), health, tone);
   put($("#where"), `view ${Math.max(0, ...live.map((it) => it.view))} · as replica ${replica} sees it`);
-  put($("#version"), `mendlog ${own.version} · ${tls ? "mutual TLS" : "insecure: no TLS"} · damage and banks are counted since each replica started`);
+  put($("#version"), `mendlog ${version} · ${tls ? "mutual TLS" : "insecure: no TLS"} · damage and banks are counted since each replica started`);
   drawTroubles(live);
   drawTotals(live, history.at(-1));
 
@@ -271,7 +271,7 @@ function draw({ cluster, replica, tls, replicas, history, events }, banks) {
 
   const cards = $("#replicas").children;
   while (cards.length < replicas.length) $("#replicas").append($("#replica").content.cloneNode(true));
-  replicas.forEach((it, number) => drawReplica(cards[number], it, number, own.version));
+  replicas.forEach((it, number) => drawReplica(cards[number], it, number, version));
   drawEvents(events);
   drawBanks(banks, own);
 }
