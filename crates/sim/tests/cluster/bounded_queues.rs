@@ -188,8 +188,8 @@ fn a_catch_up_goes_past_lost_blocks_but_does_not_pile_them_up() {
         .iter()
         .for_each(|paid| _ = cluster.damage_with([A, B, C, D, E], paid.position, Corruption::Zero));
 
-    // A state transfer gives up after four times as many failed steps as it runs at once. It runs
-    // six steps at once, of two blocks each.
+    // A state transfer runs six steps at once, of two blocks each. It stops starting new steps when
+    // four times that many are waiting for lost blocks.
     let lost = cluster
         .begin_rebuild(F)
         .run_for(seconds(3))
