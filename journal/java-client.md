@@ -14,6 +14,11 @@ lost the hold's reference, which the command line kept.
 | Feeds | A blocking iterator of pages | A future for each page | A page would be lost if its future timed out. Pulling also gives flow control |
 | An outcome that is newer than the client | An unknown outcome | A refusal | `TOO_OLD` was once new, and does not mean that no money moved |
 
+One client, with 20,000 single payments outstanding and its feed followed, made about 130,000 payments a second against six
+replicas of a debug build, on a busy machine. In a second run, with a deadline of one second, the primary, then three replicas, and
+then all six were paused, and two primaries were killed. Of 2.65 million payments, 52,403 ended as unknown and were resolved. The
+receipts, the feed and the balance agreed exactly.
+
 ## The list of cases
 
 Each runner could have read the list and judged itself. That is three interpreters, three ways to start and break a cluster, and

@@ -13,17 +13,6 @@ setup:
 outcomes_without_a_case:
   unspecified: It marks a placeholder, and is never a write's outcome.
   return_too_late: It needs a payment that is 30 days old.
-  release_in_progress: It lasts only until the cluster's next batch of expiries.
-  account_closed: The server does not give it yet.
-  account_frozen: The server does not give it yet.
-  bank_suspended: The server does not give it yet.
-  counterparty_unavailable: The server does not give it yet.
-  original_not_found: The server does not give it yet.
-  return_exceeds_original: The server does not give it yet.
-  net_debit_cap_exceeded: The server does not give it yet.
-  too_many_returns: The server does not give it yet.
-  too_many_accounts: The server does not give it yet.
-  account_not_empty: The server does not give it yet.
 
 cases:
   - name: a payment is made, found and shown on a statement
@@ -214,9 +203,10 @@ cases:
       - {as: stranger, connect: {holder: bank-1, foreign: [cert, key]}}
       - as: stranger
         pay: {debit: 1, credit: 2, amount: 1}
-        expect: &untrusted {error: denied, message: {containing: certificate}}
+        expect: &untrusted {error: denied, message: {matching: certificate}}
       - {as: stranger, accounts: [1], expect: *untrusted}
       - {as: stranger, feed: {}, expect: *untrusted}
+      - {as: muddled, connect: {holder: bank-1, foreign: [key], expect: {error: invalid}}}
       - {as: suspicious, connect: {holder: bank-1, foreign: [ca]}}
       - {as: suspicious, pay: {debit: 1, credit: 2, amount: 1}, expect: *untrusted}
 
@@ -378,3 +368,124 @@ cases:
       - as: bank-1
         feed: {after: $all.entries.2.position, through: $middle.position}
         expect: {entries: [*only], position: $middle.position}
+
+  - name: an account is frozen, given an overdraft, and closed
+    steps:
+      - apply_controls:
+          - {kind: freeze_account, account: 2, debits: true, credits: false}
+          - &frozen {kind: freeze_account, account: 3, debits: false, credits: true}
+          - {kind: set_overdraft_limit, account: 4, overdraft_limit: 50}
+        save: applied
+      - feed: {after: $applied.0.position, through: $applied.1.position}
+        expect: {entries: [{control: *frozen, certificate_serial: {matching: "^[0-9A-F]+$"}}]}
+      - {accounts: [2, 3], expect: [{debits_frozen: true, credits_frozen: false}, {credits_frozen: true}]}
+      - as: bank-1
+        submit: [{debit: 4, credit: 2, amount: 50}, {debit: 1, credit: 3, amount: 1}]
+        expect: [accepted, counterparty_unavailable]
+      - {as: bank-2, pay: {debit: 2, credit: 1, amount: 1}, expect: {error: refused, outcome: account_frozen}}
+      - apply_controls: [{kind: close_account, account: 2}, {kind: close_account, account: 3}]
+        expect: [account_not_empty, accepted]
+      - {as: bank-3, pay: {debit: 3, credit: 1, amount: 1}, expect: {error: refused, outcome: account_closed}}
+      - {accounts: [3, 4], expect: [{closed: true}, {closed: false, overdraft_limit: 50}]}
+
+  - name: a bank is suspended, its holds are released, and it resumes
+    steps:
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 5, hold_seconds: 600}, save: held}
+      - apply_controls: [{kind: set_bank_status, bank: 1, status: suspended}]
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 1}, expect: {error: refused, outcome: bank_suspended}}
+      - {as: bank-1, positions: {}, expect: {banks: [{bank: 1, status: suspended}]}}
+      # The two controls take effect together, so no expiry can come between them.
+      - apply_controls:
+          - {kind: set_bank_status, bank: 1, status: releasing}
+          - &resume {kind: set_bank_status, bank: 1, status: active}
+        expect: [accepted, release_in_progress]
+      - {holds: [$held.position], expect: [{state: expired}], eventually: true}
+      - apply_controls: [*resume]
+      - {as: bank-1, pay: {debit: 1, credit: 2, amount: 1}}
+
+  - name: a bank opens its own accounts, up to a quota
+    steps:
+      - apply_controls: [{kind: set_limit, bank: 1, limit: own_accounts, value: 1}]
+      - as: bank-1
+        create_accounts:
+          - {id: 10, bank: 2, currency: GBP}
+          - {id: 11, bank: 1, currency: GBP, overdraft_limit: 1}
+          - {id: 12, bank: 1, currency: GBP}
+          - {id: 13, bank: 1, currency: GBP}
+        expect: [not_permitted, not_permitted, accepted, too_many_accounts]
+      - {positions: {bank: 1}, expect: {banks: [{own_accounts: 1}]}}
+
+  - name: a cap limits a position, and a cycle's totals sum to zero
+    steps:
+      - apply_controls: [{kind: set_net_debit_cap, bank: 1, currency: GBP, cap: 100}]
+      - as: bank-1
+        submit:
+          - {debit: 1, credit: 2, amount: 60}
+          - {debit: 1, credit: 3, amount: 30, hold_seconds: 600}
+          - {debit: 1, credit: 2, amount: 11}
+        expect: [accepted, accepted, net_debit_cap_exceeded]
+      - {as: bank-2, pay: {debit: 2, credit: 1, amount: 5}}
+      - as: bank-1
+        positions: {}
+        expect:
+          cycle: 1
+          banks: [{positions: [{currency: GBP, sent: 60, received: 5, net: -55, held: 30, net_debit_cap: 100}]}]
+      - {as: bank-2, positions: {bank: 1}, expect: {error: denied}}
+      - {as: bank-1, cycle: {cycle: 1}, expect: {error: not_found}}
+      - apply_controls: [{kind: close_cycle, cycle: 1}, {kind: close_cycle, cycle: 1}]
+        expect: [accepted, not_permitted]
+        save: closed
+      - cycle: {}
+        expect:
+          cycle: 1
+          first_position: 1
+          last_position: $closed.0.position
+          totals: [&first_bank {bank: 1, net: -55, sent_count: 1, received_count: 1}, {bank: 2, net: 55}]
+      - {as: bank-1, cycle: {cycle: 1}, expect: {totals: [*first_bank]}}
+      - {cycle: {cycle: 1, bank: 1}, expect: {totals: [*first_bank]}}
+      - apply_controls: [{kind: set_net_debit_cap, bank: 1, currency: GBP}]
+      - {positions: {bank: 1}, expect: {cycle: 2, banks: [{positions: [{sent: 0, held: 30, net_debit_cap: null}]}]}}
+
+  - name: totals can exceed 64 bits
+    steps:
+      - apply_controls: [{kind: set_overdraft_limit, account: 1, overdraft_limit: 9223372036854775807}]
+      - submit:
+          - &there {debit: 1, credit: 2, amount: 9000000000000000000}
+          - &back {debit: 2, credit: 1, amount: 9000000000000000000}
+          - *there
+          - *back
+          - *there
+      - as: bank-1
+        positions: {}
+        expect: {banks: [{positions: [{sent: 27000000000000000000, net: -9000000000000000000}]}]}
+
+  - name: returns cannot exceed their payment, and carry a reason
+    steps:
+      - apply_controls: [{kind: set_limit, bank: 2, limit: returned_payments, value: 1}]
+      - as: bank-1
+        submit:
+          - {id: $id-a, debit: 1, credit: 2, amount: 100}
+          - {debit: 1, credit: 2, amount: 50}
+          - &declined {id: $id-b, debit: 1, credit: 2, amount: 7, hold_seconds: 600}
+        save: paid
+      - as: bank-2
+        submit:
+          - &part {return: $paid.0.position, amount: 60, reason: AC04, id: $id-return, created_at: $now}
+          - {return: $paid.0.position, amount: 41}
+          - {return: $paid.0.position, amount: 1, seal: 1}
+          - {return: $paid.1.position, amount: 1}
+          - {void: *declined, reason: AM04}
+        expect: [accepted, return_exceeds_original, original_not_found, too_many_returns, accepted]
+      - {as: bank-2, submit: [*part], expect: [{outcome: accepted, earlier: true}]}
+      - as: bank-1
+        returnable: $paid.0.position
+        expect: {debit: 2, credit: 1, remaining: 40, original: {id: $id-a, amount: 100}}
+      - {as: bank-3, returnable: $paid.0.position, expect: {error: not_found}}
+      - {as: bank-2, pay: {return: $paid.0.position, amount: 1, reason: lower}, expect: {error: invalid}}
+      - as: bank-1
+        statement: {account: 1, limit: 2}
+        expect:
+          balances: [-90, -90]
+          entries:
+            - transfer: {kind: void, reason: AM04}
+            - transfer: {kind: return, amount: 60, reason: AC04, original: {position: $paid.0.position}}

@@ -42,9 +42,9 @@ class Mismatch(Exception):
 
 def check(expected: Any, actual: Any, path: str = "the answer") -> None:
     """Checks that `actual` has what `expected` has. A mapping may have more keys, but a list no more items."""
-    if isinstance(expected, dict) and list(expected) == ["containing"]:
-        if expected["containing"] not in str(actual):
-            raise Mismatch(f"{path} is {actual!r}, which lacks {expected['containing']!r}")
+    if isinstance(expected, dict) and list(expected) == ["matching"]:
+        if not (isinstance(actual, str) and re.search(expected["matching"], actual)):
+            raise Mismatch(f"{path} is {actual!r}, which does not match {expected['matching']!r}")
     elif isinstance(expected, dict) and isinstance(actual, dict):
         for key, value in expected.items():
             check(value, actual.get(key), f"{path}.{key}")
@@ -203,7 +203,7 @@ class Scenario:
             addresses = self._proxies.addresses
         settings = {"addresses": addresses, "deadline": options.get("deadline", DEADLINE_SECONDS), **files}
         self._runner.send({"client": client, "call": "connect", "with": settings})
-        check_success(self._runner.receive())
+        check(options.get("expect", {"error": None}), self._runner.receive())
         self._connected.add(client)
 
     def do_begin(self, client: str, call: dict[str, Any]) -> None:

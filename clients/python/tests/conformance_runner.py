@@ -87,6 +87,8 @@ def control(given: Json) -> api.Control:
     if kind == "set_limit":
         limit = getattr(api, "LIMIT_" + options["limit"].upper())
         return mendlog.set_limit(limit, options.get("value"), bank=options.get("bank"))
+    if kind == "set_net_debit_cap":
+        options.setdefault("cap", None)
     if kind == "set_bank_status":
         options["status"] = getattr(api, "BANK_STATUS_" + options["status"].upper())
     made: api.Control = getattr(mendlog, "open_ledger" if kind == "open" else kind)(**options)

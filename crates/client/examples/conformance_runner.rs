@@ -9,6 +9,7 @@ use mendlog_client::{
     Account, AccountId, BankStatus, Client, Control, Entry, Error, Feed, Limit, Options, Period,
     Receipts, Result, Search, Sender, Tls, Transfer, TransferKind, Unresolved, Uuid,
 };
+use serde::Serialize;
 use serde_json::{Value, json};
 use tokio::runtime::Builder;
 
@@ -35,12 +36,13 @@ fn main() {
         if let Err(Error::Unknown(write)) = &result {
             runner.unresolved = Some(write.clone());
         }
-        println!("{}", result.unwrap_or_else(describe));
+        println!("{}", result.unwrap_or_else(|error| encode(describe(error))));
     }
 }
 
 impl Runner {
-    async fn call(&mut self, name: &str, call: &str, with: &Value) -> Result<Value> {
+    /// Makes a call, and returns its answer as JSON.
+    async fn call(&mut self, name: &str, call: &str, with: &Value) -> Result<String> {
         match call {
             "connect" => drop(self.clients.insert(name.to_owned(), connect(with)?)),
             "close_all" => *self = Self::default(),
@@ -48,14 +50,31 @@ impl Runner {
                 let feed = feed(&self.clients[name], with).follow();
                 self.followed = Some((feed, VecDeque::new()));
             }
-            "take" => return self.take(number(with) as usize).await,
+            "take" => return self.take(number(with) as usize).await.map(encode),
             "resolve" => {
                 let write = self.unresolved.as_ref().unwrap();
-                return self.clients[name].resolve(write).await.map(receipts);
+                return self.clients[name]
+                    .resolve(write)
+                    .await
+                    .map(receipts)
+                    .map(encode);
             }
-            _ => return call_ledger(&self.clients[name], call, with).await,
+            // These two have sums of 128 bits, which a `Value` cannot hold.
+            "positions" => return self.clients[name].positions(bank(with)).await.map(encode),
+            "cycle" => {
+                let cycle = with["cycle"].as_u64();
+                return self.clients[name]
+                    .cycle(cycle, bank(with))
+                    .await
+                    .map(encode);
+            }
+            _ => {
+                return call_ledger(&self.clients[name], call, with)
+                    .await
+                    .map(encode);
+            }
         }
-        Ok(json!({}))
+        Ok(encode(json!({})))
     }
 
     async fn take(&mut self, count: usize) -> Result<Value> {
@@ -68,7 +87,7 @@ impl Runner {
 }
 
 async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value> {
-    let bank = with["bank"].as_u64().map(|bank| bank as u32);
+    let bank = bank(with);
     let limit = with["limit"].as_u64().unwrap_or(100) as u32;
     Ok(match call {
         "pay" => pay(client, with).await?,
@@ -130,8 +149,6 @@ async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value>
             }
             banks
         }
-        "positions" => json!(client.positions(bank).await?),
-        "cycle" => json!(client.cycle(with["cycle"].as_u64(), bank).await?),
         "returnable" => json!(client.returnable(number(with)).await?),
         "feed" => {
             let mut feed = feed(client, with);
@@ -215,7 +232,7 @@ fn account(with: &Value) -> Account {
 }
 
 fn control(with: &Value) -> Control {
-    let bank = with["bank"].as_u64().map(|bank| bank as u32);
+    let bank = bank(with);
     match text(&with["kind"]) {
         "set_limit" => Control::SetLimit {
             bank,
@@ -312,9 +329,17 @@ fn describe(error: Error) -> Value {
 }
 
 /// The one of `values` that has this name in JSON.
-fn named<T: serde::Serialize>(values: impl IntoIterator<Item = T>, name: &Value) -> T {
+fn named<T: Serialize>(values: impl IntoIterator<Item = T>, name: &Value) -> T {
     let mut values = values.into_iter();
     values.find(|value| json!(value) == *name).unwrap()
+}
+
+fn encode(answer: impl Serialize) -> String {
+    serde_json::to_string(&answer).unwrap()
+}
+
+fn bank(with: &Value) -> Option<u32> {
+    with["bank"].as_u64().map(|bank| bank as u32)
 }
 
 fn items(list: &Value) -> impl Iterator<Item = &Value> {

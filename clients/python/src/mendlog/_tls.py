@@ -62,8 +62,10 @@ class Credentials:
         except TimeoutError:
             raise
         except (OSError, ValueError) as error:
-            # Any error but an alert is not about certificates, and is left for gRPC to meet and report.
-            if isinstance(error, ssl.SSLError) and "ALERT" in (error.reason or ""):
-                alert = error.reason.partition("ALERT_")[2].replace("_", " ").lower()
+            reason = getattr(error, "reason", None) or ""
+            if alert := reason.partition("ALERT_")[2].replace("_", " ").lower():
                 return f"it refused the certificate {self._cert}: {alert}"
+            if reason == "WRONG_VERSION_NUMBER":
+                return "it does not use TLS"
+            # Any other error is not about TLS, and is left for gRPC to meet and report.
         return None

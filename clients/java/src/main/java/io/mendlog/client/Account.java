@@ -29,7 +29,10 @@ public record Account(long id, int bank, String currency, long overdraftLimit) {
       this.request = request.build();
     }
 
-    /** The first {@code limit} accounts, up to 1,000, of the calling bank, or of all banks for the operator. */
+    /**
+     * The first {@code limit} accounts, up to 1,000, of the calling bank, or of all banks for the
+     * operator.
+     */
     public static Query first(int limit) {
       return new Query(ListAccountsRequest.newBuilder().setLimit(Validation.pageSize(limit)));
     }

@@ -13,8 +13,16 @@ import java.math.BigInteger;
  * @param closed whether the operator has closed it
  */
 public record AccountState(
-    Account account, long balance, long held, boolean debitsFrozen, boolean creditsFrozen, boolean closed) {
-  /** What the balance and the overdraft leave to debit. It is negative if the limit was lowered below what is in use. */
+    Account account,
+    long balance,
+    long held,
+    boolean debitsFrozen,
+    boolean creditsFrozen,
+    boolean closed) {
+  /**
+   * What the balance and the overdraft leave to debit. It is negative if the limit was lowered
+   * below what is in use.
+   */
   public BigInteger available() {
     return BigInteger.valueOf(balance)
         .subtract(new BigInteger(Long.toUnsignedString(held)))

@@ -20,7 +20,8 @@ public record BankLimits(OptionalInt bank, Map<Limit, Value> limits, long openHo
    * The value of one limit.
    *
    * @param value the value that is in force
-   * @param isSet whether the operator set it; if not, a bank has the default, and the default its built-in value
+   * @param isSet whether the operator set it; if not, a bank has the default, and the default its
+   *     built-in value
    */
   public record Value(long value, boolean isSet) {}
 }

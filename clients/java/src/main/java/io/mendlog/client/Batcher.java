@@ -20,12 +20,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 
 /**
- * Numbers a client's writes, merges concurrent payments into requests, and keeps a bounded window of those in flight. It is
- * confined to the client's thread.
+ * Numbers a client's writes, merges concurrent payments into requests, and keeps a bounded window
+ * of those in flight. It is confined to the client's thread.
  *
- * <p>A write waits in the queue until the window has room and a replica has answered a status call. It is then put in a
- * request and sent at once. So a write whose deadline passes in the queue certainly did not run, and one whose deadline
- * passes later has an unknown outcome.
+ * <p>A write waits in the queue until the window has room and a replica has answered a status call.
+ * It is then put in a request and sent at once. So a write whose deadline passes in the queue
+ * certainly did not run, and one whose deadline passes later has an unknown outcome.
  */
 final class Batcher {
   private final Route route;
@@ -38,7 +38,10 @@ final class Batcher {
   private int queuedItems;
   private int itemsInFlight;
 
-  /** How many requests may be in flight now. It is halved on overload, and grows by one with each answer. */
+  /**
+   * How many requests may be in flight now. It is halved on overload, and grows by one with each
+   * answer.
+   */
   private int window;
 
   /** The call that is looking for a replica that answers, or null. */
@@ -63,7 +66,10 @@ final class Batcher {
     /** Whether it may share a request. */
     private boolean mayMerge;
 
-    /** The request that has its items, and where they start in that. The batch is null while the write is queued. */
+    /**
+     * The request that has its items, and where they start in that. The batch is null while the
+     * write is queued.
+     */
     private Batch batch;
 
     private int offset;
@@ -95,7 +101,8 @@ final class Batcher {
     }
 
     private void failUnknown(String cause) {
-      receipts.completeExceptionally(new MendlogException.OutcomeUnknown(batch.request, offset, count, cause));
+      receipts.completeExceptionally(
+          new MendlogException.OutcomeUnknown(batch.request, offset, count, cause));
     }
   }
 
@@ -126,7 +133,8 @@ final class Batcher {
     }
     if (write.mayMerge && queuedItems > 0 && queuedItems + write.count > maxQueued) {
       write.receipts.completeExceptionally(
-          new MendlogException.Unavailable(queuedItems + " transfers are already waiting to be sent"));
+          new MendlogException.Unavailable(
+              queuedItems + " transfers are already waiting to be sent"));
       return;
     }
     enqueue(write);
@@ -172,16 +180,17 @@ final class Batcher {
   /** Ends a write at its deadline, and releases what it held however it ends. */
   private void watch(Write write) {
     ScheduledFuture<?> timer = route.after(write.due - System.nanoTime(), () -> expire(write));
-    write.receipts.whenComplete((ignored, error) -> {
-      timer.cancel(false);
-      Batch batch = write.batch;
-      if (batch == null) {
-        queuedItems -= write.count;
-      } else if (batch.waiting.remove(write) && batch.waiting.isEmpty()) {
-        retire(batch);
-      }
-      schedulePump();
-    });
+    write.receipts.whenComplete(
+        (ignored, error) -> {
+          timer.cancel(false);
+          Batch batch = write.batch;
+          if (batch == null) {
+            queuedItems -= write.count;
+          } else if (batch.waiting.remove(write) && batch.waiting.isEmpty()) {
+            retire(batch);
+          }
+          schedulePump();
+        });
   }
 
   private void expire(Write write) {
@@ -207,19 +216,25 @@ final class Batcher {
     }
   }
 
-  /** Pumps after the tasks that are already waiting for the client's thread, so that their payments are merged. */
+  /**
+   * Pumps after the tasks that are already waiting for the client's thread, so that their payments
+   * are merged.
+   */
   private void schedulePump() {
     if (!isPumpScheduled) {
       isPumpScheduled = true;
-      route.loop.execute(() -> {
-        pump();
-        isPumpScheduled = false;
-      });
+      route.loop.execute(
+          () -> {
+            pump();
+            isPumpScheduled = false;
+          });
     }
   }
 
   private void pump() {
-    while (hasSendable() && inFlight.size() < window && itemsInFlight < Config.MAX_ITEMS_IN_FLIGHT) {
+    while (hasSendable()
+        && inFlight.size() < window
+        && itemsInFlight < Config.MAX_ITEMS_IN_FLIGHT) {
       Link link = route.link();
       if (!link.isOpen()) {
         connect(link);
@@ -236,8 +251,9 @@ final class Batcher {
   }
 
   /**
-   * Drops the writes at the head of the queue that have ended, or whose answer could not arrive in time. To fail those now
-   * as not sent is better than to run them and leave their outcome unknown. Returns whether any write is left.
+   * Drops the writes at the head of the queue that have ended, or whose answer could not arrive in
+   * time. To fail those now as not sent is better than to run them and leave their outcome unknown.
+   * Returns whether any write is left.
    */
   private boolean hasSendable() {
     while (!queue.isEmpty()) {
@@ -258,19 +274,27 @@ final class Batcher {
     if (connecting != null) {
       return;
     }
-    var call = new Call<>(route, ReplicaServiceGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance(), 0);
+    var call =
+        new Call<>(
+            route,
+            ReplicaServiceGrpc.getGetStatusMethod(),
+            GetStatusRequest.getDefaultInstance(),
+            0);
     connecting = call;
-    call.answer.whenComplete((ignored, error) -> {
-      connecting = null;
-      if (error instanceof MendlogException) {
-        queue.forEach(write -> write.receipts.completeExceptionally(error));
-      }
-      schedulePump();
-    });
+    call.answer.whenComplete(
+        (ignored, error) -> {
+          connecting = null;
+          if (error instanceof MendlogException) {
+            queue.forEach(write -> write.receipts.completeExceptionally(error));
+          }
+          schedulePump();
+        });
     call.start(link);
   }
 
-  /** Takes the write at the head of the queue, and as many of those behind it as fit in one request. */
+  /**
+   * Takes the write at the head of the queue, and as many of those behind it as fit in one request.
+   */
   private Batch nextBatch() {
     List<Message> items = new ArrayList<>();
     List<Write> writes = new ArrayList<>();
@@ -296,16 +320,18 @@ final class Batcher {
   private void send(Batch batch, Link link) {
     inFlight.put(batch.request, batch);
     itemsInFlight += batch.request.items();
-    Call<?, WriteResponse> call = batch.request.newCall(route).asWrite(() -> window = Math.max(1, window / 2));
+    Call<?, WriteResponse> call =
+        batch.request.newCall(route).asWrite(() -> window = Math.max(1, window / 2));
     batch.call = call;
-    call.answer.whenComplete((answer, error) -> {
-      if (error == null) {
-        window = Math.min(maxInFlight, window + 1);
-        answered(batch, answer);
-      } else if (error instanceof MendlogException failure) {
-        rejected(batch, failure, call.mayHaveRun());
-      }
-    });
+    call.answer.whenComplete(
+        (answer, error) -> {
+          if (error == null) {
+            window = Math.min(maxInFlight, window + 1);
+            answered(batch, answer);
+          } else if (error instanceof MendlogException failure) {
+            rejected(batch, failure, call.mayHaveRun());
+          }
+        });
     call.start(link);
   }
 
@@ -317,7 +343,8 @@ final class Batcher {
         // Permission, for example, may have been withdrawn after an attempt that ran.
         write.failUnknown(error.getMessage());
       } else if (isInvalid && !write.isResolving() && write.count < batch.request.items()) {
-        // The server has a rule that this client lacks. Send each write alone, so that only the faulty one fails.
+        // The server has a rule that this client lacks. Send each write alone, so that only the
+        // faulty one fails.
         batch.waiting.remove(write);
         write.batch = null;
         write.mayMerge = false;
@@ -339,7 +366,8 @@ final class Batcher {
     }
     List<Receipt> receipts = new ArrayList<>();
     for (var outcome : answer.getOutcomesList()) {
-      receipts.add(new Receipt(answer.getFirstPosition() + receipts.size(), Wire.decode(outcome), false));
+      receipts.add(
+          new Receipt(answer.getFirstPosition() + receipts.size(), Wire.decode(outcome), false));
     }
     finish(batch, receipts, Map.of());
     if (!batch.waiting.isEmpty()) {
@@ -347,26 +375,41 @@ final class Batcher {
     }
   }
 
-  /** Makes one look-up for all the duplicate IDs of a request. The request keeps its place in the window meanwhile. */
+  /**
+   * Makes one look-up for all the duplicate IDs of a request. The request keeps its place in the
+   * window meanwhile.
+   */
   private void lookUpOwners(Batch batch, List<Receipt> receipts) {
     Set<String> ids = Idempotency.duplicateIds(batch.request.transfers(), receipts);
     var request = GetTransfersRequest.newBuilder().addAllIds(ids).setOwnOnly(true).build();
-    var call = new Call<>(route, LedgerServiceGrpc.getGetTransfersMethod(), request, Config.ITEMS_PER_ENTRY * ids.size());
+    var call =
+        new Call<>(
+            route,
+            LedgerServiceGrpc.getGetTransfersMethod(),
+            request,
+            Config.ITEMS_PER_ENTRY * ids.size());
     batch.call = call;
-    call.answer.whenComplete((found, error) -> {
-      if (error != null) {
-        failUnknown(batch, "an ID is used, and its first transfer could not be looked up: " + error.getMessage());
-        return;
-      }
-      Map<String, io.mendlog.v1.Entry> owners = new HashMap<>();
-      found.getEntriesList().forEach(entry -> owners.put(entry.getTransfer().getId(), entry));
-      finish(batch, receipts, owners);
-      failUnknown(batch, "an ID is used, but its first transfer was not found");
-    });
+    call.answer.whenComplete(
+        (found, error) -> {
+          if (error != null) {
+            failUnknown(
+                batch,
+                "an ID is used, and its first transfer could not be looked up: "
+                    + error.getMessage());
+            return;
+          }
+          Map<String, io.mendlog.v1.Entry> owners = new HashMap<>();
+          found.getEntriesList().forEach(entry -> owners.put(entry.getTransfer().getId(), entry));
+          finish(batch, receipts, owners);
+          failUnknown(batch, "an ID is used, but its first transfer was not found");
+        });
     call.start(route.link());
   }
 
-  /** Gives their receipts to the waiting writes, except those that have a duplicate ID whose owner is not known. */
+  /**
+   * Gives their receipts to the waiting writes, except those that have a duplicate ID whose owner
+   * is not known.
+   */
   private void finish(Batch batch, List<Receipt> all, Map<String, io.mendlog.v1.Entry> owners) {
     for (Write write : List.copyOf(batch.waiting)) {
       List<io.mendlog.v1.Transfer> transfers = write.slice(batch.request.transfers());
@@ -379,7 +422,8 @@ final class Batcher {
         receipts = Idempotency.withFirstOutcomes(transfers, receipts, owners);
       }
       if (receipts.stream().anyMatch(receipt -> receipt.outcome() == Outcome.UNRECOGNIZED)) {
-        // It cannot be reported as a refusal: like TOO_OLD, a new outcome might not mean that no money has moved.
+        // It cannot be reported as a refusal: like TOO_OLD, a new outcome might not mean that no
+        // money has moved.
         write.failUnknown("the ledger gave an outcome that is newer than this client");
       } else {
         write.receipts.complete(List.copyOf(receipts));

@@ -8,13 +8,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 
 /**
- * Sends one request, unchanged, to one replica after another until it is answered. It has no deadline of its own: its owner
- * completes or cancels {@link #answer} to end it. It is confined to the client's thread.
+ * Sends one request, unchanged, to one replica after another until it is answered. It has no
+ * deadline of its own: its owner completes or cancels {@link #answer} to end it. It is confined to
+ * the client's thread.
  *
- * <p>An attempt that has timed out is left running while the next replica is tried, and the first answer wins.
+ * <p>An attempt that has timed out is left running while the next replica is tried, and the first
+ * answer wins.
  */
 final class Call<Q, A> {
-  /** Completes on the client's thread, with the answer or with a {@link MendlogException} that is not worth retrying. */
+  /**
+   * Completes on the client's thread, with the answer or with a {@link MendlogException} that is
+   * not worth retrying.
+   */
   final CompletableFuture<A> answer = new CompletableFuture<>();
 
   private final Route route;
@@ -43,7 +48,10 @@ final class Call<Q, A> {
     answer.whenComplete((ignored, error) -> stop());
   }
 
-  /** Marks the call as a write, which is given longer at a healthy replica, and reports each refusal for overload. */
+  /**
+   * Marks the call as a write, which is given longer at a healthy replica, and reports each refusal
+   * for overload.
+   */
   Call<Q, A> asWrite(Runnable onOverload) {
     isWrite = true;
     this.onOverload = onOverload;
@@ -62,7 +70,9 @@ final class Call<Q, A> {
     return retries.cause();
   }
 
-  /** Makes the first attempt. If {@code link} is open, the request has been sent when this returns. */
+  /**
+   * Makes the first attempt. If {@code link} is open, the request has been sent when this returns.
+   */
   void start(Link link) {
     var attempt = new Attempt(link, System.nanoTime(), retries.timeout());
     current = attempt;
@@ -71,13 +81,16 @@ final class Call<Q, A> {
       send(attempt);
       return;
     }
-    link.open().whenCompleteAsync((ignored, error) -> {
-      if (error != null) {
-        failed(attempt, Failure.of(error));
-      } else if (current == attempt) {
-        send(attempt);
-      }
-    }, route.loop);
+    link.open()
+        .whenCompleteAsync(
+            (ignored, error) -> {
+              if (error != null) {
+                failed(attempt, Failure.of(error));
+              } else if (current == attempt) {
+                send(attempt);
+              }
+            },
+            route.loop);
   }
 
   private void send(Attempt attempt) {
@@ -90,18 +103,20 @@ final class Call<Q, A> {
     long sentAt = System.nanoTime();
     CompletableFuture<A> sent = attempt.link.call(method, request, CallOptions.DEFAULT);
     running.put(attempt.link.address, sent);
-    sent.whenCompleteAsync((message, error) -> {
-      if (error == null) {
-        route.recordLatency(System.nanoTime() - sentAt);
-        answer.complete(message);
-        return;
-      }
-      Failure failure = Failure.of(error);
-      if (failure.provesNothingRan()) {
-        doubtful--;
-      }
-      failed(attempt, failure);
-    }, route.loop);
+    sent.whenCompleteAsync(
+        (message, error) -> {
+          if (error == null) {
+            route.recordLatency(System.nanoTime() - sentAt);
+            answer.complete(message);
+            return;
+          }
+          Failure failure = Failure.of(error);
+          if (failure.provesNothingRan()) {
+            doubtful--;
+          }
+          failed(attempt, failure);
+        },
+        route.loop);
   }
 
   private void timedOut(Attempt attempt) {
@@ -110,14 +125,20 @@ final class Call<Q, A> {
       failed(attempt, Failure.SILENT);
       return;
     }
-    // The write may only be queued. Stay for as long as that is possible, if the replica says that it is healthy.
-    attempt.link.isServing(attempt.timeout).whenCompleteAsync((isServing, error) -> {
-      if (error != null || !isServing) {
-        failed(attempt, Failure.SILENT);
-      } else if (current == attempt) {
-        timer = route.after(Math.min(attempt.timeout, left), () -> timedOut(attempt));
-      }
-    }, route.loop);
+    // The write may only be queued. Stay for as long as that is possible, if the replica says that
+    // it is healthy.
+    attempt
+        .link
+        .isServing(attempt.timeout)
+        .whenCompleteAsync(
+            (isServing, error) -> {
+              if (error != null || !isServing) {
+                failed(attempt, Failure.SILENT);
+              } else if (current == attempt) {
+                timer = route.after(Math.min(attempt.timeout, left), () -> timedOut(attempt));
+              }
+            },
+            route.loop);
   }
 
   private void failed(Attempt attempt, Failure failure) {

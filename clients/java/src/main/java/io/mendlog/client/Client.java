@@ -44,14 +44,17 @@ import java.util.regex.Pattern;
  * }
  * }</pre>
  *
- * <p>It merges concurrent payments into requests, and keeps several requests in flight. After an error or a timeout it
- * switches to another replica, and sends each unanswered request again with the same number, so that it runs only once.
+ * <p>It merges concurrent payments into requests, and keeps several requests in flight. After an
+ * error or a timeout it switches to another replica, and sends each unanswered request again with
+ * the same number, so that it runs only once.
  *
- * <p>No call blocks. Each future completes by the client's deadline, with a result or a {@link MendlogException}. {@link
- * #await} waits for one and throws that exception unwrapped. Cancelling a write's future does not cancel the write.
+ * <p>No call blocks. Each future completes by the client's deadline, with a result or a {@link
+ * MendlogException}. {@link #await} waits for one and throws that exception unwrapped. Cancelling a
+ * write's future does not cancel the write.
  *
- * <p>Concurrent calls are not ordered. To make one payment follow another, wait for the first, or pass both to {@link
- * #submit}. Reads are linearizable: they reflect every write that was acknowledged before they began.
+ * <p>Concurrent calls are not ordered. To make one payment follow another, wait for the first, or
+ * pass both to {@link #submit}. Reads are linearizable: they reflect every write that was
+ * acknowledged before they began.
  */
 public final class Client implements AutoCloseable {
   private final Route route;
@@ -66,17 +69,24 @@ public final class Client implements AutoCloseable {
     this.deadline = positiveNanos(deadline, "the deadline");
   }
 
-  /** Starts to configure a client of the replicas at {@code addresses}, each a {@code host:port}. */
+  /**
+   * Starts to configure a client of the replicas at {@code addresses}, each a {@code host:port}.
+   */
   public static Builder builder(String... addresses) {
     return builder(List.of(addresses));
   }
 
-  /** Starts to configure a client of the replicas at {@code addresses}, each a {@code host:port}. */
+  /**
+   * Starts to configure a client of the replicas at {@code addresses}, each a {@code host:port}.
+   */
   public static Builder builder(List<String> addresses) {
     return new Builder(addresses);
   }
 
-  /** Waits for a call, like {@link CompletableFuture#join}, but throws its {@link MendlogException} unwrapped. */
+  /**
+   * Waits for a call, like {@link CompletableFuture#join}, but throws its {@link MendlogException}
+   * unwrapped.
+   */
   public static <T> T await(CompletableFuture<T> call) {
     try {
       return call.join();
@@ -85,47 +95,56 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  /** A view of this client whose calls have a different deadline. They share everything else, so closing one closes both. */
+  /**
+   * A view of this client whose calls have a different deadline. They share everything else, so
+   * closing one closes both.
+   */
   public Client withDeadline(Duration deadline) {
     return new Client(route, batcher, callbacks, deadline);
   }
 
   /**
-   * Makes one transfer. The future has its receipt if it was accepted, and otherwise fails as {@link Receipt#orThrow} does.
+   * Makes one transfer. The future has its receipt if it was accepted, and otherwise fails as
+   * {@link Receipt#orThrow} does.
    *
-   * <p>If you have sent the same transfer with this ID before, even from another process, you get its original outcome.
+   * <p>If you have sent the same transfer with this ID before, even from another process, you get
+   * its original outcome.
    */
   public CompletableFuture<Receipt> pay(Transfer transfer) {
     return deliver(() -> writeTransfers(List.of(transfer)), receipts -> receipts.get(0).orThrow());
   }
 
   /**
-   * Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or refused independently, unless
-   * {@linkplain Transfer#linkedToNext linked}, so check each receipt.
+   * Makes from 1 to 10,000 transfers, in order and at adjacent positions. Each is accepted or
+   * refused independently, unless {@linkplain Transfer#linkedToNext linked}, so check each receipt.
    */
   public CompletableFuture<List<Receipt>> submit(List<Transfer> transfers) {
     return deliver(() -> writeTransfers(transfers), Function.identity());
   }
 
   /**
-   * Opens from 1 to 10,000 accounts. A bank may open its own, with no overdraft, in a currency in which it already has one.
+   * Opens from 1 to 10,000 accounts. A bank may open its own, with no overdraft, in a currency in
+   * which it already has one.
    */
   public CompletableFuture<List<Receipt>> createAccounts(List<Account> accounts) {
     return deliver(() -> write(Wire.map(accounts, Wire::encode)), Function.identity());
   }
 
-  /** Applies from 1 to 10,000 controls, which take effect together. Only the operator may call this. */
+  /**
+   * Applies from 1 to 10,000 controls, which take effect together. Only the operator may call this.
+   */
   public CompletableFuture<List<Receipt>> applyControls(List<? extends Control> controls) {
     return deliver(() -> write(Wire.map(controls, Wire::encode)), Function.identity());
   }
 
   /**
-   * Finds out the outcome of a write by sending the identical request again. If it ran, you get its original receipts. If
-   * not, it runs now. After another {@code OutcomeUnknown}, call this again.
+   * Finds out the outcome of a write by sending the identical request again. If it ran, you get its
+   * original receipts. If not, it runs now. After another {@code OutcomeUnknown}, call this again.
    */
   public CompletableFuture<List<Receipt>> resolve(MendlogException.OutcomeUnknown unknown) {
     // The exception has no request if it was deserialized.
-    Request request = Objects.requireNonNull(unknown.request, "send the transfers again with their IDs instead");
+    Request request =
+        Objects.requireNonNull(unknown.request, "send the transfers again with their IDs instead");
     var write = new Batcher.Write(unknown, deadline);
     route.loop.execute(() -> batcher.resolve(write, request));
     return deliver(() -> write.receipts, Function.identity());
@@ -136,7 +155,10 @@ public final class Client implements AutoCloseable {
     return accounts(List.of(id)).thenApply(found -> found.stream().findFirst());
   }
 
-  /** Reads from 1 to 10,000 accounts at one log position. Returns those that exist, in the order requested. */
+  /**
+   * Reads from 1 to 10,000 accounts at one log position. Returns those that exist, in the order
+   * requested.
+   */
   public CompletableFuture<List<AccountState>> accounts(Collection<Long> ids) {
     var request = GetAccountsRequest.newBuilder().addAllIds(ids).build();
     return read(
@@ -146,7 +168,10 @@ public final class Client implements AutoCloseable {
         answer -> Wire.map(answer.getAccountsList(), Wire::decode));
   }
 
-  /** Reads a page of accounts, in the order in which they were opened. A page that is not full is the last. */
+  /**
+   * Reads a page of accounts, in the order in which they were opened. A page that is not full is
+   * the last.
+   */
   public CompletableFuture<List<AccountState>> listAccounts(Account.Query query) {
     return read(
         LedgerServiceGrpc.getListAccountsMethod(),
@@ -161,8 +186,9 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Reads the states of from 1 to 1,000 holds, of any age, by the positions in their receipts or entries. A position is left
-   * out unless it has an accepted hold that names an account of the caller's.
+   * Reads the states of from 1 to 1,000 holds, of any age, by the positions in their receipts or
+   * entries. A position is left out unless it has an accepted hold that names an account of the
+   * caller's.
    */
   public CompletableFuture<List<Hold>> holds(Collection<Long> positions) {
     return read(
@@ -172,7 +198,10 @@ public final class Client implements AutoCloseable {
         answer -> Wire.map(answer.getHoldsList(), Wire::decode));
   }
 
-  /** Reads a page of the open holds that debit a bank's accounts, by deadline. A page that is not full is the last. */
+  /**
+   * Reads a page of the open holds that debit a bank's accounts, by deadline. A page that is not
+   * full is the last.
+   */
   public CompletableFuture<List<Hold>> openHolds(Hold.Query query) {
     return read(
         LedgerServiceGrpc.getListOpenHoldsMethod(),
@@ -196,15 +225,18 @@ public final class Client implements AutoCloseable {
     return read(LedgerServiceGrpc.getGetTransfersMethod(), search.request, items, Wire::decode);
   }
 
-  /** Reads a page of an account's history. It fails with {@code NotFound} if there is no such account. */
+  /**
+   * Reads a page of an account's history. It fails with {@code NotFound} if there is no such
+   * account.
+   */
   public CompletableFuture<Statement> statement(Statement.Query query) {
     int items = Config.ITEMS_PER_ENTRY * query.request.getLimit();
     return read(LedgerServiceGrpc.getGetStatementMethod(), query.request, items, Wire::decode);
   }
 
   /**
-   * Reads the calling bank's limits. The operator gets the defaults, and then every bank that has a limit of its own or an
-   * open hold.
+   * Reads the calling bank's limits. The operator gets the defaults, and then every bank that has a
+   * limit of its own or an open hold.
    */
   public CompletableFuture<List<BankLimits>> limits() {
     return limits(GetLimitsRequest.getDefaultInstance());
@@ -212,47 +244,68 @@ public final class Client implements AutoCloseable {
 
   /** Reads one bank's limits. Only the operator may name a bank other than itself. */
   public CompletableFuture<BankLimits> limits(int bank) {
-    return limits(GetLimitsRequest.newBuilder().setBank(bank).build()).thenApply(banks -> banks.get(0));
+    return limits(GetLimitsRequest.newBuilder().setBank(bank).build())
+        .thenApply(banks -> banks.get(0));
   }
 
   private CompletableFuture<List<BankLimits>> limits(GetLimitsRequest request) {
-    return read(LedgerServiceGrpc.getGetLimitsMethod(), request, 1, answer -> Wire.map(answer.getBanksList(), Wire::decode));
+    return read(
+        LedgerServiceGrpc.getGetLimitsMethod(),
+        request,
+        1,
+        answer -> Wire.map(answer.getBanksList(), Wire::decode));
   }
 
   /** Reads the calling bank's position in each currency. The operator gets every bank's. */
   public CompletableFuture<Positions> positions() {
-    return read(LedgerServiceGrpc.getGetPositionsMethod(), GetPositionsRequest.getDefaultInstance(), 1, Wire::decode);
+    return read(
+        LedgerServiceGrpc.getGetPositionsMethod(),
+        GetPositionsRequest.getDefaultInstance(),
+        1,
+        Wire::decode);
   }
 
-  /** Reads one bank's position in each currency. Only the operator may name a bank other than itself. */
+  /**
+   * Reads one bank's position in each currency. Only the operator may name a bank other than
+   * itself.
+   */
   public CompletableFuture<Positions> positions(int bank) {
     var request = GetPositionsRequest.newBuilder().setBank(bank).build();
     return read(LedgerServiceGrpc.getGetPositionsMethod(), request, 1, Wire::decode);
   }
 
   /**
-   * Reads a closed settlement cycle, with the calling bank's totals, or every bank's for the operator. It fails with {@code
-   * NotFound} if the cycle has not been closed.
+   * Reads a closed settlement cycle, with the calling bank's totals, or every bank's for the
+   * operator. It fails with {@code NotFound} if the cycle has not been closed.
    *
    * @param cycle the cycle's number, or 0 for the last one that was closed
    */
   public CompletableFuture<Cycle> cycle(long cycle) {
-    return read(LedgerServiceGrpc.getGetCycleMethod(), GetCycleRequest.newBuilder().setCycle(cycle).build(), 1, Wire::decode);
+    return read(
+        LedgerServiceGrpc.getGetCycleMethod(),
+        GetCycleRequest.newBuilder().setCycle(cycle).build(),
+        1,
+        Wire::decode);
   }
 
-  /** Like {@link #cycle(long)}, with one bank's totals. Only the operator may name a bank other than itself. */
+  /**
+   * Like {@link #cycle(long)}, with one bank's totals. Only the operator may name a bank other than
+   * itself.
+   */
   public CompletableFuture<Cycle> cycle(long cycle, int bank) {
     var request = GetCycleRequest.newBuilder().setCycle(cycle).setBank(bank).build();
     return read(LedgerServiceGrpc.getGetCycleMethod(), request, 1, Wire::decode);
   }
 
   /**
-   * Reads what is needed to return a payment. It fails with {@code NotFound} unless the entry at {@code paymentPosition} is
-   * an accepted immediate transfer or post that names an account of the caller's.
+   * Reads what is needed to return a payment. It fails with {@code NotFound} unless the entry at
+   * {@code paymentPosition} is an accepted immediate transfer or post that names an account of the
+   * caller's.
    */
   public CompletableFuture<Returnable> returnable(long paymentPosition) {
     var request = GetReturnableRequest.newBuilder().setPaymentPosition(paymentPosition).build();
-    return read(LedgerServiceGrpc.getGetReturnableMethod(), request, Config.ITEMS_PER_ENTRY, Wire::decode);
+    return read(
+        LedgerServiceGrpc.getGetReturnableMethod(), request, Config.ITEMS_PER_ENTRY, Wire::decode);
   }
 
   /** Opens a feed of the log's entries. It connects when it is first read. */
@@ -261,12 +314,14 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * Waits for the writes in progress to end, which they do by their deadlines, and then closes the connections. Unfinished
-   * reads, open feeds and later calls fail with {@code Unavailable}.
+   * Waits for the writes in progress to end, which they do by their deadlines, and then closes the
+   * connections. Unfinished reads, open feeds and later calls fail with {@code Unavailable}.
    */
   @Override
   public void close() {
-    CompletableFuture.supplyAsync(batcher::drain, route.loop).thenCompose(Function.identity()).join();
+    CompletableFuture.supplyAsync(batcher::drain, route.loop)
+        .thenCompose(Function.identity())
+        .join();
     route.close();
   }
 
@@ -283,25 +338,36 @@ public final class Client implements AutoCloseable {
     return write.receipts;
   }
 
-  private <Q, A, T> CompletableFuture<T> read(MethodDescriptor<Q, A> method, Q request, int items, Function<A, T> decode) {
+  private <Q, A, T> CompletableFuture<T> read(
+      MethodDescriptor<Q, A> method, Q request, int items, Function<A, T> decode) {
     var call = new Call<>(route, method, request, items);
-    route.loop.execute(() -> {
-      ScheduledFuture<?> timer =
-          route.after(deadline, () -> call.answer.completeExceptionally(new MendlogException.Unavailable(call.cause())));
-      call.answer.whenComplete((ignored, error) -> timer.cancel(false));
-      call.start(route.link());
-    });
+    route.loop.execute(
+        () -> {
+          ScheduledFuture<?> timer =
+              route.after(
+                  deadline,
+                  () ->
+                      call.answer.completeExceptionally(
+                          new MendlogException.Unavailable(call.cause())));
+          call.answer.whenComplete((ignored, error) -> timer.cancel(false));
+          call.start(route.link());
+        });
     return deliver(() -> call.answer, decode);
   }
 
   /**
-   * Starts a call, and returns a future that is completed on the callback executor. The application's code must never run on
-   * the client's thread, where it could delay every other call.
+   * Starts a call, and returns a future that is completed on the callback executor. The
+   * application's code must never run on the client's thread, where it could delay every other
+   * call.
    */
-  private <A, T> CompletableFuture<T> deliver(Supplier<CompletableFuture<A>> start, Function<A, T> convert) {
+  private <A, T> CompletableFuture<T> deliver(
+      Supplier<CompletableFuture<A>> start, Function<A, T> convert) {
     var result = new CompletableFuture<T>();
     try {
-      start.get().whenComplete((answer, error) -> dispatch(() -> complete(result, answer, error, convert)));
+      start
+          .get()
+          .whenComplete(
+              (answer, error) -> dispatch(() -> complete(result, answer, error, convert)));
     } catch (MendlogException.Invalid invalid) {
       result.completeExceptionally(invalid);
     }
@@ -317,7 +383,8 @@ public final class Client implements AutoCloseable {
     }
   }
 
-  private static <A, T> void complete(CompletableFuture<T> result, A answer, Throwable error, Function<A, T> convert) {
+  private static <A, T> void complete(
+      CompletableFuture<T> result, A answer, Throwable error, Function<A, T> convert) {
     if (error != null) {
       result.completeExceptionally(error);
       return;
@@ -334,13 +401,23 @@ public final class Client implements AutoCloseable {
     return (time.compareTo(Config.MAX_DEADLINE) > 0 ? Config.MAX_DEADLINE : time).toNanos();
   }
 
-  /** The settings of a {@link Client}. The defaults suit a bank that sends payments as they arrive. */
+  /**
+   * The settings of a {@link Client}. The defaults suit a bank that sends payments as they arrive.
+   */
   public static final class Builder {
-    /** A fork-join pool adds a thread when a callback waits for another call, so that cannot deadlock. */
-    private static final Executor DEFAULT_CALLBACKS = new ForkJoinPool(
-        Math.max(2, Runtime.getRuntime().availableProcessors()), ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, true);
+    /**
+     * A fork-join pool adds a thread when a callback waits for another call, so that cannot
+     * deadlock.
+     */
+    private static final Executor DEFAULT_CALLBACKS =
+        new ForkJoinPool(
+            Math.max(2, Runtime.getRuntime().availableProcessors()),
+            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+            null,
+            true);
 
-    private static final Pattern ADDRESS = Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+]):(?<port>[1-9]\\d{0,4})");
+    private static final Pattern ADDRESS =
+        Pattern.compile("([\\w.-]+|\\[[\\p{XDigit}:.]+]):(?<port>[1-9]\\d{0,4})");
     private static final int MAX_PORT = 65_535;
 
     private final List<String> addresses;
@@ -357,7 +434,10 @@ public final class Client implements AutoCloseable {
       this.addresses = List.copyOf(addresses);
     }
 
-    /** Uses mutual TLS. The default is plain text, for replicas that were started with {@code --insecure}. */
+    /**
+     * Uses mutual TLS. The default is plain text, for replicas that were started with {@code
+     * --insecure}.
+     */
     public Builder tls(Tls tls) {
       credentials = tls.credentials;
       return this;
@@ -370,29 +450,36 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * How long to wait for a silent replica before trying another. The client extends this for large requests, when answers
-     * are usually slow, and for writes at a replica whose status shows that it is healthy. The default is 200 ms.
+     * How long to wait for a silent replica before trying another. The client extends this for
+     * large requests, when answers are usually slow, and for writes at a replica whose status shows
+     * that it is healthy. The default is 200 ms.
      */
     public Builder attemptTimeout(Duration attemptTimeout) {
       this.attemptTimeout = attemptTimeout;
       return this;
     }
 
-    /** Roughly how long the client's first replica must be healthy before the client returns to it. The default is 30 s. */
+    /**
+     * Roughly how long the client's first replica must be healthy before the client returns to it.
+     * The default is 30 s.
+     */
     public Builder returnAfter(Duration returnAfter) {
       this.returnAfter = returnAfter;
       return this;
     }
 
-    /** The most writes that may be unanswered at once. Later payments wait, and are merged meanwhile. The default is 16. */
+    /**
+     * The most writes that may be unanswered at once. Later payments wait, and are merged
+     * meanwhile. The default is 16.
+     */
     public Builder maxInFlight(int requests) {
       maxInFlight = requests;
       return this;
     }
 
     /**
-     * The most transfers that may wait to be sent, which bounds the client's memory. Further payments fail at once with {@code
-     * Unavailable}. The default is 500,000.
+     * The most transfers that may wait to be sent, which bounds the client's memory. Further
+     * payments fail at once with {@code Unavailable}. The default is 500,000.
      */
     public Builder maxQueued(int transfers) {
       maxQueued = transfers;
@@ -400,8 +487,8 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * Tries the replicas in the order given, for example the nearest first. By default each client shuffles them, which
-     * spreads clients over the cluster.
+     * Tries the replicas in the order given, for example the nearest first. By default each client
+     * shuffles them, which spreads clients over the cluster.
      */
     public Builder inOrder() {
       inOrder = true;
@@ -409,8 +496,8 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * Where futures are completed, and so where their callbacks run. It must not run a task on the calling thread, or block.
-     * The default is a shared pool with a thread for each processor.
+     * Where futures are completed, and so where their callbacks run. It must not run a task on the
+     * calling thread, or block. The default is a shared pool with a thread for each processor.
      */
     public Builder callbackExecutor(Executor executor) {
       callbacks = Objects.requireNonNull(executor);
@@ -423,16 +510,22 @@ public final class Client implements AutoCloseable {
      * @throws MendlogException.Invalid if an address or a setting is malformed
      */
     public Client build() {
-      Validation.require(!addresses.isEmpty(), "a client needs the address of at least one replica");
-      addresses.forEach(address -> Validation.require(isAddress(address), "\"" + address + "\" is not a host:port"));
-      Validation.require(maxInFlight >= 1 && maxQueued >= 1, "maxInFlight and maxQueued must be at least 1");
+      Validation.require(
+          !addresses.isEmpty(), "a client needs the address of at least one replica");
+      addresses.forEach(
+          address ->
+              Validation.require(isAddress(address), "\"" + address + "\" is not a host:port"));
+      Validation.require(
+          maxInFlight >= 1 && maxQueued >= 1, "maxInFlight and maxQueued must be at least 1");
       positiveNanos(deadline, "the deadline");
       List<String> order = new ArrayList<>(addresses);
       if (!inOrder) {
         Collections.shuffle(order);
       }
       long timeout = positiveNanos(attemptTimeout, "attemptTimeout");
-      var route = new Route(List.copyOf(order), credentials, timeout, positiveNanos(returnAfter, "returnAfter"));
+      var route =
+          new Route(
+              List.copyOf(order), credentials, timeout, positiveNanos(returnAfter, "returnAfter"));
       return new Client(route, new Batcher(route, maxInFlight, maxQueued), callbacks, deadline);
     }
 

@@ -9,7 +9,10 @@ final class Config {
   /** The API's limit on the items of one request. */
   static final int MAX_ITEMS = 10_000;
 
-  /** The most transfers that may be unanswered at once, which keeps a client within its bank's memory on a replica. */
+  /**
+   * The most transfers that may be unanswered at once, which keeps a client within its bank's
+   * memory on a replica.
+   */
   static final int MAX_ITEMS_IN_FLIGHT = 4 * MAX_ITEMS;
 
   /** Longer deadlines are clamped to ten years, so that adding times cannot overflow. */
@@ -25,14 +28,14 @@ final class Config {
   static final int ITEMS_PER_ENTRY = 10;
 
   /**
-   * The longest that a write can be queued: 750 ms at its replica and as long again at the primary, with a margin. Sending
-   * it again sooner would only add a copy to the same queues.
+   * The longest that a write can be queued: 750 ms at its replica and as long again at the primary,
+   * with a margin. Sending it again sooner would only add a copy to the same queues.
    */
   static final long MAX_QUEUED = 1_750 * MILLISECOND;
 
   /**
-   * How long a replica may do nothing but report overload before the client leaves it. Rate limits are the same at every
-   * replica, but one may have a poor link or be short of memory.
+   * How long a replica may do nothing but report overload before the client leaves it. Rate limits
+   * are the same at every replica, but one may have a poor link or be short of memory.
    */
   static final long MAX_OVERLOADED = 3_000 * MILLISECOND;
 
@@ -45,16 +48,25 @@ final class Config {
   /** The least time between two dials of one replica, so that an outage does not use up ports. */
   static final long REDIAL_GAP = 100 * MILLISECOND;
 
-  /** How often a silent connection is pinged, and how long the answer may take. gRPC allows no shorter interval. */
+  /**
+   * How often a silent connection is pinged, and how long the answer may take. gRPC allows no
+   * shorter interval.
+   */
   static final long PING_INTERVAL = 10_000 * MILLISECOND;
 
-  /** How long a feed may be silent before its replica is checked. A bank's feed has a message about every 0.4 s. */
+  /**
+   * How long a feed may be silent before its replica is checked. A bank's feed has a message about
+   * every 0.4 s.
+   */
   static final long FEED_QUIET = 500 * MILLISECOND;
 
   /** How many checks in a row the first replica must pass before the client returns to it. */
   static final int RETURN_CHECKS = 3;
 
-  /** The largest answer. A look-up of 10,000 IDs that several senders have used can pass gRPC's default of 4 MiB. */
+  /**
+   * The largest answer. A look-up of 10,000 IDs that several senders have used can pass gRPC's
+   * default of 4 MiB.
+   */
   static final int MAX_ANSWER_BYTES = 64 << 20;
 
   private Config() {}

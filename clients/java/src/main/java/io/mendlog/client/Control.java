@@ -3,7 +3,9 @@ package io.mendlog.client;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 
-/** An instruction from the operator, for {@link Client#applyControls}. It is an entry in the log. */
+/**
+ * An instruction from the operator, for {@link Client#applyControls}. It is an entry in the log.
+ */
 public sealed interface Control {
   /**
    * Freezes one or both sides of an account. With neither, it unfreezes the account.
@@ -49,14 +51,16 @@ public sealed interface Control {
   /**
    * Ends the open settlement cycle, and begins the next.
    *
-   * @param cycle the cycle to close, or 0 for whichever is open; name it, and sending this twice cannot close two
+   * @param cycle the cycle to close, or 0 for whichever is open; name it, and sending this twice
+   *     cannot close two
    */
   record CloseCycle(long cycle) implements Control {}
 
   /**
    * Changes a limit.
    *
-   * @param bank the bank's number, or empty for the default of every bank that has no value of its own
+   * @param bank the bank's number, or empty for the default of every bank that has no value of its
+   *     own
    * @param limit which limit
    * @param value the new value, or empty to return to the default or the built-in value
    */
@@ -77,8 +81,8 @@ public sealed interface Control {
   record AcceptArchiveLoss(int epochs) implements Control {}
 
   /**
-   * A control that the cluster logged itself, such as a record of archiving, or one that is newer than this client. It
-   * cannot be sent.
+   * A control that the cluster logged itself, such as a record of archiving, or one that is newer
+   * than this client. It cannot be sent.
    *
    * @param message the control as the API gives it
    */

@@ -15,7 +15,12 @@ import java.util.Optional;
  * @param totals by bank and then currency, leaving out those with nothing sent or received
  */
 public record Cycle(
-    long cycle, long firstPosition, long lastPosition, Optional<Instant> openedAt, Instant closedAt, List<Totals> totals) {
+    long cycle,
+    long firstPosition,
+    long lastPosition,
+    Optional<Instant> openedAt,
+    Instant closedAt,
+    List<Totals> totals) {
   /** Copies the list. */
   public Cycle {
     totals = List.copyOf(totals);

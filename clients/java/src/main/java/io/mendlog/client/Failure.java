@@ -13,7 +13,8 @@ import javax.net.ssl.SSLException;
  * @param status what gRPC reported
  */
 record Failure(Kind kind, Status status) {
-  static final Failure SILENT = new Failure(Kind.SILENT, Status.DEADLINE_EXCEEDED.withDescription("it did not answer"));
+  static final Failure SILENT =
+      new Failure(Kind.SILENT, Status.DEADLINE_EXCEEDED.withDescription("it did not answer"));
 
   enum Kind {
     /** The connection failed, or the replica could not answer. A write may have run. */
@@ -33,17 +34,26 @@ record Failure(Kind kind, Status status) {
   }
 
   static Failure of(Status status) {
-    Kind kind = switch (status.getCode()) {
-      case INVALID_ARGUMENT, ALREADY_EXISTS, NOT_FOUND, FAILED_PRECONDITION, PERMISSION_DENIED -> Kind.FINAL;
-      case RESOURCE_EXHAUSTED -> Kind.OVERLOADED;
-      case DEADLINE_EXCEEDED -> Kind.SILENT;
-      case UNAUTHENTICATED -> Kind.UNTRUSTED;
-      default -> isCertificateError(status) ? Kind.UNTRUSTED : Kind.UNREACHABLE;
-    };
+    Kind kind =
+        switch (status.getCode()) {
+          case INVALID_ARGUMENT,
+              ALREADY_EXISTS,
+              NOT_FOUND,
+              FAILED_PRECONDITION,
+              PERMISSION_DENIED ->
+              Kind.FINAL;
+          case RESOURCE_EXHAUSTED -> Kind.OVERLOADED;
+          case DEADLINE_EXCEEDED -> Kind.SILENT;
+          case UNAUTHENTICATED -> Kind.UNTRUSTED;
+          default -> isCertificateError(status) ? Kind.UNTRUSTED : Kind.UNREACHABLE;
+        };
     return new Failure(kind, status);
   }
 
-  /** Whether the replica itself said that it did not run the request. A broken TLS session says no such thing. */
+  /**
+   * Whether the replica itself said that it did not run the request. A broken TLS session says no
+   * such thing.
+   */
   boolean provesNothingRan() {
     return kind == Kind.FINAL || status.getCode() == Status.Code.UNAUTHENTICATED;
   }
@@ -64,13 +74,23 @@ record Failure(Kind kind, Status status) {
     for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
       text = Objects.requireNonNullElse(cause.getMessage(), text);
     }
-    return isCertificateError(status) ? "the TLS handshake failed over a certificate: " + text : text;
+    // Netty reports these two mistakes with a hex dump.
+    if (text.startsWith("not an SSL/TLS record")) {
+      return "it does not use TLS";
+    }
+    if (text.startsWith("First received frame was not SETTINGS")) {
+      return "it did not answer in plain HTTP/2, so it may need TLS";
+    }
+    return isCertificateError(status)
+        ? "the TLS handshake failed over a certificate: " + text
+        : text;
   }
 
   private static boolean isCertificateError(Status status) {
     for (Throwable cause = status.getCause(); cause != null; cause = cause.getCause()) {
       boolean isAlert =
-          cause instanceof SSLException && String.valueOf(cause.getMessage()).toLowerCase(Locale.ROOT).contains("alert");
+          cause instanceof SSLException
+              && String.valueOf(cause.getMessage()).toLowerCase(Locale.ROOT).contains("alert");
       if (isAlert || cause instanceof GeneralSecurityException) {
         return true;
       }

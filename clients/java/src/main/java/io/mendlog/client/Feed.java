@@ -19,8 +19,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The committed entries after a cursor, each once and in order, whichever replicas fail meanwhile. A bank's feed has the
- * entries that name its accounts, and the operator's is the whole log.
+ * The committed entries after a cursor, each once and in order, whichever replicas fail meanwhile.
+ * A bank's feed has the entries that name its accounts, and the operator's is the whole log.
  *
  * <pre>{@code
  * try (Feed feed = client.feed(Feed.Query.after(storedCursor).follow())) {
@@ -31,15 +31,16 @@ import java.util.concurrent.TimeUnit;
  * }
  * }</pre>
  *
- * <p>Reading blocks, and goes at your own pace: the next page is fetched only when you have taken the last. One thread at a
- * time may read a feed, and any thread may close it.
+ * <p>Reading blocks, and goes at your own pace: the next page is fetched only when you have taken
+ * the last. One thread at a time may read a feed, and any thread may close it.
  */
 public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
   /**
    * A place in the log from which a feed can resume. Store both fields.
    *
    * @param position every entry of the feed up to this position has been given
-   * @param incarnation the history that the position belongs to; it is 0 until the ledger is restored
+   * @param incarnation the history that the position belongs to; it is 0 until the ledger is
+   *     restored
    */
   public record Cursor(long position, long incarnation) {
     /** The start of the log. */
@@ -47,7 +48,8 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
   }
 
   /**
-   * Some consecutive entries of a feed. There may be none, if the log has only advanced past other banks' entries.
+   * Some consecutive entries of a feed. There may be none, if the log has only advanced past other
+   * banks' entries.
    *
    * @param entries the entries, in order, including refusals
    * @param cursor where to resume once they have been handled
@@ -69,7 +71,10 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
 
     /** The caller's own feed, from after a cursor to the present end of the log. */
     public static Query after(Cursor cursor) {
-      return new Query(ReadLogRequest.newBuilder().setAfterPosition(cursor.position).setIncarnation(cursor.incarnation));
+      return new Query(
+          ReadLogRequest.newBuilder()
+              .setAfterPosition(cursor.position)
+              .setIncarnation(cursor.incarnation));
     }
 
     /** Only entries that were logged at or after this time. */
@@ -77,12 +82,18 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
       return new Query(request.toBuilder().setSince(Wire.nanos(time)));
     }
 
-    /** Only entries that were logged at or before this time. It cannot be combined with {@link #follow}. */
+    /**
+     * Only entries that were logged at or before this time. It cannot be combined with {@link
+     * #follow}.
+     */
     public Query until(Instant time) {
       return new Query(request.toBuilder().setUntil(Wire.nanos(time)));
     }
 
-    /** Goes no further than this position, such as a cycle's last. It cannot be combined with {@link #follow}. */
+    /**
+     * Goes no further than this position, such as a cycle's last. It cannot be combined with {@link
+     * #follow}.
+     */
     public Query through(long position) {
       Validation.require(position != 0, "positions start at 1");
       return new Query(request.toBuilder().setLastPosition(position));
@@ -93,20 +104,28 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
       return new Query(request.toBuilder().setFollow(true));
     }
 
-    /** Reads one bank's feed, exactly as that bank sees it. Only the operator may name a bank other than itself. */
+    /**
+     * Reads one bank's feed, exactly as that bank sees it. Only the operator may name a bank other
+     * than itself.
+     */
     public Query ofBank(int bank) {
       Validation.require(bank != 0, "banks are numbered from 1");
       return new Query(request.toBuilder().setBank(bank));
     }
   }
 
-  /** What a reader can be woken by: a {@code ReadLogResponse}, a {@link Failure}, or one of these. */
+  /**
+   * What a reader can be woken by: a {@code ReadLogResponse}, a {@link Failure}, or one of these.
+   */
   private enum Signal {
     ENDED,
     HEALTHY
   }
 
-  /** One stream from one replica. It has its own queue, so that nothing from an abandoned stream is ever read. */
+  /**
+   * One stream from one replica. It has its own queue, so that nothing from an abandoned stream is
+   * ever read.
+   */
   private static final class Subscription extends ClientCall.Listener<ReadLogResponse> {
     final Link link;
     final ClientCall<ReadLogRequest, ReadLogResponse> call;
@@ -149,12 +168,12 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
   }
 
   /**
-   * Waits for the next page, for as long as a healthy cluster has nothing new. After an exception, you may call this again,
-   * and no entry is lost.
+   * Waits for the next page, for as long as a healthy cluster has nothing new. After an exception,
+   * you may call this again, and no entry is lost.
    *
    * @return the page, or empty at the end of the feed or once it is closed
-   * @throws MendlogException {@code Unavailable} once no replica has been healthy for the client's deadline, or {@code
-   *     StaleCursor} if a restore has given up entries that were read
+   * @throws MendlogException {@code Unavailable} once no replica has been healthy for the client's
+   *     deadline, or {@code StaleCursor} if a restore has given up entries that were read
    * @throws InterruptedException if the thread is interrupted
    */
   public Optional<Page> next() throws InterruptedException {
@@ -174,8 +193,11 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
       } else {
         unsubscribe();
         Failure failure =
-            event instanceof Failure given ? given : Failure.of(Status.UNAVAILABLE.withDescription("it ended the feed"));
-        TimeUnit.NANOSECONDS.sleep(Math.min(retries.after(failure, stream.link), due - System.nanoTime()));
+            event instanceof Failure given
+                ? given
+                : Failure.of(Status.UNAVAILABLE.withDescription("it ended the feed"));
+        TimeUnit.NANOSECONDS.sleep(
+            Math.min(retries.after(failure, stream.link), due - System.nanoTime()));
         if (System.nanoTime() - due >= 0) {
           throw new MendlogException.Unavailable(retries.cause());
         }
@@ -184,19 +206,25 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
     return Optional.empty();
   }
 
-  /** An idle log and a frozen replica are both silent, so a silent replica is probed with a linearizable read. */
-  private Object nextEvent(Subscription stream, Retries retries, long due) throws InterruptedException {
-    Object event = stream.events.poll(Math.min(Config.FEED_QUIET, deadline / 2), TimeUnit.NANOSECONDS);
+  /**
+   * An idle log and a frozen replica are both silent, so a silent replica is probed with a
+   * linearizable read.
+   */
+  private Object nextEvent(Subscription stream, Retries retries, long due)
+      throws InterruptedException {
+    Object event =
+        stream.events.poll(Math.min(Config.FEED_QUIET, deadline / 2), TimeUnit.NANOSECONDS);
     if (event != null) {
       return event;
     }
     long timeout = Math.min(Config.FEED_QUIET + retries.timeout(), due - System.nanoTime());
     CompletableFuture<?> probe = stream.link.probe(timeout);
-    probe.whenComplete((ignored, error) -> {
-      if (!probe.isCancelled()) {
-        stream.events.add(error == null ? Signal.HEALTHY : Failure.of(error));
-      }
-    });
+    probe.whenComplete(
+        (ignored, error) -> {
+          if (!probe.isCancelled()) {
+            stream.events.add(error == null ? Signal.HEALTHY : Failure.of(error));
+          }
+        });
     try {
       return stream.events.take();
     } finally {
@@ -215,7 +243,8 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
   /** The open stream, or a new one from the cursor. Null if the feed has ended. */
   private synchronized Subscription subscribe() {
     if (subscription == null && !hasEnded) {
-      var resumed = request.toBuilder().setAfterPosition(cursor.position).setIncarnation(cursor.incarnation);
+      var resumed =
+          request.toBuilder().setAfterPosition(cursor.position).setIncarnation(cursor.incarnation);
       subscription = new Subscription(route.link(), resumed.build());
     }
     return subscription;
@@ -229,8 +258,9 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
   }
 
   /**
-   * The remaining pages, as {@link #next} gives them. If the thread is interrupted, the iterator throws {@link
-   * CancellationException}, so that an interrupted read is not mistaken for a complete one.
+   * The remaining pages, as {@link #next} gives them. If the thread is interrupted, the iterator
+   * throws {@link CancellationException}, so that an interrupted read is not mistaken for a
+   * complete one.
    */
   @Override
   public Iterator<Page> iterator() {

@@ -64,7 +64,10 @@ public record Hold(
 
     /** The page after the one that ended with this hold, which need not still be open. */
     public Query after(Hold last) {
-      return new Query(request.toBuilder().setAfterDeadline(Wire.nanos(last.deadline)).setAfterPosition(last.position));
+      return new Query(
+          request.toBuilder()
+              .setAfterDeadline(Wire.nanos(last.deadline))
+              .setAfterPosition(last.position));
     }
   }
 }

@@ -7,11 +7,12 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Makes transfers idempotent across processes: one that is sent again with the same ID gets its original outcome.
+ * Makes transfers idempotent across processes: one that is sent again with the same ID gets its
+ * original outcome.
  *
- * <p>After a crash a payment goes in a new request, and if it ran before, the ledger reports only a duplicate ID. That is
- * not a refusal, because the money may have moved. So the client looks up the ID's owner, which is the first transfer that
- * used it, and this class compares the two.
+ * <p>After a crash a payment goes in a new request, and if it ran before, the ledger reports only a
+ * duplicate ID. That is not a refusal, because the money may have moved. So the client looks up the
+ * ID's owner, which is the first transfer that used it, and this class compares the two.
  */
 final class Idempotency {
   private Idempotency() {}
@@ -28,13 +29,16 @@ final class Idempotency {
   }
 
   /**
-   * Replaces the receipt of each duplicate with the original one, if the two transfers are identical.
+   * Replaces the receipt of each duplicate with the original one, if the two transfers are
+   * identical.
    *
-   * <p>A chain must never appear partly accepted. That could happen if it shared some transfers with an earlier accepted
-   * chain, so those remain duplicates.
+   * <p>A chain must never appear partly accepted. That could happen if it shared some transfers
+   * with an earlier accepted chain, so those remain duplicates.
    */
   static List<Receipt> withFirstOutcomes(
-      List<io.mendlog.v1.Transfer> transfers, List<Receipt> receipts, Map<String, io.mendlog.v1.Entry> owners) {
+      List<io.mendlog.v1.Transfer> transfers,
+      List<Receipt> receipts,
+      Map<String, io.mendlog.v1.Entry> owners) {
     List<Receipt> settled = new ArrayList<>();
     int chainStart = 0;
     for (int index = 0; index < transfers.size(); index++) {
@@ -54,8 +58,10 @@ final class Idempotency {
     return List.copyOf(settled);
   }
 
-  private static Receipt firstReceipt(io.mendlog.v1.Transfer transfer, Receipt receipt, io.mendlog.v1.Entry owner) {
-    if (receipt.outcome() == Outcome.DUPLICATE_ID && Wire.decode(transfer).isRepeatOf(Wire.decode(owner.getTransfer()))) {
+  private static Receipt firstReceipt(
+      io.mendlog.v1.Transfer transfer, Receipt receipt, io.mendlog.v1.Entry owner) {
+    if (receipt.outcome() == Outcome.DUPLICATE_ID
+        && Wire.decode(transfer).isRepeatOf(Wire.decode(owner.getTransfer()))) {
       return new Receipt(owner.getPosition(), Wire.decode(owner.getOutcome()), true);
     }
     return receipt;

@@ -18,9 +18,10 @@ import java.util.concurrent.TimeUnit;
 /**
  * One period of using a replica. Any thread may use it.
  *
- * <p>A link opens with a status call. A frozen process still accepts connections, and with TLS 1.3 a client learns that
- * its certificate was rejected only when it reads. No write is sent before that call is answered, so when a cluster is
- * down, callers learn that nothing ran instead of getting an unknown outcome.
+ * <p>A link opens with a status call. A frozen process still accepts connections, and with TLS 1.3
+ * a client learns that its certificate was rejected only when it reads. No write is sent before
+ * that call is answered, so when a cluster is down, callers learn that nothing ran instead of
+ * getting an unknown outcome.
  */
 final class Link {
   final String address;
@@ -54,14 +55,23 @@ final class Link {
 
   /** Asks whether the replica is a primary or a backup that reports no problem. */
   CompletableFuture<Boolean> isServing(long timeout) {
-    return call(ReplicaServiceGrpc.getGetStatusMethod(), GetStatusRequest.getDefaultInstance(), within(timeout))
-        .thenApply(status -> {
-          trouble = status.getTrouble();
-          return trouble.isEmpty() && (status.getRole() == Role.ROLE_PRIMARY || status.getRole() == Role.ROLE_BACKUP);
-        });
+    return call(
+            ReplicaServiceGrpc.getGetStatusMethod(),
+            GetStatusRequest.getDefaultInstance(),
+            within(timeout))
+        .thenApply(
+            status -> {
+              trouble = status.getTrouble();
+              return trouble.isEmpty()
+                  && (status.getRole() == Role.ROLE_PRIMARY
+                      || status.getRole() == Role.ROLE_BACKUP);
+            });
   }
 
-  /** Makes a linearizable read, which the replica can answer only if it is up to date and can reach a quorum. */
+  /**
+   * Makes a linearizable read, which the replica can answer only if it is up to date and can reach
+   * a quorum.
+   */
   CompletableFuture<?> probe(long timeout) {
     var request = GetTransfersRequest.newBuilder().addIds(UUID.randomUUID().toString()).build();
     return call(LedgerServiceGrpc.getGetTransfersMethod(), request, within(timeout));
@@ -71,37 +81,40 @@ final class Link {
   <Q, A> CompletableFuture<A> call(MethodDescriptor<Q, A> method, Q request, CallOptions options) {
     var answer = new CompletableFuture<A>();
     ClientCall<Q, A> call = newCall(method, options);
-    var listener = new ClientCall.Listener<A>() {
-      private A received;
+    var listener =
+        new ClientCall.Listener<A>() {
+          private A received;
 
-      @Override
-      public void onMessage(A message) {
-        received = message;
-      }
+          @Override
+          public void onMessage(A message) {
+            received = message;
+          }
 
-      @Override
-      public void onClose(Status status, Metadata trailers) {
-        if (!status.isOk()) {
-          answer.completeExceptionally(status.asException());
-        } else if (received == null) {
-          answer.completeExceptionally(Status.INTERNAL.withDescription("it sent no answer").asException());
-        } else {
-          answer.complete(received);
-        }
-      }
-    };
+          @Override
+          public void onClose(Status status, Metadata trailers) {
+            if (!status.isOk()) {
+              answer.completeExceptionally(status.asException());
+            } else if (received == null) {
+              answer.completeExceptionally(
+                  Status.INTERNAL.withDescription("it sent no answer").asException());
+            } else {
+              answer.complete(received);
+            }
+          }
+        };
     start(call, request, listener);
-    answer.whenComplete((ignored, error) -> {
-      if (answer.isCancelled()) {
-        call.cancel("no longer needed", null);
-      }
-    });
+    answer.whenComplete(
+        (ignored, error) -> {
+          if (answer.isCancelled()) {
+            call.cancel("no longer needed", null);
+          }
+        });
     return answer;
   }
 
   /**
-   * Makes a call in gRPC's root context. If this thread is serving a gRPC call of the application's own, the new call would
-   * otherwise inherit that one's deadline and cancellation.
+   * Makes a call in gRPC's root context. If this thread is serving a gRPC call of the application's
+   * own, the new call would otherwise inherit that one's deadline and cancellation.
    */
   <Q, A> ClientCall<Q, A> newCall(MethodDescriptor<Q, A> method, CallOptions options) {
     io.grpc.Context previous = io.grpc.Context.ROOT.attach();

@@ -1,11 +1,11 @@
 package io.mendlog.client;
 
 /**
- * Why a call failed. The subclasses are distinguished by whether the call may have run, since that decides what is safe
- * to do next. Only {@link OutcomeUnknown} leaves any doubt about it.
+ * Why a call failed. The subclasses are distinguished by whether the call may have run, since that
+ * decides what is safe to do next. Only {@link OutcomeUnknown} leaves any doubt about it.
  *
- * <p>{@link Unavailable}, {@link Invalid} and {@link Denied} say nothing about an earlier call with the same transfer
- * ID. <b>Give a payment a new ID only after {@link Refused}.</b>
+ * <p>{@link Unavailable}, {@link Invalid} and {@link Denied} say nothing about an earlier call with
+ * the same transfer ID. <b>Give a payment a new ID only after {@link Refused}.</b>
  */
 public abstract sealed class MendlogException extends RuntimeException {
   private MendlogException(String message) {
@@ -13,16 +13,16 @@ public abstract sealed class MendlogException extends RuntimeException {
   }
 
   /**
-   * Whether money may have moved, or may yet move, under the ID that this call sent. If so, do not pay again until you
-   * have found out. If not, this call moved no money.
+   * Whether money may have moved, or may yet move, under the ID that this call sent. If so, do not
+   * pay again until you have found out. If not, this call moved no money.
    */
   public boolean mayHaveRun() {
     return this instanceof OutcomeUnknown || this instanceof IdConflict || this instanceof TooOld;
   }
 
   /**
-   * The ledger refused the transfer, now or when it was first sent. No money has moved under its ID. This is final, and
-   * the ID cannot be used again.
+   * The ledger refused the transfer, now or when it was first sent. No money has moved under its
+   * ID. This is final, and the ID cannot be used again.
    */
   public static final class Refused extends MendlogException {
     private final Receipt receipt;
@@ -44,32 +44,44 @@ public abstract sealed class MendlogException extends RuntimeException {
   }
 
   /**
-   * You have sent a different transfer with this ID, or an account with this ID exists. This item did not run, but the
-   * other transfer may have moved money, so look it up with {@link Client#transfers(Search)} before you pay again.
+   * You have sent a different transfer with this ID, or an account with this ID exists. This item
+   * did not run, but the other transfer may have moved money, so look it up with {@link
+   * Client#transfers(Search)} before you pay again.
    */
   public static final class IdConflict extends MendlogException {
     IdConflict(Receipt receipt) {
-      super("the ID is already used by a different transfer or account (logged at position " + receipt.position() + ")");
+      super(
+          "the ID is already used by a different transfer or account (logged at position "
+              + receipt.position()
+              + ")");
     }
   }
 
   /**
-   * The transfer's date is outside the ID window. It did not run now, but may have when it was first sent. Look it up
-   * with {@link Search#since}, from an hour before its date, before you pay again.
+   * The transfer's date is outside the ID window. It did not run now, but may have when it was
+   * first sent. Look it up with {@link Search#since}, from an hour before its date, before you pay
+   * again.
    */
   public static final class TooOld extends MendlogException {
     TooOld(Receipt receipt) {
-      super("the transfer's date is outside the ID window, so it may have run before (logged at position "
-          + receipt.position() + ")");
+      super(
+          "the transfer's date is outside the ID window, so it may have run before (logged at"
+              + " position "
+              + receipt.position()
+              + ")");
     }
   }
 
   /**
-   * The write may have run, or may still run: no answer came, or its ID was already used and the look-up failed. Do not
-   * send it again with new IDs. Pass this to {@link Client#resolve} to learn the outcome.
+   * The write may have run, or may still run: no answer came, or its ID was already used and the
+   * look-up failed. Do not send it again with new IDs. Pass this to {@link Client#resolve} to learn
+   * the outcome.
    */
   public static final class OutcomeUnknown extends MendlogException {
-    /** The whole request, which may also hold other callers' items, so that exactly the same one can be sent again. */
+    /**
+     * The whole request, which may also hold other callers' items, so that exactly the same one can
+     * be sent again.
+     */
     final transient Request request;
 
     /** This caller's items within the request. */
@@ -85,7 +97,10 @@ public abstract sealed class MendlogException extends RuntimeException {
     }
   }
 
-  /** No answer came by the deadline. If the call was a write, it was never sent, so retry it with the same ID. */
+  /**
+   * No answer came by the deadline. If the call was a write, it was never sent, so retry it with
+   * the same ID.
+   */
   public static final class Unavailable extends MendlogException {
     Unavailable(String cause) {
       super("no answer from the cluster: " + cause);
@@ -99,14 +114,18 @@ public abstract sealed class MendlogException extends RuntimeException {
     }
   }
 
-  /** The caller may not do this, or one side did not accept the other's certificate. Nothing ran. */
+  /**
+   * The caller may not do this, or one side did not accept the other's certificate. Nothing ran.
+   */
   public static final class Denied extends MendlogException {
     Denied(String cause) {
       super("access denied: " + cause);
     }
   }
 
-  /** The account, cycle or payment that a read named does not exist, or the caller may not see it. */
+  /**
+   * The account, cycle or payment that a read named does not exist, or the caller may not see it.
+   */
   public static final class NotFound extends MendlogException {
     NotFound(String message) {
       super(message);
@@ -114,8 +133,8 @@ public abstract sealed class MendlogException extends RuntimeException {
   }
 
   /**
-   * The ledger has been restored to a point before a feed's cursor, so some of the entries that were read are no longer
-   * in the log. The message says from where to resume.
+   * The ledger has been restored to a point before a feed's cursor, so some of the entries that
+   * were read are no longer in the log. The message says from where to resume.
    */
   public static final class StaleCursor extends MendlogException {
     StaleCursor(String message) {

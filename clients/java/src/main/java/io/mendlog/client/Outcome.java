@@ -1,12 +1,16 @@
 package io.mendlog.client;
 
-/** The ledger's final decision on one account, transfer or control. The proto's comments give the exact rules. */
+/**
+ * The ledger's final decision on one account, transfer or control. The proto's comments give the
+ * exact rules.
+ */
 public enum Outcome {
   /** It took effect. */
   ACCEPTED,
   /**
-   * In a transfer's {@link Receipt}: you have sent a <em>different</em> transfer with this ID, which may have moved money.
-   * In an {@link Entry} it may also mean that the same transfer was sent again.
+   * In a transfer's {@link Receipt}: you have sent a <em>different</em> transfer with this ID,
+   * which may have moved money. In an {@link Entry} it may also mean that the same transfer was
+   * sent again.
    */
   DUPLICATE_ID,
   /** There is no such account. */
@@ -27,7 +31,10 @@ public enum Outcome {
   CHAIN_FAILED,
   /** A limit on open holds has been reached. */
   TOO_MANY_HOLDS,
-  /** Its date is outside the ID window, so the ledger cannot tell whether it was sent, and paid, before. */
+  /**
+   * Its date is outside the ID window, so the ledger cannot tell whether it was sent, and paid,
+   * before.
+   */
   TOO_OLD,
   /** Another sender has an open hold with this ID between these accounts. */
   HOLD_ID_IN_USE,

@@ -24,7 +24,8 @@ public record Positions(long position, long cycle, long firstPosition, List<Bank
    * @param bank the bank's number
    * @param status whether it may pay and be paid
    * @param ownAccounts how many accounts it has opened for itself
-   * @param positions one for each currency in which it has an account or a cap, in alphabetical order
+   * @param positions one for each currency in which it has an account or a cap, in alphabetical
+   *     order
    */
   public record Bank(int bank, BankStatus status, long ownAccounts, List<Position> positions) {
     /** Copies the list. */

@@ -5,8 +5,8 @@ package io.mendlog.client;
  *
  * @param position the item's permanent position in the log; refused items have one too
  * @param outcome whether the item was accepted, and if not, why
- * @param earlier whether the same transfer had been sent before with its ID; if so, the position and the outcome are the
- *     original ones, and this call had no further effect
+ * @param earlier whether the same transfer had been sent before with its ID; if so, the position
+ *     and the outcome are the original ones, and this call had no further effect
  */
 public record Receipt(long position, Outcome outcome, boolean earlier) {
   /** Whether the item took effect. */

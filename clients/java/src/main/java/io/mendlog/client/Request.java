@@ -9,9 +9,11 @@ import io.mendlog.v1.WriteResponse;
 import java.util.List;
 
 /**
- * A write with its client ID and request number. However often it is sent, it runs once and gets the same answer.
+ * A write with its client ID and request number. However often it is sent, it runs once and gets
+ * the same answer.
  *
- * @param message a {@code CreateTransfersRequest}, a {@code CreateAccountsRequest} or an {@code ApplyControlsRequest}
+ * @param message a {@code CreateTransfersRequest}, a {@code CreateAccountsRequest} or an {@code
+ *     ApplyControlsRequest}
  * @param items how many items it has
  */
 record Request(Message message, int items) {
@@ -19,15 +21,18 @@ record Request(Message message, int items) {
   static Request of(String clientId, long number, List<? extends Message> items) {
     Message message;
     if (items.get(0) instanceof io.mendlog.v1.Transfer) {
-      var request = CreateTransfersRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
+      var request =
+          CreateTransfersRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
       items.forEach(item -> request.addTransfers((io.mendlog.v1.Transfer) item));
       message = request.build();
     } else if (items.get(0) instanceof io.mendlog.v1.Account) {
-      var request = CreateAccountsRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
+      var request =
+          CreateAccountsRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
       items.forEach(item -> request.addAccounts((io.mendlog.v1.Account) item));
       message = request.build();
     } else {
-      var request = ApplyControlsRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
+      var request =
+          ApplyControlsRequest.newBuilder().setClientId(clientId).setRequestNumber(number);
       items.forEach(item -> request.addControls((io.mendlog.v1.Control) item));
       message = request.build();
     }
@@ -41,11 +46,14 @@ record Request(Message message, int items) {
     if (message instanceof CreateAccountsRequest accounts) {
       return new Call<>(route, LedgerServiceGrpc.getCreateAccountsMethod(), accounts, items);
     }
-    return new Call<>(route, LedgerServiceGrpc.getApplyControlsMethod(), (ApplyControlsRequest) message, items);
+    return new Call<>(
+        route, LedgerServiceGrpc.getApplyControlsMethod(), (ApplyControlsRequest) message, items);
   }
 
   /** Its transfers, or none if it is another kind of write. */
   List<io.mendlog.v1.Transfer> transfers() {
-    return message instanceof CreateTransfersRequest request ? request.getTransfersList() : List.of();
+    return message instanceof CreateTransfersRequest request
+        ? request.getTransfersList()
+        : List.of();
   }
 }

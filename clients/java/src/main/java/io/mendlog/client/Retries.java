@@ -5,9 +5,15 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** The failures of one call or feed so far. From them it decides how long to wait, when to switch, and when to give up. */
+/**
+ * The failures of one call or feed so far. From them it decides how long to wait, when to switch,
+ * and when to give up.
+ */
 final class Retries {
-  /** An attempt's timeout grows by half after each silence, so that a slow cluster does not also get duplicates. */
+  /**
+   * An attempt's timeout grows by half after each silence, so that a slow cluster does not also get
+   * duplicates.
+   */
   private static final double GROWTH = 1.5;
 
   /** An attempt may take this many times as long as recent answers did. */
@@ -32,7 +38,8 @@ final class Retries {
 
   /** How long the next attempt may be silent. */
   long timeout() {
-    double grown = Math.max(leastTimeout, LATENCY_MARGIN * route.latency()) * Math.pow(GROWTH, silences);
+    double grown =
+        Math.max(leastTimeout, LATENCY_MARGIN * route.latency()) * Math.pow(GROWTH, silences);
     return Math.max(leastTimeout, (long) Math.min(grown, Config.MAX_ATTEMPT_TIMEOUT));
   }
 

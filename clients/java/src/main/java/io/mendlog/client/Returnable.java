@@ -9,7 +9,8 @@ import java.util.UUID;
  * @param original the payment
  * @param debitAccount the account that a return debits, which is the one that was paid
  * @param creditAccount the account that a return credits
- * @param remaining the amount that has not been returned yet, or 0 once the payment is too old to return
+ * @param remaining the amount that has not been returned yet, or 0 once the payment is too old to
+ *     return
  */
 public record Returnable(Original original, long debitAccount, long creditAccount, long remaining) {
   /**
@@ -25,6 +26,7 @@ public record Returnable(Original original, long debitAccount, long creditAccoun
 
   /** The transfer that pays back {@code amount} of the payment. */
   public Transfer payBack(long amount) {
-    return Transfer.create(Transfer.Kind.RETURN, debitAccount, creditAccount, amount, null, null, original);
+    return Transfer.create(
+        Transfer.Kind.RETURN, debitAccount, creditAccount, amount, null, null, original);
   }
 }

@@ -12,17 +12,22 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Chooses the replica that a client uses, and keeps its connections. All of a client's calls and feeds share it.
+ * Chooses the replica that a client uses, and keeps its connections. All of a client's calls and
+ * feeds share it.
  *
- * <p>Any replica accepts any call, so a client stays with one until an error or a timeout, and then tries the next. A
- * needless switch is safe, because a write that is sent twice runs once. Connections are kept after a switch, so that a
- * struggling cluster is not also flooded with new ones.
+ * <p>Any replica accepts any call, so a client stays with one until an error or a timeout, and then
+ * tries the next. A needless switch is safe, because a write that is sent twice runs once.
+ * Connections are kept after a switch, so that a struggling cluster is not also flooded with new
+ * ones.
  */
 final class Route {
   /** How long the client's thread outlives its last task. */
   private static final long THREAD_IDLE_SECONDS = 1;
 
-  /** The client's one thread. The state of every {@link Call}, and of the {@link Batcher}, is confined to it. */
+  /**
+   * The client's one thread. The state of every {@link Call}, and of the {@link Batcher}, is
+   * confined to it.
+   */
   final ScheduledThreadPoolExecutor loop;
 
   final List<String> addresses;
@@ -41,18 +46,26 @@ final class Route {
 
   private record Connection(ManagedChannel channel, long dialedAt) {}
 
-  Route(List<String> addresses, ChannelCredentials credentials, long attemptTimeout, long returnAfter) {
+  Route(
+      List<String> addresses,
+      ChannelCredentials credentials,
+      long attemptTimeout,
+      long returnAfter) {
     this.addresses = addresses;
     this.credentials = credentials;
     this.attemptTimeout = attemptTimeout;
     returnCheckInterval = returnAfter / Config.RETURN_CHECKS;
-    loop = new ScheduledThreadPoolExecutor(1, task -> {
-      var thread = new Thread(task, "mendlog-client");
-      thread.setDaemon(true);
-      return thread;
-    });
+    loop =
+        new ScheduledThreadPoolExecutor(
+            1,
+            task -> {
+              var thread = new Thread(task, "mendlog-client");
+              thread.setDaemon(true);
+              return thread;
+            });
     loop.setRemoveOnCancelPolicy(true);
-    // The thread ends by itself, so the executor is never shut down, and a late callback is never rejected.
+    // The thread ends by itself, so the executor is never shut down, and a late callback is never
+    // rejected.
     loop.setKeepAliveTime(THREAD_IDLE_SECONDS, TimeUnit.SECONDS);
     loop.allowCoreThreadTimeOut(true);
     link = linkTo(0);
@@ -75,7 +88,10 @@ final class Route {
     latency += (nanos - latency) / 8;
   }
 
-  /** Switches to the next replica. Many calls may see one link fail, and only the first causes a switch. */
+  /**
+   * Switches to the next replica. Many calls may see one link fail, and only the first causes a
+   * switch.
+   */
   synchronized void leave(Link failed) {
     if (link != failed || isClosed) {
       return;
@@ -88,7 +104,10 @@ final class Route {
     }
   }
 
-  /** Returns to the first replica once it has been healthy for a while, so that load evens out after a restart. */
+  /**
+   * Returns to the first replica once it has been healthy for a while, so that load evens out after
+   * a restart.
+   */
   private synchronized void checkFirst(int passed) {
     if (current == 0 || isClosed) {
       isReturning = false;
@@ -113,17 +132,23 @@ final class Route {
     String address = addresses.get(index);
     long now = System.nanoTime();
     Connection kept = connections.get(address);
-    // Replace a failed channel, because gRPC would wait for up to two minutes before it dialed again.
-    boolean hasFailed = kept != null && kept.channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE;
+    // Replace a failed channel, because gRPC would wait for up to two minutes before it dialed
+    // again.
+    boolean hasFailed =
+        kept != null && kept.channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE;
     if (hasFailed && now - kept.dialedAt >= Config.REDIAL_GAP) {
       kept.channel.shutdownNow();
       connections.remove(address);
     }
-    return new Link(address, connections.computeIfAbsent(address, ignored -> new Connection(dial(address), now)).channel);
+    return new Link(
+        address,
+        connections.computeIfAbsent(address, ignored -> new Connection(dial(address), now))
+            .channel);
   }
 
   private ManagedChannel dial(String address) {
-    return Grpc.newChannelBuilder("dns:///" + address.replace("[", "%5B").replace("]", "%5D"), credentials)
+    return Grpc.newChannelBuilder(
+            "dns:///" + address.replace("[", "%5B").replace("]", "%5D"), credentials)
         .directExecutor()
         .disableRetry()
         .disableServiceConfigLookUp()

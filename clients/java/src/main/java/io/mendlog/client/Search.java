@@ -10,10 +10,12 @@ import java.util.UUID;
 /**
  * A look-up of transfers by ID, for {@link Client#transfers(Search)}.
  *
- * <p>With no sender, an ID gives your own entry if you have one, and otherwise every other sender's that you may see. Any
- * bank can pay you a penny under any ID, so check the sender, the accounts and the amount of what you find.
+ * <p>With no sender, an ID gives your own entry if you have one, and otherwise every other sender's
+ * that you may see. Any bank can pay you a penny under any ID, so check the sender, the accounts
+ * and the amount of what you find.
  *
- * <p>With no times, it searches the ID window. Older history is read from the archive, so keep a range short.
+ * <p>With no times, it searches the ID window. Older history is read from the archive, so keep a
+ * range short.
  */
 public final class Search {
   final GetTransfersRequest request;
@@ -29,7 +31,8 @@ public final class Search {
 
   /** Looks for from 1 to 10,000 IDs. */
   public static Search of(Collection<UUID> ids) {
-    return new Search(GetTransfersRequest.newBuilder().addAllIds(ids.stream().map(UUID::toString).toList()));
+    return new Search(
+        GetTransfersRequest.newBuilder().addAllIds(ids.stream().map(UUID::toString).toList()));
   }
 
   /** Finds only the entries of one sender, accepted or refused. */
@@ -54,12 +57,14 @@ public final class Search {
   }
 
   /**
-   * What a search found. Finding nothing does not prove that a transfer will never run: it may still be on its way.
+   * What a search found. Finding nothing does not prove that a transfer will never run: it may
+   * still be on its way.
    *
    * @param entries the entries that own the IDs, in the order asked
-   * @param notInWindow the IDs that a search of the window did not find, if any history has left it; they are not known
-   *     to be unused
-   * @param windowStart all that was logged after this is in the window; empty while the whole log is
+   * @param notInWindow the IDs that a search of the window did not find, if any history has left
+   *     it; they are not known to be unused
+   * @param windowStart all that was logged after this is in the window; empty while the whole log
+   *     is
    */
   public record Found(List<Entry> entries, List<UUID> notInWindow, Optional<Instant> windowStart) {
     /** Copies the lists. */

@@ -1,6 +1,9 @@
 package io.mendlog.client;
 
-/** Whose transfer IDs a look-up refers to. Each bank has its own namespace of IDs, and so does the operator. */
+/**
+ * Whose transfer IDs a look-up refers to. Each bank has its own namespace of IDs, and so does the
+ * operator.
+ */
 public sealed interface Sender {
   /** The caller itself. Use this to find out what became of a transfer that you sent. */
   Sender OWN = new Own();

@@ -12,7 +12,8 @@ import java.util.List;
  * @param entries accepted transfers that name the account, newest first
  * @param balances the running balance: for each entry, the account's balance just after it
  */
-public record Statement(long position, AccountState account, List<Entry> entries, List<Long> balances) {
+public record Statement(
+    long position, AccountState account, List<Entry> entries, List<Long> balances) {
   /** Copies the lists. */
   public Statement {
     entries = List.copyOf(entries);
@@ -31,10 +32,14 @@ public record Statement(long position, AccountState account, List<Entry> entries
 
     /** The newest 100 entries of an account. */
     public static Query of(long account) {
-      return new Query(GetStatementRequest.newBuilder().setAccount(account).setLimit(DEFAULT_LIMIT));
+      return new Query(
+          GetStatementRequest.newBuilder().setAccount(account).setLimit(DEFAULT_LIMIT));
     }
 
-    /** Only entries below this position. For the next page, give the position of this page's last entry. */
+    /**
+     * Only entries below this position. For the next page, give the position of this page's last
+     * entry.
+     */
     public Query before(long position) {
       // In the API, 0 means "from the newest". No entry is below 1 either.
       return new Query(request.toBuilder().setBeforePosition(Math.max(position, 1)));

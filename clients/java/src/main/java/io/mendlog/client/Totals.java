@@ -3,7 +3,8 @@ package io.mendlog.client;
 import java.math.BigInteger;
 
 /**
- * What one bank has paid to other banks, and been paid by them, in one currency and one settlement cycle.
+ * What one bank has paid to other banks, and been paid by them, in one currency and one settlement
+ * cycle.
  *
  * @param bank the bank's number
  * @param currency the currency code
@@ -14,4 +15,10 @@ import java.math.BigInteger;
  * @param receivedCount how many payments were received
  */
 public record Totals(
-    int bank, String currency, BigInteger sent, BigInteger received, BigInteger net, long sentCount, long receivedCount) {}
+    int bank,
+    String currency,
+    BigInteger sent,
+    BigInteger received,
+    BigInteger net,
+    long sentCount,
+    long receivedCount) {}

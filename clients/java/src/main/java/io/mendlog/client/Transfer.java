@@ -8,12 +8,13 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * A payment, a hold, the closing of a hold, or a return. Make one with {@link #of}, {@link #hold}, {@link #post},
- * {@link #voidHold} or {@link Returnable#payBack}.
+ * A payment, a hold, the closing of a hold, or a return. Make one with {@link #of}, {@link #hold},
+ * {@link #post}, {@link #voidHold} or {@link Returnable#payBack}.
  *
- * <p>Each is made with a random ID and the present date. If a payment must survive a crash of <em>your</em> process, store
- * its ID and date before you send it, and afterwards send the same transfer again {@link #withId(UUID, Instant) with
- * those}. It runs once, and you get its original outcome. A post, a void or a return has an ID of its own.
+ * <p>Each is made with a random ID and the present date. If a payment must survive a crash of
+ * <em>your</em> process, store its ID and date before you send it, and afterwards send the same
+ * transfer again {@link #withId(UUID, Instant) with those}. It runs once, and you get its original
+ * outcome. A post, a void or a return has an ID of its own.
  *
  * @param id its ID, in the sending bank's own namespace; the nil UUID on an expiry
  * @param kind what it does
@@ -65,8 +66,11 @@ public record Transfer(
     return create(Kind.IMMEDIATE, debitAccount, creditAccount, amount, null, null, null);
   }
 
-  /** A hold that reserves {@code amount} for {@code timeout}, which is rounded up to whole seconds. */
-  public static Transfer hold(long debitAccount, long creditAccount, long amount, Duration timeout) {
+  /**
+   * A hold that reserves {@code amount} for {@code timeout}, which is rounded up to whole seconds.
+   */
+  public static Transfer hold(
+      long debitAccount, long creditAccount, long amount, Duration timeout) {
     Duration whole = Duration.ofSeconds(timeout.plusNanos(999_999_999).getSeconds());
     return create(Kind.HOLD, debitAccount, creditAccount, amount, null, whole, null);
   }
@@ -76,27 +80,32 @@ public record Transfer(
     return post(amount);
   }
 
-  /** The transfer that settles {@code amount} of this hold, and releases the rest. It has the hold's reference. */
+  /**
+   * The transfer that settles {@code amount} of this hold, and releases the rest. It has the hold's
+   * reference.
+   */
   public Transfer post(long amount) {
-    return create(Kind.POST, debitAccount, creditAccount, amount, id, null, null).withReference(reference);
+    return create(Kind.POST, debitAccount, creditAccount, amount, id, null, null)
+        .withReference(reference);
   }
 
   /** The transfer that releases this hold. It has the hold's reference. */
   public Transfer voidHold() {
-    return create(Kind.VOID, debitAccount, creditAccount, amount, id, null, null).withReference(reference);
+    return create(Kind.VOID, debitAccount, creditAccount, amount, id, null, null)
+        .withReference(reference);
   }
 
   /**
-   * Sets an ID of your own, such as the payment's UETR, and the time at which you first made it. Give the same two
-   * whenever you send it, and it is never paid twice.
+   * Sets an ID of your own, such as the payment's UETR, and the time at which you first made it.
+   * Give the same two whenever you send it, and it is never paid twice.
    */
   public Transfer withId(UUID id, Instant createdAt) {
     return copy(id, Optional.of(createdAt), linked, reference, reason);
   }
 
   /**
-   * Sets an ID of your own, and removes the date. If it is sent again after its ID has left the ledger's ID window, it is
-   * <b>paid again</b>, so prefer {@link #withId(UUID, Instant)}.
+   * Sets an ID of your own, and removes the date. If it is sent again after its ID has left the
+   * ledger's ID window, it is <b>paid again</b>, so prefer {@link #withId(UUID, Instant)}.
    */
   public Transfer withUndatedId(UUID id) {
     return copy(id, Optional.empty(), linked, reference, reason);
@@ -107,24 +116,41 @@ public record Transfer(
     return copy(id, createdAt, linked, reference, reason);
   }
 
-  /** Sets the reason for a void or a return: up to four capital letters or digits, such as ISO 20022's AC04. */
+  /**
+   * Sets the reason for a void or a return: up to four capital letters or digits, such as ISO
+   * 20022's AC04.
+   */
   public Transfer withReason(String reason) {
     return copy(id, createdAt, linked, reference, reason);
   }
 
-  /** Chains this transfer to the next one in the same call. Either all transfers of a chain are accepted, or none. */
+  /**
+   * Chains this transfer to the next one in the same call. Either all transfers of a chain are
+   * accepted, or none.
+   */
   public Transfer linkedToNext() {
     return copy(id, createdAt, true, reference, reason);
   }
 
-  /** Whether this is the same payment as {@code first}. Dates are left out, since a repeat may not know the first one. */
+  /**
+   * Whether this is the same payment as {@code first}. Dates are left out, since a repeat may not
+   * know the first one.
+   */
   boolean isRepeatOf(Transfer first) {
     return copy(id, first.createdAt, linked, reference, reason).equals(first);
   }
 
-  /** A transfer with a new ID. It is dated in whole seconds, which take the least room in the log. */
+  /**
+   * A transfer with a new ID. It is dated in whole seconds, which take the least room in the log.
+   */
   static Transfer create(
-      Kind kind, long debit, long credit, long amount, UUID holdId, Duration timeout, Returnable.Original original) {
+      Kind kind,
+      long debit,
+      long credit,
+      long amount,
+      UUID holdId,
+      Duration timeout,
+      Returnable.Original original) {
     return new Transfer(
         UUID.randomUUID(),
         kind,
@@ -140,7 +166,8 @@ public record Transfer(
         Optional.of(Instant.now().truncatedTo(ChronoUnit.SECONDS)));
   }
 
-  private Transfer copy(UUID id, Optional<Instant> createdAt, boolean linked, String reference, String reason) {
+  private Transfer copy(
+      UUID id, Optional<Instant> createdAt, boolean linked, String reference, String reason) {
     return new Transfer(
         Objects.requireNonNull(id, "id"),
         kind,

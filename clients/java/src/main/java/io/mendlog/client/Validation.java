@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * Checks transfers against the API's rules before they are sent. The server checks the same rules, but it would reject the
- * whole request, which may be shared with other callers.
+ * Checks transfers against the API's rules before they are sent. The server checks the same rules,
+ * but it would reject the whole request, which may be shared with other callers.
  */
 final class Validation {
   private static final Duration MAX_HOLD = Duration.ofDays(30);
@@ -28,7 +28,10 @@ final class Validation {
     require(items >= 1 && items <= Config.MAX_ITEMS, "a call must have from 1 to 10,000 items");
   }
 
-  /** Returns a page's size. The API would take 0 for its default, and a caller would then never see a short page. */
+  /**
+   * Returns a page's size. The API would take 0 for its default, and a caller would then never see
+   * a short page.
+   */
   static int pageSize(int limit) {
     require(limit >= 1, "a page must have room for at least one item");
     return limit;
@@ -40,7 +43,9 @@ final class Validation {
       try {
         check(transfers.get(index));
       } catch (MendlogException.Invalid error) {
-        throw transfers.size() == 1 ? error : new MendlogException.Invalid("item " + index + ": " + error.getMessage());
+        throw transfers.size() == 1
+            ? error
+            : new MendlogException.Invalid("item " + index + ": " + error.getMessage());
       }
     }
     require(!transfers.get(transfers.size() - 1).linked(), "the last transfer cannot be linked");
@@ -48,29 +53,50 @@ final class Validation {
 
   private static void check(Transfer transfer) {
     Transfer.Kind kind = transfer.kind();
-    require(kind != Transfer.Kind.EXPIRE && kind != Transfer.Kind.UNRECOGNIZED, "a client cannot send this kind");
+    require(
+        kind != Transfer.Kind.EXPIRE && kind != Transfer.Kind.UNRECOGNIZED,
+        "a client cannot send this kind");
     require(!transfer.id().equals(Wire.NIL), "a transfer's ID cannot be nil");
-    require(transfer.debitAccount() != 0 && transfer.creditAccount() != 0, "an account's ID cannot be 0");
-    require(transfer.debitAccount() != transfer.creditAccount(), "the debit and credit accounts must differ");
+    require(
+        transfer.debitAccount() != 0 && transfer.creditAccount() != 0,
+        "an account's ID cannot be 0");
+    require(
+        transfer.debitAccount() != transfer.creditAccount(),
+        "the debit and credit accounts must differ");
     require(transfer.amount() >= 1, "the amount must be at least 1");
 
     byte[] reference = transfer.reference().getBytes(StandardCharsets.UTF_8);
     require(reference.length <= MAX_REFERENCE_BYTES, "the reference must be at most 35 bytes");
-    // Half of a surrogate pair would be sent as "?", and a resend would then look like a different transfer.
-    require(new String(reference, StandardCharsets.UTF_8).equals(transfer.reference()), "the reference is not Unicode");
-    require(transfer.createdAt().map(Instant.EPOCH::isBefore).orElse(true), "a transfer's date must be after 1970");
+    // Half of a surrogate pair would be sent as "?", and a resend would then look like a different
+    // transfer.
+    require(
+        new String(reference, StandardCharsets.UTF_8).equals(transfer.reference()),
+        "the reference is not Unicode");
+    require(
+        transfer.createdAt().map(Instant.EPOCH::isBefore).orElse(true),
+        "a transfer's date must be after 1970");
 
     boolean closesHold = kind == Transfer.Kind.POST || kind == Transfer.Kind.VOID;
-    require(transfer.holdId().isPresent() == closesHold, "a post or a void, and nothing else, must name a hold");
+    require(
+        transfer.holdId().isPresent() == closesHold,
+        "a post or a void, and nothing else, must name a hold");
     require(!transfer.holdId().equals(Optional.of(Wire.NIL)), "a hold's ID cannot be nil");
-    require(transfer.timeout().isPresent() == (kind == Transfer.Kind.HOLD), "a hold, and nothing else, has a timeout");
-    require(transfer.timeout().map(Validation::isHoldTimeout).orElse(true), "a hold's timeout must be from 1 s to 30 days");
+    require(
+        transfer.timeout().isPresent() == (kind == Transfer.Kind.HOLD),
+        "a hold, and nothing else, has a timeout");
+    require(
+        transfer.timeout().map(Validation::isHoldTimeout).orElse(true),
+        "a hold's timeout must be from 1 s to 30 days");
     require(
         transfer.original().isPresent() == (kind == Transfer.Kind.RETURN),
         "a return, and nothing else, must name an original");
     if (!transfer.reason().isEmpty()) {
-      require(kind == Transfer.Kind.VOID || kind == Transfer.Kind.RETURN, "only a void or a return has a reason");
-      require(REASON.matcher(transfer.reason()).matches(), "a reason must be up to four capital letters or digits");
+      require(
+          kind == Transfer.Kind.VOID || kind == Transfer.Kind.RETURN,
+          "only a void or a return has a reason");
+      require(
+          REASON.matcher(transfer.reason()).matches(),
+          "a reason must be up to four capital letters or digits");
     }
   }
 

@@ -19,7 +19,10 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Converts between this package's values and the API's messages. Enum constants are matched by name. */
+/**
+ * Converts between this package's values and the API's messages. Enum constants are matched by
+ * name.
+ */
 final class Wire {
   static final UUID NIL = new UUID(0, 0);
 
@@ -66,17 +69,23 @@ final class Wire {
     }
   }
 
-  /** Nanoseconds since 1970, clamped to the years 1970 to 2262 so that {@link Instant#MAX} can be used as a bound. */
+  /**
+   * Nanoseconds since 1970, clamped to the years 1970 to 2262 so that {@link Instant#MAX} can be
+   * used as a bound.
+   */
   static long nanos(Instant time) {
     if (time.isAfter(LATEST)) {
       return Long.MAX_VALUE;
     }
-    return time.isBefore(Instant.EPOCH) ? 0 : time.getEpochSecond() * NANOS_PER_SECOND + time.getNano();
+    return time.isBefore(Instant.EPOCH)
+        ? 0
+        : time.getEpochSecond() * NANOS_PER_SECOND + time.getNano();
   }
 
   static Instant time(long nanos) {
     return Instant.ofEpochSecond(
-        Long.divideUnsigned(nanos, NANOS_PER_SECOND), Long.remainderUnsigned(nanos, NANOS_PER_SECOND));
+        Long.divideUnsigned(nanos, NANOS_PER_SECOND),
+        Long.remainderUnsigned(nanos, NANOS_PER_SECOND));
   }
 
   static <A, B> List<B> map(List<A> items, Function<A, B> convert) {
@@ -113,35 +122,45 @@ final class Wire {
   }
 
   static io.mendlog.v1.Transfer encode(Transfer transfer) {
-    var wire = io.mendlog.v1.Transfer.newBuilder()
-        .setId(transfer.id().toString())
-        .setKind(KINDS.encode(transfer.kind()))
-        .setDebitAccount(transfer.debitAccount())
-        .setCreditAccount(transfer.creditAccount())
-        .setAmount(transfer.amount())
-        .setLinked(transfer.linked())
-        .setReference(transfer.reference())
-        .setReason(transfer.reason());
+    var wire =
+        io.mendlog.v1.Transfer.newBuilder()
+            .setId(transfer.id().toString())
+            .setKind(KINDS.encode(transfer.kind()))
+            .setDebitAccount(transfer.debitAccount())
+            .setCreditAccount(transfer.creditAccount())
+            .setAmount(transfer.amount())
+            .setLinked(transfer.linked())
+            .setReference(transfer.reference())
+            .setReason(transfer.reason());
     transfer.holdId().ifPresent(id -> wire.setHoldId(id.toString()));
     transfer.timeout().ifPresent(timeout -> wire.setTimeoutSeconds((int) timeout.getSeconds()));
     transfer.createdAt().ifPresent(time -> wire.setCreatedAt(nanos(time)));
-    transfer.original().ifPresent(original -> wire.getOriginalBuilder()
-        .setId(original.id().toString())
-        .setPosition(original.position())
-        .setTime(nanos(original.time()))
-        .setAmount(original.amount())
-        .setSeal(original.seal()));
+    transfer
+        .original()
+        .ifPresent(
+            original ->
+                wire.getOriginalBuilder()
+                    .setId(original.id().toString())
+                    .setPosition(original.position())
+                    .setTime(nanos(original.time()))
+                    .setAmount(original.amount())
+                    .setSeal(original.seal()));
     return wire.build();
   }
 
   static io.mendlog.v1.Control encode(Control control) {
     var wire = io.mendlog.v1.Control.newBuilder();
     if (control instanceof Control.FreezeAccount freeze) {
-      wire.getFreezeAccountBuilder().setAccount(freeze.account()).setDebits(freeze.debits()).setCredits(freeze.credits());
+      wire.getFreezeAccountBuilder()
+          .setAccount(freeze.account())
+          .setDebits(freeze.debits())
+          .setCredits(freeze.credits());
     } else if (control instanceof Control.CloseAccount close) {
       wire.getCloseAccountBuilder().setAccount(close.account());
     } else if (control instanceof Control.SetOverdraftLimit set) {
-      wire.getSetOverdraftLimitBuilder().setAccount(set.account()).setOverdraftLimit(set.overdraftLimit());
+      wire.getSetOverdraftLimitBuilder()
+          .setAccount(set.account())
+          .setOverdraftLimit(set.overdraftLimit());
     } else if (control instanceof Control.SetBankStatus set) {
       wire.getSetBankStatusBuilder().setBank(set.bank()).setStatus(STATUSES.encode(set.status()));
     } else if (control instanceof Control.SetNetDebitCap set) {
@@ -202,14 +221,16 @@ final class Wire {
 
   static Returnable.Original decode(io.mendlog.v1.Original wire) {
     UUID id = optionalId(wire.getId()).orElse(NIL);
-    return new Returnable.Original(id, wire.getPosition(), time(wire.getTime()), wire.getAmount(), wire.getSeal());
+    return new Returnable.Original(
+        id, wire.getPosition(), time(wire.getTime()), wire.getAmount(), wire.getSeal());
   }
 
   static Control decode(io.mendlog.v1.Control wire) {
     return switch (wire.getKindCase()) {
       case FREEZE_ACCOUNT -> {
         var freeze = wire.getFreezeAccount();
-        yield new Control.FreezeAccount(freeze.getAccount(), freeze.getDebits(), freeze.getCredits());
+        yield new Control.FreezeAccount(
+            freeze.getAccount(), freeze.getDebits(), freeze.getCredits());
       }
       case CLOSE_ACCOUNT -> new Control.CloseAccount(wire.getCloseAccount().getAccount());
       case SET_OVERDRAFT_LIMIT -> {
@@ -222,16 +243,20 @@ final class Wire {
       }
       case SET_NET_DEBIT_CAP -> {
         var set = wire.getSetNetDebitCap();
-        yield new Control.SetNetDebitCap(set.getBank(), set.getCurrency(), optional(set.hasCap(), set.getCap()));
+        yield new Control.SetNetDebitCap(
+            set.getBank(), set.getCurrency(), optional(set.hasCap(), set.getCap()));
       }
       case CLOSE_CYCLE -> new Control.CloseCycle(wire.getCloseCycle().getCycle());
       case SET_LIMIT -> {
         var set = wire.getSetLimit();
         yield new Control.SetLimit(
-            optional(set.hasBank(), set.getBank()), LIMITS.decode(set.getLimit()), optional(set.hasValue(), set.getValue()));
+            optional(set.hasBank(), set.getBank()),
+            LIMITS.decode(set.getLimit()),
+            optional(set.hasValue(), set.getValue()));
       }
       case OPEN -> new Control.Open(wire.getOpen().getIncarnation());
-      case ACCEPT_ARCHIVE_LOSS -> new Control.AcceptArchiveLoss(wire.getAcceptArchiveLoss().getEpochs());
+      case ACCEPT_ARCHIVE_LOSS ->
+          new Control.AcceptArchiveLoss(wire.getAcceptArchiveLoss().getEpochs());
       default -> new Control.Other(wire);
     };
   }
@@ -259,7 +284,10 @@ final class Wire {
 
   static Statement decode(GetStatementResponse wire) {
     return new Statement(
-        wire.getPosition(), decode(wire.getAccount()), map(wire.getEntriesList(), Wire::decode), wire.getBalancesList());
+        wire.getPosition(),
+        decode(wire.getAccount()),
+        map(wire.getEntriesList(), Wire::decode),
+        wire.getBalancesList());
   }
 
   static Hold decode(io.mendlog.v1.Hold wire) {
@@ -278,7 +306,9 @@ final class Wire {
   static BankLimits decode(io.mendlog.v1.BankLimits wire) {
     Map<Limit, BankLimits.Value> limits = new EnumMap<>(Limit.class);
     for (var limit : wire.getLimitsList()) {
-      limits.put(LIMITS.decode(limit.getLimit()), new BankLimits.Value(limit.getValue(), limit.getIsSet()));
+      limits.put(
+          LIMITS.decode(limit.getLimit()),
+          new BankLimits.Value(limit.getValue(), limit.getIsSet()));
     }
     limits.remove(Limit.UNRECOGNIZED);
     return new BankLimits(optional(wire.hasBank(), wire.getBank()), limits, wire.getOpenHolds());
@@ -297,16 +327,25 @@ final class Wire {
 
   static Positions.Position decode(io.mendlog.v1.BankPosition wire) {
     return new Positions.Position(
-        decode(wire.getTotals()), new BigInteger(wire.getHeld()), optional(wire.hasNetDebitCap(), wire.getNetDebitCap()));
+        decode(wire.getTotals()),
+        new BigInteger(wire.getHeld()),
+        optional(wire.hasNetDebitCap(), wire.getNetDebitCap()));
   }
 
   static Positions.Bank decode(io.mendlog.v1.BankState wire) {
     return new Positions.Bank(
-        wire.getBank(), STATUSES.decode(wire.getStatus()), wire.getOwnAccounts(), map(wire.getPositionsList(), Wire::decode));
+        wire.getBank(),
+        STATUSES.decode(wire.getStatus()),
+        wire.getOwnAccounts(),
+        map(wire.getPositionsList(), Wire::decode));
   }
 
   static Positions decode(GetPositionsResponse wire) {
-    return new Positions(wire.getPosition(), wire.getCycle(), wire.getFirstPosition(), map(wire.getBanksList(), Wire::decode));
+    return new Positions(
+        wire.getPosition(),
+        wire.getCycle(),
+        wire.getFirstPosition(),
+        map(wire.getBanksList(), Wire::decode));
   }
 
   static Cycle decode(GetCycleResponse wire) {
@@ -320,6 +359,10 @@ final class Wire {
   }
 
   static Returnable decode(GetReturnableResponse wire) {
-    return new Returnable(decode(wire.getOriginal()), wire.getDebitAccount(), wire.getCreditAccount(), wire.getRemaining());
+    return new Returnable(
+        decode(wire.getOriginal()),
+        wire.getDebitAccount(),
+        wire.getCreditAccount(),
+        wire.getRemaining());
   }
 }

@@ -19,7 +19,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Batching, the window, back-off and retries, against replicas whose every answer the test controls. */
+/**
+ * Batching, the window, back-off and retries, against replicas whose every answer the test
+ * controls.
+ */
 @Timeout(60)
 class BatchingTest {
   private static final Duration NEVER = Duration.ofHours(1);
@@ -35,7 +38,10 @@ class BatchingTest {
 
   /** A client that never times out, so that nothing here depends on the machine's speed. */
   private Client.Builder patient() {
-    return Client.builder(first.address(), second.address()).inOrder().deadline(NEVER).attemptTimeout(NEVER);
+    return Client.builder(first.address(), second.address())
+        .inOrder()
+        .deadline(NEVER)
+        .attemptTimeout(NEVER);
   }
 
   private static CompletableFuture<Receipt> pay(Client client, long amount) {
@@ -66,7 +72,8 @@ class BatchingTest {
     assertEquals(held.request().getClientId(), merged.request().getClientId());
     assertEquals(2, merged.request().getRequestNumber());
     merged.accept();
-    assertEquals(merged.amounts(), payments.stream().map(payment -> payment.join().position()).toList());
+    assertEquals(
+        merged.amounts(), payments.stream().map(payment -> payment.join().position()).toList());
     client.close();
   }
 
@@ -119,7 +126,8 @@ class BatchingTest {
     first.lookUps = Status.OK;
     while (first.writes.isEmpty()) {
       pay(client, 2);
-      Optional.ofNullable(second.writes.poll(20, TimeUnit.MILLISECONDS)).ifPresent(FakeReplica.Pending::accept);
+      Optional.ofNullable(second.writes.poll(20, TimeUnit.MILLISECONDS))
+          .ifPresent(FakeReplica.Pending::accept);
     }
   }
 
@@ -128,7 +136,9 @@ class BatchingTest {
     Client client = patient().maxInFlight(1).build();
     pay(client, 1);
     var held = first.next();
-    var expired = failure(MendlogException.Unavailable.class, pay(client.withDeadline(Duration.ofMillis(20)), 2));
+    var expired =
+        failure(
+            MendlogException.Unavailable.class, pay(client.withDeadline(Duration.ofMillis(20)), 2));
     assertFalse(expired.mayHaveRun());
 
     pay(client, 3);
@@ -158,7 +168,8 @@ class BatchingTest {
   }
 
   @Test
-  void aDenialAfterAnAttemptThatMayHaveRunIsUnknownAndEachCallerResolvesItsOwnItems() throws Exception {
+  void aDenialAfterAnAttemptThatMayHaveRunIsUnknownAndEachCallerResolvesItsOwnItems()
+      throws Exception {
     Client client = patient().maxInFlight(1).build();
     pay(client, 1);
     var held = first.next();
@@ -205,7 +216,8 @@ class BatchingTest {
   void anAnswerThatMayHideAPaymentIsNeverReportedAsARefusal() throws Exception {
     try (Client client = patient().build()) {
       int newerThanThisClient = 999;
-      for (int outcome : new int[] {io.mendlog.v1.Outcome.OUTCOME_DUPLICATE_ID_VALUE, newerThanThisClient}) {
+      for (int outcome :
+          new int[] {io.mendlog.v1.Outcome.OUTCOME_DUPLICATE_ID_VALUE, newerThanThisClient}) {
         var payment = pay(client, 1);
         first.next().answer(outcome);
         failure(MendlogException.OutcomeUnknown.class, payment);
@@ -236,6 +248,7 @@ class BatchingTest {
     assertTrue(payment.join().accepted());
     failure(MendlogException.Unavailable.class, pay(client, 2));
     failure(MendlogException.Unavailable.class, client.account(1));
-    assertThrows(MendlogException.Unavailable.class, client.feed(Feed.Query.after(Feed.Cursor.START))::next);
+    assertThrows(
+        MendlogException.Unavailable.class, client.feed(Feed.Query.after(Feed.Cursor.START))::next);
   }
 }

@@ -31,19 +31,23 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The Java client's runner for the shared list of cases. It reads one call from each line of its input, and prints the
- * answer. See clients/conformance/README.md.
+ * The Java client's runner for the shared list of cases. It reads one call from each line of its
+ * input, and prints the answer. See clients/conformance/README.md.
  */
 public final class ConformanceRunner {
   /** How the cases' fields differ from the records' components. */
-  private static final Map<String, String> RENAMED = Map.of("debit_account", "debit", "credit_account", "credit");
+  private static final Map<String, String> RENAMED =
+      Map.of("debit_account", "debit", "credit_account", "credit");
 
   private static final Set<String> FLATTENED = Set.of("AccountState.account", "Position.totals");
-  private static final Set<String> UNSIGNED = Set.of("id", "bank", "debit", "credit", "incarnation", "seal");
+  private static final Set<String> UNSIGNED =
+      Set.of("id", "bank", "debit", "credit", "incarnation", "seal");
 
   private final Map<String, Client> clients = new HashMap<>();
 
-  /** The feed that {@code follow} opened, and the entries of its last page that are not yet taken. */
+  /**
+   * The feed that {@code follow} opened, and the entries of its last page that are not yet taken.
+   */
   private Feed followed;
 
   private final Deque<Entry> untaken = new ArrayDeque<>();
@@ -59,14 +63,17 @@ public final class ConformanceRunner {
       var request = new Given(JsonParser.parseString(line));
       Object answer;
       try {
-        answer = runner.call(request.get("client").text(), request.get("call").text(), request.get("with"));
+        answer =
+            runner.call(
+                request.get("client").text(), request.get("call").text(), request.get("with"));
       } catch (MendlogException error) {
         if (error instanceof MendlogException.OutcomeUnknown unknown) {
           runner.unresolved = unknown;
         }
         answer = describe(error);
       }
-      System.out.writeBytes((new Gson().toJson(plain(answer)) + "\n").getBytes(StandardCharsets.UTF_8));
+      System.out.writeBytes(
+          (new Gson().toJson(plain(answer)) + "\n").getBytes(StandardCharsets.UTF_8));
       System.out.flush();
     }
   }
@@ -147,7 +154,9 @@ public final class ConformanceRunner {
         return readFeed(client, with);
       }
       case "pay_concurrently" -> {
-        return with.map(item -> pay(client, item)).stream().map(ConformanceRunner::answerOf).toList();
+        return with.map(item -> pay(client, item)).stream()
+            .map(ConformanceRunner::answerOf)
+            .toList();
       }
       default -> {
         return Client.await(start(client, call, with));
@@ -169,17 +178,27 @@ public final class ConformanceRunner {
       case "open_holds" -> {
         var query = Hold.Query.first(with.get("limit").integer());
         query = with.apply(query, "bank", (it, bank) -> it.ofBank(bank.integer()));
-        query = with.apply(query, "after", (it, last) -> it.after(Client.await(client.hold(last.number())).orElseThrow()));
+        query =
+            with.apply(
+                query,
+                "after",
+                (it, last) -> it.after(Client.await(client.hold(last.number())).orElseThrow()));
         yield client.openHolds(query);
       }
       case "position_at" -> client.positionAt(with.time());
       case "transfers" -> client.transfers(search(with));
       case "statement" -> client.statement(statementQuery(with));
-      case "limits" -> bank(with).isEmpty() ? client.limits() : client.limits(bank(with).getAsInt()).thenApply(List::of);
-      case "positions" -> bank(with).isEmpty() ? client.positions() : client.positions(bank(with).getAsInt());
+      case "limits" ->
+          bank(with).isEmpty()
+              ? client.limits()
+              : client.limits(bank(with).getAsInt()).thenApply(List::of);
+      case "positions" ->
+          bank(with).isEmpty() ? client.positions() : client.positions(bank(with).getAsInt());
       case "cycle" -> {
         long cycle = with.number("cycle", 0);
-        yield bank(with).isEmpty() ? client.cycle(cycle) : client.cycle(cycle, bank(with).getAsInt());
+        yield bank(with).isEmpty()
+            ? client.cycle(cycle)
+            : client.cycle(cycle, bank(with).getAsInt());
       }
       case "returnable" -> client.returnable(with.number());
       default -> throw new IllegalArgumentException("this runner has no call " + call);
@@ -211,14 +230,26 @@ public final class ConformanceRunner {
     List<Entry> entries = new ArrayList<>();
     try (Feed feed = client.feed(feedQuery(with))) {
       feed.forEach(page -> entries.addAll(page.entries()));
-      return Map.of("entries", entries, "position", feed.cursor().position(), "incarnation", feed.cursor().incarnation());
+      return Map.of(
+          "entries",
+          entries,
+          "position",
+          feed.cursor().position(),
+          "incarnation",
+          feed.cursor().incarnation());
     }
   }
 
   private static Transfer transfer(Client client, Given with) {
     Transfer made = bareTransfer(client, with);
-    made = with.apply(made, "id", (it, id) ->
-        with.find("created_at").map(date -> it.withId(id.id(), date.time())).orElse(it.withUndatedId(id.id())));
+    made =
+        with.apply(
+            made,
+            "id",
+            (it, id) ->
+                with.find("created_at")
+                    .map(date -> it.withId(id.id(), date.time()))
+                    .orElse(it.withUndatedId(id.id())));
     made = with.apply(made, "reference", (it, reference) -> it.withReference(reference.text()));
     made = with.apply(made, "reason", (it, reason) -> it.withReason(reason.text()));
     return with.flag("linked") ? made.linkedToNext() : made;
@@ -236,8 +267,11 @@ public final class ConformanceRunner {
       Returnable found = Client.await(client.returnable(with.get("return").number()));
       Returnable.Original real = found.original();
       long seal = with.number("seal", real.seal());
-      var original = new Returnable.Original(real.id(), real.position(), real.time(), real.amount(), seal);
-      return new Returnable(original, found.debitAccount(), found.creditAccount(), found.remaining()).payBack(amount);
+      var original =
+          new Returnable.Original(real.id(), real.position(), real.time(), real.amount(), seal);
+      return new Returnable(
+              original, found.debitAccount(), found.creditAccount(), found.remaining())
+          .payBack(amount);
     }
     long debit = with.get("debit").number();
     long credit = with.get("credit").number();
@@ -258,15 +292,21 @@ public final class ConformanceRunner {
   private static Control control(Given with) {
     long account = with.number("account", 0);
     return switch (with.get("kind").text()) {
-      case "set_limit" -> new Control.SetLimit(bank(with), with.get("limit").constant(Limit.class), with.optional("value"));
+      case "set_limit" ->
+          new Control.SetLimit(
+              bank(with), with.get("limit").constant(Limit.class), with.optional("value"));
       case "open" -> new Control.Open(with.get("incarnation").number());
-      case "freeze_account" -> new Control.FreezeAccount(account, with.flag("debits"), with.flag("credits"));
+      case "freeze_account" ->
+          new Control.FreezeAccount(account, with.flag("debits"), with.flag("credits"));
       case "close_account" -> new Control.CloseAccount(account);
-      case "set_overdraft_limit" -> new Control.SetOverdraftLimit(account, with.get("overdraft_limit").number());
+      case "set_overdraft_limit" ->
+          new Control.SetOverdraftLimit(account, with.get("overdraft_limit").number());
       case "set_bank_status" ->
-          new Control.SetBankStatus(bank(with).getAsInt(), with.get("status").constant(BankStatus.class));
+          new Control.SetBankStatus(
+              bank(with).getAsInt(), with.get("status").constant(BankStatus.class));
       case "set_net_debit_cap" ->
-          new Control.SetNetDebitCap(bank(with).getAsInt(), with.get("currency").text(), with.optional("cap"));
+          new Control.SetNetDebitCap(
+              bank(with).getAsInt(), with.get("currency").text(), with.optional("cap"));
       case "close_cycle" -> new Control.CloseCycle(with.number("cycle", 0));
       default -> throw new IllegalArgumentException("this runner has no control " + with);
     };
@@ -274,11 +314,17 @@ public final class ConformanceRunner {
 
   private static Search search(Given with) {
     Search search = Search.of(with.get("ids").map(Given::id));
-    search = with.apply(search, "sender", (it, sender) -> it.sentBy(switch (sender.text()) {
-      case "own" -> Sender.OWN;
-      case "operator" -> Sender.OPERATOR;
-      default -> Sender.bank(sender.integer());
-    }));
+    search =
+        with.apply(
+            search,
+            "sender",
+            (it, sender) ->
+                it.sentBy(
+                    switch (sender.text()) {
+                      case "own" -> Sender.OWN;
+                      case "operator" -> Sender.OPERATOR;
+                      default -> Sender.bank(sender.integer());
+                    }));
     search = with.apply(search, "since", (it, time) -> it.since(time.time()));
     return with.apply(search, "until", (it, time) -> it.until(time.time()));
   }
@@ -298,7 +344,8 @@ public final class ConformanceRunner {
   }
 
   private static Feed.Query feedQuery(Given with) {
-    var query = Feed.Query.after(new Feed.Cursor(with.number("after", 0), with.number("incarnation", 0)));
+    var query =
+        Feed.Query.after(new Feed.Cursor(with.number("after", 0), with.number("incarnation", 0)));
     query = with.apply(query, "since", (it, time) -> it.since(time.time()));
     query = with.apply(query, "until", (it, time) -> it.until(time.time()));
     query = with.apply(query, "through", (it, position) -> it.through(position.number()));
@@ -307,7 +354,13 @@ public final class ConformanceRunner {
 
   private static Object describe(MendlogException error) {
     if (error instanceof MendlogException.Refused refused) {
-      return Map.of("error", "refused", "outcome", refused.outcome(), "position", refused.receipt().position());
+      return Map.of(
+          "error",
+          "refused",
+          "outcome",
+          refused.outcome(),
+          "position",
+          refused.receipt().position());
     }
     String name = snakeCase(error.getClass().getSimpleName()).replace("outcome_", "");
     return Map.of("error", name, "message", error.getMessage());
@@ -328,7 +381,8 @@ public final class ConformanceRunner {
     } else if (value instanceof List<?> list) {
       return list.stream().map(ConformanceRunner::plain).toList();
     } else if (value instanceof Map<?, ?> map) {
-      return map.entrySet().stream().collect(Collectors.toMap(one -> plain(one.getKey()), one -> plain(one.getValue())));
+      return map.entrySet().stream()
+          .collect(Collectors.toMap(one -> plain(one.getKey()), one -> plain(one.getValue())));
     } else if (value instanceof Control.Other) {
       return Map.of("kind", "other");
     }
@@ -348,7 +402,8 @@ public final class ConformanceRunner {
       } catch (ReflectiveOperationException error) {
         throw new AssertionError(error);
       }
-      String name = RENAMED.getOrDefault(snakeCase(component.getName()), snakeCase(component.getName()));
+      String name =
+          RENAMED.getOrDefault(snakeCase(component.getName()), snakeCase(component.getName()));
       if (FLATTENED.contains(type + "." + name)) {
         fields.putAll((Map<?, ?>) value);
       } else if (value instanceof Duration timeout) {

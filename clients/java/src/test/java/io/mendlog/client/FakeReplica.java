@@ -21,20 +21,26 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 
-/** A healthy backup whose answers to writes are given by the test, since a real one cannot be overloaded on demand. */
+/**
+ * A healthy backup whose answers to writes are given by the test, since a real one cannot be
+ * overloaded on demand.
+ */
 final class FakeReplica implements AutoCloseable {
   /** A request that has arrived and is not yet answered. */
   record Pending(CreateTransfersRequest request, StreamObserver<WriteResponse> reply) {
-    /** Accepts every transfer. Each one's position is its request's first amount, plus its index. */
+    /**
+     * Accepts every transfer. Each one's position is its request's first amount, plus its index.
+     */
     void accept() {
       answer(io.mendlog.v1.Outcome.OUTCOME_ACCEPTED_VALUE);
     }
 
     void answer(int outcome) {
-      reply.onNext(WriteResponse.newBuilder()
-          .setFirstPosition(request.getTransfers(0).getAmount())
-          .addAllOutcomesValue(Collections.nCopies(request.getTransfersCount(), outcome))
-          .build());
+      reply.onNext(
+          WriteResponse.newBuilder()
+              .setFirstPosition(request.getTransfers(0).getAmount())
+              .addAllOutcomesValue(Collections.nCopies(request.getTransfersCount(), outcome))
+              .build());
       reply.onCompleted();
     }
 
@@ -55,35 +61,40 @@ final class FakeReplica implements AutoCloseable {
   private final Server server;
 
   FakeReplica() {
-    var status = new ReplicaServiceGrpc.ReplicaServiceImplBase() {
-      @Override
-      public void getStatus(GetStatusRequest request, StreamObserver<GetStatusResponse> reply) {
-        reply.onNext(GetStatusResponse.newBuilder().setRole(Role.ROLE_BACKUP).build());
-        reply.onCompleted();
-      }
-    };
-    var ledger = new LedgerServiceGrpc.LedgerServiceImplBase() {
-      @Override
-      public void createTransfers(CreateTransfersRequest request, StreamObserver<WriteResponse> reply) {
-        writes.add(new Pending(request, reply));
-      }
+    var status =
+        new ReplicaServiceGrpc.ReplicaServiceImplBase() {
+          @Override
+          public void getStatus(GetStatusRequest request, StreamObserver<GetStatusResponse> reply) {
+            reply.onNext(GetStatusResponse.newBuilder().setRole(Role.ROLE_BACKUP).build());
+            reply.onCompleted();
+          }
+        };
+    var ledger =
+        new LedgerServiceGrpc.LedgerServiceImplBase() {
+          @Override
+          public void createTransfers(
+              CreateTransfersRequest request, StreamObserver<WriteResponse> reply) {
+            writes.add(new Pending(request, reply));
+          }
 
-      @Override
-      public void getTransfers(GetTransfersRequest request, StreamObserver<GetTransfersResponse> reply) {
-        if (lookUps.isOk()) {
-          reply.onNext(GetTransfersResponse.getDefaultInstance());
-          reply.onCompleted();
-        } else {
-          reply.onError(lookUps.asException());
-        }
-      }
-    };
+          @Override
+          public void getTransfers(
+              GetTransfersRequest request, StreamObserver<GetTransfersResponse> reply) {
+            if (lookUps.isOk()) {
+              reply.onNext(GetTransfersResponse.getDefaultInstance());
+              reply.onCompleted();
+            } else {
+              reply.onError(lookUps.asException());
+            }
+          }
+        };
     try {
-      server = NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
-          .addService(status)
-          .addService(ledger)
-          .build()
-          .start();
+      server =
+          NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+              .addService(status)
+              .addService(ledger)
+              .build()
+              .start();
     } catch (IOException error) {
       throw new UncheckedIOException(error);
     }

@@ -18,43 +18,53 @@ import org.junit.jupiter.api.Test;
 class ValuesTest {
   @Test
   void everyConstantOfTheApiHasOneHere() {
-    Map<Class<? extends Enum<?>>, Class<? extends Enum<?>>> pairs = Map.of(
-        Outcome.class, io.mendlog.v1.Outcome.class,
-        Transfer.Kind.class, io.mendlog.v1.TransferKind.class,
-        Hold.State.class, io.mendlog.v1.HoldState.class,
-        Limit.class, io.mendlog.v1.Limit.class,
-        BankStatus.class, io.mendlog.v1.BankStatus.class);
-    pairs.forEach((own, api) -> {
-      var named = Stream.of(api.getEnumConstants()).filter(value -> !value.name().endsWith("_UNSPECIFIED"));
-      assertEquals(named.count(), own.getEnumConstants().length, own.getName());
-    });
+    Map<Class<? extends Enum<?>>, Class<? extends Enum<?>>> pairs =
+        Map.of(
+            Outcome.class, io.mendlog.v1.Outcome.class,
+            Transfer.Kind.class, io.mendlog.v1.TransferKind.class,
+            Hold.State.class, io.mendlog.v1.HoldState.class,
+            Limit.class, io.mendlog.v1.Limit.class,
+            BankStatus.class, io.mendlog.v1.BankStatus.class);
+    pairs.forEach(
+        (own, api) -> {
+          var named =
+              Stream.of(api.getEnumConstants())
+                  .filter(value -> !value.name().endsWith("_UNSPECIFIED"));
+          assertEquals(named.count(), own.getEnumConstants().length, own.getName());
+        });
   }
 
   @Test
   void controlsSurviveTheWire() {
-    List<Control> controls = List.of(
-        new Control.FreezeAccount(1, true, false),
-        new Control.CloseAccount(2),
-        new Control.SetOverdraftLimit(3, 4),
-        new Control.SetBankStatus(5, BankStatus.RELEASING),
-        new Control.SetNetDebitCap(6, "GBP", OptionalLong.of(0)),
-        new Control.SetNetDebitCap(6, "GBP", OptionalLong.empty()),
-        new Control.CloseCycle(7),
-        new Control.SetLimit(OptionalInt.empty(), Limit.OWN_ACCOUNTS, OptionalLong.of(0)),
-        new Control.Open(8),
-        new Control.AcceptArchiveLoss(9));
+    List<Control> controls =
+        List.of(
+            new Control.FreezeAccount(1, true, false),
+            new Control.CloseAccount(2),
+            new Control.SetOverdraftLimit(3, 4),
+            new Control.SetBankStatus(5, BankStatus.RELEASING),
+            new Control.SetNetDebitCap(6, "GBP", OptionalLong.of(0)),
+            new Control.SetNetDebitCap(6, "GBP", OptionalLong.empty()),
+            new Control.CloseCycle(7),
+            new Control.SetLimit(OptionalInt.empty(), Limit.OWN_ACCOUNTS, OptionalLong.of(0)),
+            new Control.Open(8),
+            new Control.AcceptArchiveLoss(9));
     controls.forEach(control -> assertEquals(control, Wire.decode(Wire.encode(control))));
   }
 
   @Test
   void aNegativeNumberIsNotSentAsAHugeOne() {
-    assertThrows(MendlogException.Invalid.class, () -> Wire.encode(new Control.SetNetDebitCap(1, "GBP", OptionalLong.of(-1))));
-    assertThrows(MendlogException.Invalid.class, () -> Validation.check(List.of(Transfer.of(1, 2, -1))));
+    assertThrows(
+        MendlogException.Invalid.class,
+        () -> Wire.encode(new Control.SetNetDebitCap(1, "GBP", OptionalLong.of(-1))));
+    assertThrows(
+        MendlogException.Invalid.class, () -> Validation.check(List.of(Transfer.of(1, 2, -1))));
   }
 
   @Test
   void aHoldsTimeoutIsRoundedUp() {
-    assertEquals(Optional.of(Duration.ofSeconds(2)), Transfer.hold(1, 2, 3, Duration.ofMillis(1_001)).timeout());
+    assertEquals(
+        Optional.of(Duration.ofSeconds(2)),
+        Transfer.hold(1, 2, 3, Duration.ofMillis(1_001)).timeout());
   }
 
   @Test
@@ -64,7 +74,8 @@ class ValuesTest {
     }
     Client.builder("127.0.0.1:7400", "[::1]:7400", "ledger-0.example:7400").build().close();
     Path notPem = Path.of("pom.xml");
-    var error = assertThrows(MendlogException.Invalid.class, () -> Tls.fromFiles(notPem, notPem, notPem));
+    var error =
+        assertThrows(MendlogException.Invalid.class, () -> Tls.fromFiles(notPem, notPem, notPem));
     assertTrue(error.getMessage().contains("pom.xml"));
   }
 }
