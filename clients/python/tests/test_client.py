@@ -112,4 +112,6 @@ class ClientTest(unittest.TestCase):
             self.assertEqual(
                 [one.outcome for one in receipts], [api.OUTCOME_ACCEPTED, api.OUTCOME_NOT_PERMITTED]
             )
-            self.assertRaises(mendlog.Denied, bank.create_accounts, ACCOUNTS)
+            [receipt] = bank.create_accounts([Account(id=3, bank=2, currency="GBP")])
+            self.assertEqual(receipt.outcome, api.OUTCOME_NOT_PERMITTED)
+            self.assertRaises(mendlog.Denied, bank.apply_controls, [mendlog.close_cycle()])

@@ -44,7 +44,10 @@ public enum Outcome {
   ACCOUNT_FROZEN,
   /** The caller's bank is suspended. */
   BANK_SUSPENDED,
-  /** Another bank's account is closed or frozen, or that bank is suspended. */
+  /**
+   * Another bank's account is closed or frozen, or that bank is suspended. In another sender's
+   * entry, it may also mean that the sender had reached its cap or its limit of returns.
+   */
   COUNTERPARTY_UNAVAILABLE,
   /** The payment is too old to return. */
   RETURN_TOO_LATE,
