@@ -25,8 +25,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     fs::write(&descriptors, compiler.encode_file_descriptor_set())?;
 
     let mut messages = connectrpc_build::CodeGenConfig::default();
-    // Ignoring a misspelled field would turn a hold into a payment, remove a cap, or answer another
-    // question than the one that was asked.
+    // Reject unknown JSON fields in requests. Ignoring a misspelled field could turn a hold into a
+    // payment, remove a cap, or change the meaning of a query.
     messages.message_attributes = request_messages(&compiler)
         .into_iter()
         .map(|name| (name, "#[serde(deny_unknown_fields)]".into()))
@@ -40,7 +40,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         .include_file("_connectrpc.rs")
         .compile()?;
 
-    // The generator has no options for these two changes, so they are made to its output.
+    // The generator has no options for strict integers or for unknown fields in `Control`, so patch
+    // its output.
     let path = PathBuf::from(env::var("OUT_DIR")?).join(MESSAGES);
     let code = use_strict_integers(fs::read_to_string(&path)?)?;
     Ok(fs::write(path, deny_unknown_in_control(&code)?)?)
@@ -76,8 +77,10 @@ fn use_strict_integers(mut code: String) -> Result<String, String> {
     Ok(code)
 }
 
-/// Makes `Control` refuse unknown fields. It has a `oneof`, so its decoder is not derived and ignores
-/// the attribute. A `debits` that is put beside `freezeAccount`, and not in it, would unfreeze.
+/// Makes `Control` refuse unknown JSON fields. It has a `oneof`, so its decoder is not derived and
+/// ignores the `deny_unknown_fields` attribute. Without this, a `debits` field placed beside
+/// `freezeAccount` instead of inside it would be ignored, and the control would unfreeze the
+/// account.
 fn deny_unknown_in_control(code: &str) -> Result<String, &'static str> {
     const DECODER: &str = "Deserialize<'de> for Control {";
     const SKIP: &str = "map.next_value::<::serde::de::IgnoredAny>()?;";

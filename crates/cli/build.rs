@@ -1,4 +1,5 @@
-//! Records which commit the binary is built from, for `--version`, `mendlog status` and the console.
+//! Records which commit the binary is built from, for `--version`, `mendlog status` and the
+//! console.
 //!
 //! Only this crate has the commit compiled in, and it passes it to the server at run time. So a new
 //! commit never rebuilds a library. Outside a git checkout, set `MENDLOG_COMMIT` to name the build.
@@ -13,8 +14,8 @@ fn main() {
     println!("cargo:rerun-if-env-changed=MENDLOG_COMMIT");
     watch_sources();
     let is_release = env::var("PROFILE").is_ok_and(|profile| profile == "release");
-    // A debug build names the commit at which its sources last changed, which saves developers a
-    // rebuild after every commit.
+    // Only a release build reruns this script after every commit. A debug build keeps the commit at
+    // which its sources last changed, which saves developers a rebuild.
     if is_release {
         watch_head();
     }
@@ -26,7 +27,8 @@ fn main() {
     println!("cargo:rustc-env=MENDLOG_VERSION={version} ({commit}{profile})");
 }
 
-/// Has Cargo run this script again when `path` changes. For a missing path it would do so always.
+/// Tells Cargo to rerun this script when `path` changes. A missing path is skipped, because Cargo
+/// would then rerun the script on every build.
 fn watch(path: &Path) {
     if path.exists() {
         println!("cargo:rerun-if-changed={}", path.display());
@@ -63,7 +65,8 @@ fn commit() -> Option<String> {
 
 /// The output of a git command, or `None` if it fails or the sources are not a checkout.
 fn git(arguments: &[&str]) -> Option<String> {
-    // Without this check, sources that are unpacked inside another repository would take its commit.
+    // Without this check, sources that are unpacked inside another repository would take its
+    // commit.
     if !Path::new(ROOT).join(".git").exists() {
         return None;
     }

@@ -220,7 +220,7 @@ fi
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
 "$BLACKBOX" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
-    --clients 900 --accounts "${ACCOUNTS:-5000}" --patience "${PATIENCE:-120}s" "${as_banks[@]}" &
+    --clients 900 --accounts "${ACCOUNTS:-5000}" --settle-timeout "${SETTLE_TIMEOUT:-120}s" "${as_banks[@]}" &
 work=($!) end=$((SECONDS + seconds - 10))
 if [ "$singles" != 0 ]; then
     timeout $((seconds + 90)) "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 ${BENCH:---holds 0.3} \

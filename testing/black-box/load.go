@@ -22,9 +22,9 @@ const (
 
 // A Load is the settings and the shared state of one recording.
 type Load struct {
-	Duration, Patience time.Duration
-	Rate               float64
-	Banks, Accounts    int
+	Duration, SettleTimeout time.Duration
+	Rate                    float64
+	Banks, Accounts         int
 
 	*Cluster
 	firstAccount uint64 // random, so that other traffic's accounts do not collide with ours
@@ -40,12 +40,12 @@ func (l *Load) beforeDeadline() bool { return time.Now().Before(l.giveUp) }
 
 // Run drives the cluster for the whole duration, and then waits for it to settle.
 func (l *Load) Run(cluster *Cluster) error {
-	l.Cluster, l.firstAccount, l.giveUp = cluster, 1<<62|rand.Uint64N(1<<40)<<20, time.Now().Add(l.Patience)
+	l.Cluster, l.firstAccount, l.giveUp = cluster, 1<<62|rand.Uint64N(1<<40)<<20, time.Now().Add(l.SettleTimeout)
 	if !l.openAccounts() {
 		return errors.New("the cluster opened no accounts; is it running at these addresses, with --insecure or the CA in MENDLOG_TLS_CA?")
 	}
 	l.end = time.Now().Add(l.Duration)
-	l.giveUp = l.end.Add(l.Patience)
+	l.giveUp = l.end.Add(l.SettleTimeout)
 	fmt.Println(clock(now()), "recording")
 
 	var clients, watchers sync.WaitGroup

@@ -64,7 +64,7 @@ func recordCommand(flags *flag.FlagSet) func() error {
 	path, dial := commonFlags(flags)
 	var load Load
 	flags.DurationVar(&load.Duration, "duration", time.Minute, "how long to write; all faults must end by then")
-	flags.DurationVar(&load.Patience, "patience", 2*time.Minute, "how long after that the cluster may take to settle")
+	flags.DurationVar(&load.SettleTimeout, "settle-timeout", 2*time.Minute, "how long after that the cluster may take to settle")
 	flags.Float64Var(&load.Rate, "rate", 10_000, "transfers a second to offer")
 	flags.IntVar(&load.Banks, "clients", 200, "writing clients")
 	flags.IntVar(&load.Accounts, "accounts", 5_000, "accounts that they share")

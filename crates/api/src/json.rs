@@ -1,7 +1,8 @@
 //! Decodes `uint64` fields from JSON more strictly than proto3 does. `build.rs` makes the generated
 //! messages use these modules.
 //!
-//! Proto3 reads `"25.00"` as 25. Whoever writes that means 25 pounds, and would pay 25 pence.
+//! Proto3 reads `"25.00"` as 25. Amounts are in minor units, so a sender who meant 25 pounds would
+//! pay 25 pence.
 
 use std::fmt;
 
@@ -34,7 +35,7 @@ impl Visitor<'_> for WholeNumber {
     }
 }
 
-/// For a plain field, in which `null` means 0.
+/// The JSON codec for a plain `uint64` field, in which `null` means 0.
 pub mod uint64 {
     pub use buffa::json_helpers::uint64::serialize;
 
@@ -45,7 +46,7 @@ pub mod uint64 {
     }
 }
 
-/// For an `optional` field, in which `null` means unset.
+/// The JSON codec for an `optional uint64` field, in which `null` means unset.
 pub mod opt_uint64 {
     pub use buffa::json_helpers::opt_uint64::serialize;
 

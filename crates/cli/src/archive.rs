@@ -36,8 +36,8 @@ const PROGRESS_LINE_PERIOD: Duration = Duration::from_secs(10);
 /// How often a starting replica is asked whether it knows its ledger ID yet.
 const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(50);
 
-/// The stores of the archive. The URLs are parsed here and not by clap, which would quote a
-/// malformed one in its error, keys and all.
+/// The `--archive` flag, which names the archive's stores. The URLs are parsed here and not by
+/// clap, which would quote a malformed URL in its error, including any secret in it.
 #[derive(clap::Args, Clone, Default)]
 pub struct ArchiveFlags {
     /// A store of the archive: file:///PATH, or s3://BUCKET/PREFIX with any of

@@ -68,8 +68,8 @@ impl Cluster {
         })
     }
 
-    /// Like [`options`](Self::options), with the certificate and key in `holder` plus `.pem` and
-    /// `.key`.
+    /// Like [`options`](Self::options), but with the certificate and key in the files
+    /// `<holder>.pem` and `<holder>.key`.
     pub fn options_as(&self, holder: &Path) -> Result<Options> {
         let tls = |ca| {
             Tls::from_files(
@@ -90,7 +90,8 @@ impl Cluster {
         Ok(Client::new(&self.addresses, self.options()?)?)
     }
 
-    /// A client of each single replica, in the order given.
+    /// One client for each replica, in the order of `--addresses`, for calls that concern a single
+    /// replica.
     pub fn replicas(&self) -> Result<Vec<Replica>> {
         let options = self.options()?;
         self.addresses

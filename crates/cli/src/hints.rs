@@ -26,8 +26,8 @@ const HINTS: [(&[&str], &str); 5] = [
     ),
 ];
 
-/// Fragments that show that a replica was reached: of the client's report of its status, and of the
-/// rejections that a client retries.
+/// Fragments of error messages which show that a replica was reached. They come from the client's
+/// report of a replica's status, and from the rejections that a client retries.
 const FROM_REPLICA: [&str; 4] = [
     "its status says",
     "send the same request again",
@@ -35,8 +35,8 @@ const FROM_REPLICA: [&str; 4] = [
     "the log has used all its positions",
 ];
 
-/// Whether the reason why a call had no answer is one that a replica gave. The caller's addresses
-/// and certificate are then not at fault.
+/// Whether `message`, the reason why a call got no answer, came from a replica. If so, the caller's
+/// addresses and certificate are not at fault.
 pub fn is_from_replica(message: &str) -> bool {
     FROM_REPLICA.iter().any(|sign| message.contains(sign))
 }

@@ -18,7 +18,7 @@ use crate::error::{Context, Error, Result};
 
 /// How long the cluster has to become healthy, or its archive to catch up.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// How often the replicas' status is polled meanwhile.
+/// How often the replicas' status is polled while waiting for the cluster or its archive.
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// The three addresses on which one replica listens.
@@ -79,7 +79,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// A client of each single replica.
+    /// One client for each replica, for calls such as status that concern a single replica.
     pub fn replicas(&self) -> &[Replica] {
         &self.replicas
     }
@@ -175,7 +175,7 @@ impl LocalCluster {
         ]);
         command.args(self.archive.iter().flat_map(|url| ["--archive", url]));
         command.envs(crate::settings::from_file());
-        // Clear the settings that may be meant for a real cluster.
+        // Remove the environment variables that the user may have set for a real cluster.
         for name in [
             "CONFIG",
             "ARCHIVE",
@@ -219,7 +219,7 @@ impl LocalCluster {
     /// Runs `mendlog restore` to recreate every replica's data directory.
     pub async fn restore(&self) -> Result {
         let mut command = Command::new(std::env::current_exe()?);
-        // Clear the settings that may be meant for a real cluster.
+        // Remove the environment variables that the user may have set for a real cluster.
         for (name, _) in
             std::env::vars_os().filter(|it| it.0.to_string_lossy().starts_with("MENDLOG_"))
         {

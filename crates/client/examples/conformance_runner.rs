@@ -16,7 +16,8 @@ use tokio::runtime::Builder;
 #[derive(Default)]
 struct Runner {
     clients: HashMap<String, Client>,
-    /// The feed that `follow` opened, and the entries of its last page that are not yet taken.
+    /// The feed that the `follow` call opened, and the entries of its last page that have not been
+    /// returned yet.
     followed: Option<(Feed, VecDeque<Entry>)>,
     /// The last write whose outcome was unknown.
     unresolved: Option<Unresolved>,
@@ -328,7 +329,7 @@ fn describe(error: Error) -> Value {
     json!({"error": name, "message": error.to_string()})
 }
 
-/// The one of `values` that has this name in JSON.
+/// Finds the item of `values` that serializes to the JSON string `name`.
 fn named<T: Serialize>(values: impl IntoIterator<Item = T>, name: &Value) -> T {
     let mut values = values.into_iter();
     values.find(|value| json!(value) == *name).unwrap()

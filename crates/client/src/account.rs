@@ -83,11 +83,11 @@ pub struct AccountState {
     pub balance: i64,
     /// The sum of the open holds that debit the account.
     pub held: u64,
-    /// Whether the operator has stopped money from leaving it.
+    /// Whether the operator has stopped money from leaving the account.
     pub debits_frozen: bool,
-    /// Whether the operator has stopped money from entering it.
+    /// Whether the operator has stopped money from entering the account.
     pub credits_frozen: bool,
-    /// Whether the operator has closed it.
+    /// Whether the operator has closed the account.
     pub closed: bool,
 }
 

@@ -20,7 +20,8 @@ const MARGIN: u32 = 2;
 #[derive(Default)]
 pub(crate) struct AnswerTimer {
     latency: Duration,
-    /// The request that is being timed, one at a time: its number, and when it was sent.
+    /// The number and send time of the request that is being timed. Only one request is timed at
+    /// once.
     timed: Option<(u64, Instant)>,
 }
 
@@ -53,8 +54,8 @@ mod tests {
     use crate::request::Numbering;
     use crate::{AccountId, Error, Options, Transfer};
 
-    /// Payments arrive twice as fast as a window of 10 can carry them with answers that take 100
-    /// ms. Each has a deadline of one second.
+    /// Simulates overload: answers take 100 ms, at most 10 requests are in flight, and payments
+    /// arrive at twice the rate that this allows. Each payment has a deadline of one second.
     #[tokio::test(start_paused = true)]
     async fn behind_a_backlog_that_is_a_deadline_long_whatever_is_sent_is_answered() {
         let options = Options {

@@ -27,12 +27,12 @@ use crate::{Error, Options, Receipts, Result, Transfer, Unresolved};
 /// The most transfers in flight, which is enough to keep a cluster busy. More would only lengthen
 /// its queues, and increase what must be resent after a failure.
 const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
-/// The window, in requests, after a failure. Resending everything at once would not help a cluster
-/// that was too busy to answer.
+/// The most requests that may be in flight just after a stream has failed. Resending everything at
+/// once would not help a cluster that was too busy to answer.
 const WINDOW_AFTER_FAILURE: usize = 32;
-/// How much each answer grows the window, unless the last failure was overload. After a fail-over a
-/// busy bank has thousands of payments waiting, and merely doubling would take eight round trips to
-/// send them.
+/// How many requests each answer adds to the window of in-flight requests, unless the last failure
+/// was overload. After a fail-over a busy bank has thousands of payments waiting, and merely
+/// doubling the window each round trip would take eight round trips to send them.
 const FAST_GROWTH: usize = 7;
 
 /// A caller that is waiting for an answer, and its deadline.
@@ -59,8 +59,9 @@ impl Caller {
         self.deadline + self.time_allowed / 100
     }
 
-    /// Whether an answer that takes `answer` would arrive before the deadline. A caller with half
-    /// its time left always passes, however slow answers have been.
+    /// Whether a payment that is sent `now` would be answered before this caller's deadline, if an
+    /// answer takes the time `answer`. It is always true while the caller has half its time left,
+    /// however slow answers have been.
     fn has_time_for(&self, answer: Duration, now: Instant) -> bool {
         now + answer.min(self.time_allowed / 2) < self.deadline
     }
@@ -139,12 +140,12 @@ pub(crate) struct Batcher {
     window: usize,
     growth: usize,
     max_window: usize,
-    /// No caller needs to be timed out before this.
+    /// The earliest time at which any caller needs to be timed out. `None` if no caller is waiting.
     next_deadline: Option<Instant>,
 }
 
 impl Batcher {
-    /// An empty batcher with a full window.
+    /// An empty batcher whose window of in-flight requests starts at its maximum.
     pub fn new(numbering: Arc<Numbering>, options: &Options) -> Self {
         let window = options.max_in_flight.max(1);
         Self {
@@ -217,8 +218,8 @@ impl Batcher {
         }
     }
 
-    /// Fails the payments at the front of the queue that would miss their deadlines if answers take
-    /// `answer`.
+    /// Fails the payments at the front of the queue that would miss their deadlines if they were
+    /// sent now. `answer` is how long an answer is expected to take.
     pub fn fail_too_late(&mut self, answer: Duration, now: Instant) {
         while let Some(late) = self
             .waiting
@@ -332,8 +333,8 @@ impl Batcher {
                 caller.respond(Err(request.in_doubt(items, cause.clone())));
             }
         }
-        // Do not resend a request that nobody waits for. One that is in flight stays, because its
-        // answer may still arrive.
+        // Do not resend a request whose callers have all timed out. Keep such a request if it is in
+        // flight, because its answer may still arrive.
         self.to_resend
             .retain(|_, inflight| !inflight.shares.is_empty());
 
@@ -379,8 +380,8 @@ pub(crate) mod tests {
         batcher.answer(&wire).unwrap();
     }
 
-    /// How many requests of a backlog are sent in each of four round trips, after a failure with
-    /// 100 in flight.
+    /// Fails a stream with 100 requests in flight, and returns how many requests of a backlog are
+    /// sent in each of the next four round trips.
     fn rounds_after(overloaded: bool) -> [usize; 4] {
         let mut batcher = unmerged();
         (0..20_000).for_each(|_| batcher.push(payment(1)));

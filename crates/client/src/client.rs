@@ -30,7 +30,8 @@ use crate::{
 /// cannot overflow.
 const MAX_DEADLINE: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
-/// The ledger takes a transfer that is dated up to this far ahead of its own clock.
+/// How far a transfer's `created_at` may be ahead of the ledger's clock and still be accepted, in
+/// nanoseconds.
 const MAX_DATE_LEAD_NANOS: u64 = 3600 * 1_000_000_000;
 
 /// A client of one cluster. Clones are cheap, and share one connection and its batches.
@@ -60,25 +61,27 @@ pub enum Sender {
 /// Where [`Client::search_transfers`] looks. The default is every sender's IDs in the ID window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Search {
-    /// Whose IDs are meant, as for [`Client::transfers_from`].
+    /// The sender whose transfer IDs are searched, as for [`Client::transfers_from`].
     pub sender: Option<Sender>,
-    /// With this or `until`, it searches what was logged in that time instead of the window. Older
-    /// history is read from the archive, an epoch at a time, so keep the range short.
+    /// Inclusive start of the time range to search. If `since` or `until` is set, the search covers
+    /// the entries logged in that range instead of the ID window (the recent history in which
+    /// transfer IDs are indexed). Older history is read from the archive, an epoch at a time, so
+    /// keep the range short.
     pub since: Option<SystemTime>,
-    /// The end of that time, which is included.
+    /// Inclusive end of the time range to search.
     pub until: Option<SystemTime>,
 }
 
 /// What a search for transfers found.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Found {
-    /// In the order asked.
+    /// The entries that were found, in the order of the requested IDs.
     pub entries: Vec<Entry>,
-    /// The IDs that a search of the window did not find, if any history has left it. They are not
-    /// known to be unused.
+    /// The requested IDs that were not found in the ID window, and that may have been used in older
+    /// history. Empty if the ID window still covers the whole log, or if a time range was searched.
     pub not_in_window: Vec<Uuid>,
-    /// All that was logged after this is in the window. In nanoseconds since 1970, and 0 while the
-    /// whole log is.
+    /// The start of the ID window, in nanoseconds since 1970: every entry logged after this time is
+    /// in the window. It is 0 while the window covers the whole log.
     pub window_start: u64,
 }
 
@@ -164,7 +167,8 @@ impl Client {
     /// all of history, which can take too long.
     pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
         check_transfers(transfers)?;
-        // Whatever the searches below find unused was unused at this time.
+        // Take the time before searching, so that an ID which the searches do not find is known to
+        // have been unused at `searched_at`.
         let searched_at = date_now();
         let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
         let recent = self.look_up(Some(Sender::Own), (None, None), &ids).await?;
@@ -180,7 +184,8 @@ impl Client {
         for chain in chains(transfers) {
             let mut found = owners.first_receipts(&transfers[chain.clone()]);
             if found.contains(&None) {
-                // The ledger no longer knows these IDs, so it would not see the conflict itself.
+                // These IDs have left the ID window, so the ledger would not detect their reuse.
+                // Detect it here, from the archived entries.
                 match archived.conflict(&transfers[chain.clone()]) {
                     Some(conflict) => found = conflict.into_iter().map(Some).collect(),
                     None => unsent.extend(chain),
@@ -205,8 +210,9 @@ impl Client {
             .collect())
     }
 
-    /// The caller's entries before the window, for the transfers that are not in it and could be
-    /// that old.
+    /// Searches the history before the ID window for the caller's earlier entries with the IDs of
+    /// `transfers`. It skips IDs that were found in the window (`recent`), and transfers whose
+    /// dates are too new for that history.
     async fn archived_owners(
         &self,
         transfers: &[Transfer],
@@ -379,8 +385,8 @@ impl Client {
         self.read(limit as usize, |services| async move {
             let request = api::GetStatementRequest {
                 account: account.0,
-                // In the API, 0 means "from the newest". Send 1 for a caller's 0, since no entry is
-                // below either.
+                // In the API, position 0 means "start from the newest entry". So if the caller
+                // passed 0, send 1, which gives the empty page that the caller asked for.
                 before_position: before.map_or(0, |position| position.max(1)),
                 limit,
                 since: period.since.map(nanos_since_1970),
@@ -422,7 +428,7 @@ impl Client {
         .await
     }
 
-    /// The log after position `after`; 0 reads it from the start.
+    /// Returns a feed of the log entries after position `after`. Pass 0 to read from the start.
     ///
     /// ```no_run
     /// # async fn example(client: mendlog_client::Client) -> mendlog_client::Result<()> {

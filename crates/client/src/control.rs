@@ -50,32 +50,36 @@ pub enum Control {
         /// outcome is `NotPermitted`.
         incarnation: u64,
     },
-    /// The least that the ID window holds. Only the cluster logs this.
+    /// Sets the minimum size of the ID window, which is the recent history in which the ledger
+    /// detects reused transfer IDs. Only the cluster logs this.
     SetIdWindow {
-        /// By the cluster's clock.
+        /// The window covers at least this many seconds, by the cluster's clock.
         seconds: u32,
-        /// It holds this many entries too, however old they are.
+        /// The window also covers at least this many of the newest entries, however old they are.
         entries: u64,
     },
-    /// History leaves the ID window. Only the cluster logs this.
+    /// Advances the start of the ID window (its horizon), so that older transfer IDs are forgotten.
+    /// Only the cluster logs this.
     MoveHorizon {
-        /// The entries up to here no longer own their transfer IDs.
+        /// The last position that has left the ID window. Entries at or before it no longer reserve
+        /// their transfer IDs.
         position: u64,
-        /// A transfer that is dated at or before this is too old. In nanoseconds since 1970.
+        /// A transfer whose `created_at` is at or before this time is refused as too old. In
+        /// nanoseconds since 1970.
         time: u64,
-        /// How many of the archive's epochs have left the window.
+        /// How many epochs, counted from the start of the log, have left the ID window.
         epochs: u32,
     },
-    /// Freezes or unfreezes each side of an account. Voids and expiries are never stopped.
+    /// Freezes or unfreezes an account's debits and credits. Voids and expiries are never stopped.
     FreezeAccount {
         /// The account.
         account: AccountId,
-        /// Whether money is stopped from leaving it.
+        /// Whether money is stopped from leaving the account.
         debits: bool,
-        /// Whether money is stopped from entering it.
+        /// Whether money is stopped from entering the account.
         credits: bool,
     },
-    /// Closes an account for good. It must have no balance, and hold nothing.
+    /// Closes an account permanently. Its balance must be 0, and it must have no open holds.
     CloseAccount {
         /// The account.
         account: AccountId,
@@ -91,7 +95,7 @@ pub enum Control {
     SetBankStatus {
         /// The bank's number.
         bank: u32,
-        /// Its new status.
+        /// The bank's new status.
         status: BankStatus,
     },
     /// Sets or removes a bank's net debit cap in one currency.
@@ -100,12 +104,14 @@ pub enum Control {
         bank: u32,
         /// The currency code.
         currency: String,
-        /// `None` for no cap.
+        /// The most that the bank may owe other banks in one settlement cycle, net and including
+        /// open holds, in minor units. `None` removes the cap.
         cap: Option<u64>,
     },
     /// Ends the open settlement cycle at this entry, and begins the next.
     CloseCycle {
-        /// If it is given and is not the open cycle, the outcome is `NotPermitted`.
+        /// The number of the cycle to close, or `None` for whichever is open. If the given cycle is
+        /// not the open one, the outcome is `NotPermitted`.
         cycle: Option<u64>,
     },
 }
@@ -118,8 +124,8 @@ pub enum Limit {
     OpenHolds,
     /// How many holds a bank may have open even when [`Limit::TotalOpenHolds`] has been reached.
     ReservedHolds,
-    /// The most holds that all banks together may have open, apart from their reserves. It has only
-    /// a default.
+    /// The most holds that all banks together may have open, not counting each bank's
+    /// [`Limit::ReservedHolds`]. It is set for the whole cluster, and not per bank.
     TotalOpenHolds,
     /// Transfers of every kind that a bank may send in a second.
     TransfersPerSecond,
@@ -398,11 +404,11 @@ impl BankLimits {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum BankStatus {
-    /// It may.
+    /// The bank may pay and be paid.
     Active,
-    /// It can neither pay nor be paid. Holds can still be voided, and expire.
+    /// The bank can neither pay nor be paid. Holds can still be voided, and can expire.
     Suspended,
-    /// It is suspended, and the cluster expires every hold that debits one of its accounts.
+    /// The bank is suspended, and the cluster expires every hold that debits one of its accounts.
     Releasing,
 }
 

@@ -17,36 +17,37 @@ pub const MAX_LIST_ITEMS: u32 = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HoldState {
-    /// Its amount is still reserved. That can be so for a few seconds after its deadline.
+    /// The hold's amount is still reserved. A hold can stay open for a few seconds after its
+    /// deadline.
     Open,
-    /// A post has moved some or all of its amount, and released the rest.
+    /// A post has moved some or all of the hold's amount, and released the rest.
     Posted,
-    /// A void has released it.
+    /// A void has released the hold.
     Voided,
-    /// The cluster has released it.
+    /// The hold has expired, and the cluster has released it.
     Expired,
 }
 
 /// An accepted hold, and its state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Hold {
-    /// The position of the entry that placed it.
+    /// The log position of the entry that placed the hold.
     pub position: u64,
-    /// Its ID, in its sender's namespace.
+    /// The hold's transfer ID, which is unique among its sender's IDs.
     pub id: Uuid,
-    /// The bank that placed it. `None` for the operator.
+    /// The bank that placed the hold. `None` for the operator.
     pub sender_bank: Option<u32>,
     /// The account on which the amount is reserved.
     pub debit: AccountId,
-    /// The account that a post pays.
+    /// The account that is credited if the hold is posted.
     pub credit: AccountId,
-    /// In the currency's minor units.
+    /// The reserved amount, in the currency's minor units.
     pub amount: u64,
-    /// When it times out, in nanoseconds since 1970.
+    /// When the hold times out, in nanoseconds since 1970.
     pub deadline: u64,
-    /// Whether it is open, and if not, how it was closed.
+    /// Whether the hold is open, and if not, how it was closed.
     pub state: HoldState,
-    /// The post, void or expiry that closed it.
+    /// The post, void or expiry that closed the hold. `None` while it is open.
     pub closed_by: Option<Entry>,
 }
 
@@ -83,15 +84,15 @@ impl Hold {
 }
 
 impl Client {
-    /// Finds out what has become of the hold at a position, which [`pay`](Self::pay), a feed and
-    /// [`transfer`](Self::transfer) all give. `None` unless the entry there is an accepted hold that
-    /// names an account of the caller's.
+    /// Returns the current state of the hold at a log position. [`pay`](Self::pay), a feed and
+    /// [`transfer`](Self::transfer) all report a hold's position. `None` unless the entry there is
+    /// an accepted hold that names one of the caller's accounts.
     pub async fn hold(&self, position: u64) -> Result<Option<Hold>> {
         Ok(self.holds(&[position]).await?.pop())
     }
 
-    /// Like [`hold`](Self::hold), for from 1 to 1,000 positions. Returns the holds that it finds, in
-    /// the order requested.
+    /// Like [`hold`](Self::hold), for from 1 to 1,000 positions. Returns the holds that it finds,
+    /// in the order requested.
     pub async fn holds(&self, positions: &[u64]) -> Result<Vec<Hold>> {
         self.read(positions.len(), |services| async move {
             let request = api::GetHoldsRequest {

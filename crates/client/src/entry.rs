@@ -1,4 +1,5 @@
-//! The ledger's answers: the outcome and receipt of each item of a write, and the entries of its log.
+//! The ledger's answers: the outcome and receipt of each item of a write, and the entries of its
+//! log.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -29,8 +30,9 @@ pub enum Outcome {
     Overflow,
     ChainFailed,
     TooManyHolds,
-    /// Its date is outside the ID window, so the ledger cannot tell whether it was sent before. If
-    /// it was, it may have moved money then.
+    /// The transfer's date is outside the ID window (the recent history in which IDs are
+    /// remembered), so the ledger cannot tell whether it was sent before. It did not run now, but
+    /// an earlier attempt may have moved money.
     TooOld,
     HoldIdInUse,
     AccountClosed,

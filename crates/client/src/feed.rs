@@ -23,12 +23,12 @@ const QUIET: Duration = Duration::from_millis(500);
 
 type Stream = ServerStream<Incoming, api::ReadLogResponseView<'static>>;
 
-/// A range of time by the cluster's clock, with both ends included. The default is all time.
+/// A range of time by the cluster's clock, with both ends included. The default is unbounded.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Period {
-    /// Its start.
+    /// Inclusive start of the range. `None` for no lower bound.
     pub since: Option<SystemTime>,
-    /// Its end.
+    /// Inclusive end of the range. `None` for no upper bound.
     pub until: Option<SystemTime>,
 }
 
@@ -83,8 +83,8 @@ impl Feed {
         }
     }
 
-    /// Leaves out the entries that were not logged in a period. A feed that follows cannot have an
-    /// `until`.
+    /// Limits the feed to the entries that were logged during `period`. With
+    /// [`follow`](Self::follow), the period must have no `until`.
     pub fn during(self, period: Period) -> Self {
         Self {
             period,
@@ -93,7 +93,8 @@ impl Feed {
         }
     }
 
-    /// Makes the feed end at this position, if not before. It cannot also follow.
+    /// Makes the feed end at `position` at the latest. This cannot be combined with
+    /// [`follow`](Self::follow).
     pub fn through(self, position: u64) -> Self {
         Self {
             last: Some(position),

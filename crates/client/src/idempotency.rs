@@ -13,8 +13,8 @@ use uuid::Uuid;
 
 use crate::{Entry, Operation, Outcome, Receipt, Receipts, Transfer};
 
-/// The transfers that own some of the caller's IDs, and what came of them. An ID that has left the
-/// window and been used again has had several.
+/// For each of some transfer IDs, the caller's transfer that first used it (its *owner*), with that
+/// transfer's receipt. An ID has several owners if it was used again after leaving the ID window.
 #[derive(Default)]
 pub(crate) struct Owners(HashMap<Uuid, Vec<(Transfer, Receipt)>>);
 
@@ -50,8 +50,8 @@ impl Owners {
         self.0.contains_key(&id)
     }
 
-    /// The position of an owner that the ledger judged. One that was too old says nothing of what
-    /// came before it.
+    /// The position of the first owner of `id` whose outcome was not `TooOld`. Such an outcome is
+    /// skipped because it does not show whether the ID had been used before.
     pub fn judged(&self, id: Uuid) -> Option<u64> {
         let mut receipts = self.0.get(&id)?.iter().map(|(_, receipt)| receipt);
         receipts
@@ -91,8 +91,9 @@ impl Owners {
         receipts
     }
 
-    /// If any of these owners has an ID of the chain, the receipts that the ledger would have given
-    /// while it did.
+    /// If an ID in `chain` already has an owner here, returns the receipts that the ledger would
+    /// give if it still remembered that ID: `DuplicateId` for the reused IDs, and `ChainFailed` for
+    /// the rest.
     pub fn conflict(&self, chain: &[Transfer]) -> Option<Vec<Receipt>> {
         let owner = chain.iter().find_map(|transfer| self.judged(transfer.id))?;
         let receipt = |transfer: &Transfer| match self.judged(transfer.id) {

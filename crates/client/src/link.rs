@@ -38,18 +38,20 @@ use crate::{Error, Result, Tls};
 /// How often an idle connection is pinged. An unanswered ping closes the connection, which also
 /// ends any call that has no deadline.
 const PING_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a ping may go unanswered before the connection is closed.
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a reused connection has to answer the opening status call. After that it is presumed
 /// lost, and is replaced.
 const REUSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long connecting, the TLS handshake and the opening status call may take together.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(6);
-/// After a failed dial, further attempts fail with the same error for up to this long instead of
-/// dialing again.
+/// After a failed connection attempt, further attempts fail with the same error for about this long
+/// instead of connecting again.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
 /// The HTTP/2 receive window of a stream. It is far below the connection's, so that an unread feed
 /// cannot block the answers to payments.
 const STREAM_WINDOW: u32 = 4 << 20;
+/// The HTTP/2 receive window of a connection, in bytes.
 const CONNECTION_WINDOW: u32 = 1 << 30;
 /// The most memory for one decoded response. A full message of small entries is many times its
 /// encoded size.
@@ -154,7 +156,8 @@ impl From<ConnectError> for Failure {
 /// The result of opening a link, and when it was known.
 type Opened = (Result<Arc<Services>, Failure>, Instant);
 
-/// One period of using a replica. It opens on first use, and is replaced after a failure.
+/// The client's use of one replica, from switching to it until the next failure. It connects on
+/// first use, and is replaced by a new `Link` after a failure.
 pub(crate) struct Link {
     pub address: Address,
     tls: Option<Tls>,
@@ -174,8 +177,7 @@ impl Link {
         }
     }
 
-    /// A new link to the same replica, which reuses this one's connection, or its attempt to open
-    /// one.
+    /// A new link to the same replica. It reuses this link's connection, or its attempt to connect.
     pub fn renewed(&self) -> Self {
         let gap = REDIAL_GAP.mul_f32(0.5 + fastrand::f32() / 2.0);
         let (kept, opening) = match self.opened() {

@@ -23,7 +23,7 @@ use crate::route::{AnswerLatency, Retries, Route};
 /// The least time between two checks for expired deadlines, since each is a pass over all waiting
 /// payments.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(10);
-/// What the timer is set to when nothing is due.
+/// The duration that the pipeline's timer is set to when no deadline is pending.
 const IDLE_TIMER: Duration = Duration::from_secs(3600);
 
 /// Why the pipeline abandoned its current stream or wait.
@@ -46,11 +46,12 @@ pub(crate) struct Pipeline {
     commands: mpsc::UnboundedReceiver<Command>,
     batcher: Batcher,
     retries: Retries,
-    /// The average gap between answers while requests are in flight.
+    /// The moving average of the time between answers while requests are in flight.
     latency: AnswerLatency,
-    /// The timer for deadlines and silences. It may fire early but never late, which avoids
-    /// resetting it for each payment.
+    /// Timer for request deadlines and for detecting an unresponsive replica. It may fire early but
+    /// never late, which avoids resetting it for each payment.
     timer: Pin<Box<Sleep>>,
+    /// When callers were last checked for expired deadlines.
     expired_at: Instant,
 }
 
@@ -109,8 +110,8 @@ impl Pipeline {
         }
     }
 
-    /// Opens a stream over `link`, and serves it until it fails or the client has returned to its
-    /// home replica.
+    /// Opens a stream over `link`, and serves it until it fails or the client switches back to its
+    /// home (first-choice) replica.
     async fn stream(&mut self, link: &Arc<Link>, returns: u64) -> Result<(), Stop> {
         let attempt_timeout = self.attempt_timeout(0);
         let route = self.route.clone();
@@ -133,8 +134,8 @@ impl Pipeline {
                     timer.send_next(&mut self.batcher, now)
                 }));
             } else if self.batcher.oldest_in_flight().is_none() {
-                // The client has returned home, and everything sent here is answered, so switching
-                // now resends nothing.
+                // The client has switched back to its home replica, and every request on this
+                // stream has been answered, so the stream can be closed without resending anything.
                 return Ok(());
             }
             let oldest = self
@@ -193,8 +194,8 @@ impl Pipeline {
 
     fn enqueue(&mut self, command: Command) {
         match command {
-            // The caller has already waited a whole deadline on this silent stream. A unary call
-            // can try other replicas.
+            // This request has already timed out on a stream that has never answered, and may be
+            // dead. Resend it as a unary call, which can try other replicas.
             Command::Resolve(write, caller) if self.batcher.is_on_silent_stream(&write.request) => {
                 self.send_unary(InflightRequest::for_one(*write, caller));
             }

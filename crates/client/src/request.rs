@@ -37,8 +37,8 @@ impl Numbering {
         })
     }
 
-    /// Whether `request` can be sent on this client's stream, which needs it to hold transfers and
-    /// to have this client's ID.
+    /// Whether `request` can be sent on this client's stream. It must contain transfers, and have
+    /// this client's ID.
     pub fn streams(&self, request: &Request) -> bool {
         request.client_id == self.client_id && matches!(request.items, Items::Transfers(_))
     }

@@ -34,8 +34,9 @@ const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 const TIMEOUT_PER_ITEM: Duration = Duration::from_micros(50);
 /// The first back-off delay. It doubles each time, up to `MAX_PAUSE`.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
+/// The longest back-off delay.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// How long a replica may do nothing but report overload before the client leaves it. A bank's
+/// How long a replica may keep reporting overload before the client switches to another. A bank's
 /// share and rate limits are the same at every replica, so switching usually gains nothing. But one
 /// replica may have a poor link or be short of memory.
 const MAX_OVERLOADED: Duration = Duration::from_secs(3);
@@ -45,13 +46,14 @@ const MAX_QUEUED: Duration = Duration::from_millis(1750);
 /// The most unary writes in flight. After an outage every caller has a write to resolve, and
 /// sending all at once would cause another outage.
 const WRITES_AT_ONCE: usize = 32;
-/// A link's opening status call is slow after the attempt timeout divided by this. The call needs
-/// no primary, so it need not allow for a fail-over.
+/// A replica counts as slow if the status call that opens its link takes longer than
+/// [`Options::attempt_timeout`] divided by this. That call needs no primary, so its limit need not
+/// allow for a fail-over.
 const SLOW_OPEN_DIVISOR: u32 = 4;
 /// The extra time that a write waits at a replica that is up, as a multiple of
 /// [`Options::attempt_timeout`].
 const EXTRA_WAIT_FACTOR: u32 = 2;
-/// The index of the home replica in the client's order.
+/// The index of the home replica, which is the client's first choice, in its list of addresses.
 const HOME: usize = 0;
 /// How many consecutive probes the home replica must answer before the client returns to it.
 const PROBES: u32 = 3;
@@ -155,7 +157,8 @@ impl Route {
         self.state.lock().stats
     }
 
-    /// How often the client has returned to its home replica. A stream ends when this changes.
+    /// How often the client has switched back to its home replica. The pipeline closes its stream
+    /// when this count changes.
     pub fn returns(&self) -> u64 {
         self.returns.load(Relaxed)
     }
@@ -181,21 +184,22 @@ impl Route {
         }
     }
 
-    /// The link to try in parallel with `link`. There is none at home: when many clients start
-    /// together every replica is slow to answer, and more dials would not help.
+    /// The next replica's link, to open in parallel with `link`. `None` while the client uses its
+    /// home replica: when many clients start together every replica is slow to answer, and more
+    /// connection attempts would not help.
     fn parallel_link(&self, link: &Arc<Link>) -> Option<Arc<Link>> {
         let state = self.state.lock();
         (state.current != HOME && Arc::ptr_eq(&state.links[state.current], link))
             .then(|| state.links[state.next()].clone())
     }
 
-    /// Completes when an unanswered write, whose timeout has `left` to run, should try another
-    /// replica.
+    /// Completes when an unanswered write should be tried at another replica. `left` is the time
+    /// that remains of the write's timeout.
     ///
-    /// The wait is extended if the replica's status shows that it is up. The silence is then
-    /// probably a view change, which affects every replica, and this replica will resend the write
-    /// sooner than the client could elsewhere. It is extended further while the replica reports
-    /// that it is serving, since the write is then probably in a queue.
+    /// The wait is extended if the replica's status shows that it is up. The delay is then probably
+    /// due to a view change, which affects every replica, and this replica will resend the write
+    /// sooner than the client could elsewhere. The wait is extended further while the replica
+    /// reports that it is serving, since the write is then probably in a queue.
     pub async fn write_timeout(&self, services: &Services, left: Duration) {
         let began = Instant::now();
         let mut end = began + left;
@@ -392,8 +396,9 @@ impl Route {
             };
             let is_last_try = limit == deadline || Instant::now() >= deadline;
             if matches!(failure, Failure::Silent(_)) && is_last_try && retries.cause.is_some() {
-                // The deadline cut this attempt short, so its silence says nothing about the
-                // replica. Do not make all calls switch because of it.
+                // The caller's deadline ended this attempt before its timeout, so the missing
+                // answer is no evidence against the replica. Do not switch replicas, which would
+                // affect all other calls.
                 return Err(GaveUp {
                     error: retries.cause(),
                     may_have_run,
@@ -475,8 +480,8 @@ pub(crate) struct Retries {
     untrusted_in_a_row: usize,
     silences: u32,
     cause: Option<Error>,
-    /// Whether `cause` came from a replica. Such an error is more informative than a refused
-    /// connection, and is not replaced by one.
+    /// Whether the stored error (`cause`) was reported by a replica. Such an error is more
+    /// informative than a refused connection, and is not replaced by one.
     cause_is_from_replica: bool,
 }
 

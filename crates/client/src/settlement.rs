@@ -14,9 +14,9 @@ pub struct Totals {
     pub bank: u32,
     /// The currency code.
     pub currency: String,
-    /// The sum of its payments to other banks, in minor units.
+    /// The sum of the bank's payments to other banks, in minor units.
     pub sent: u128,
-    /// The sum of other banks' payments to it.
+    /// The sum of other banks' payments to this bank, in minor units.
     pub received: u128,
     /// `received - sent`. Over all banks, it sums to 0 in each currency.
     pub net: i128,
@@ -29,62 +29,65 @@ pub struct Totals {
 /// A bank's position in one currency, in the open cycle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct BankPosition {
-    /// Its totals so far.
+    /// The bank's totals so far in the open cycle.
     #[serde(flatten)]
     pub totals: Totals,
-    /// The open holds from its accounts to other banks'.
+    /// The sum of the open holds from this bank's accounts to other banks' accounts, in minor
+    /// units.
     pub held: u128,
-    /// The most that `held - net` may be raised to, if the operator has set a cap.
+    /// The bank's net debit cap, if the operator has set one. A payment or hold is refused if it
+    /// would raise `held - net` above this.
     pub net_debit_cap: Option<u64>,
 }
 
-/// A bank's status and its positions.
+/// A bank's status, and its settlement position in each currency.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct BankState {
     /// The bank's number.
     pub bank: u32,
-    /// Whether it may pay and be paid.
+    /// Whether the bank may pay and be paid.
     pub status: BankStatus,
-    /// How many accounts it has opened for itself.
+    /// How many accounts the bank has opened for itself.
     pub own_accounts: u64,
-    /// One for each currency in which it has an account or a cap.
+    /// The bank's position in each currency in which it has an account or a net debit cap.
     pub positions: Vec<BankPosition>,
 }
 
 /// The answer to [`Client::positions`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Positions {
-    /// The log position at which they were read.
+    /// The log position as of which the banks' positions were read.
     pub position: u64,
     /// The number of the open cycle.
     pub cycle: u64,
-    /// The first log position in that cycle.
+    /// The first log position in the open cycle.
     pub first_position: u64,
-    /// In order of bank.
+    /// The state of each requested bank, in order of bank number.
     pub banks: Vec<BankState>,
 }
 
 /// A settlement cycle that has been closed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Cycle {
-    /// Cycles are numbered from 1.
+    /// The cycle's number. The first cycle is 1.
     pub cycle: u64,
-    /// The position of its first entry.
+    /// The log position of the cycle's first entry.
     pub first_position: u64,
-    /// The position of its last entry, which is the one that closed it.
+    /// The log position of the cycle's last entry, which is the control that closed it.
     pub last_position: u64,
-    /// When the previous cycle was closed, or 0. In nanoseconds since 1970.
+    /// When the previous cycle was closed, in nanoseconds since 1970. It is 0 for the first cycle.
     pub opened_at: u64,
-    /// When it was closed.
+    /// When this cycle was closed, in nanoseconds since 1970.
     pub closed_at: u64,
-    /// By bank and then currency, leaving out those with nothing sent or received.
+    /// The totals of each bank and currency, sorted by bank and then currency. Those with nothing
+    /// sent or received are left out.
     pub totals: Vec<Totals>,
 }
 
-/// A payment, with all that is needed to return it.
+/// A payment, with the details that are needed to pay it back with a return.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Returnable {
-    /// The payment.
+    /// The original payment, as a return must name it.
     pub original: Original,
     /// The account that a return debits, which is the one that the payment credited.
     pub debit: AccountId,

@@ -34,7 +34,8 @@ pub enum TransferKind {
         /// The ID of the hold that expired.
         hold_id: Uuid,
     },
-    /// Pays back some or all of an earlier payment. See [`Client::returnable`](crate::Client::returnable).
+    /// Pays back some or all of an earlier payment. See
+    /// [`Client::returnable`](crate::Client::returnable).
     Return {
         /// The payment to pay back.
         original: Original,
@@ -59,13 +60,14 @@ impl TransferKind {
 pub struct Original {
     /// The payment's ID.
     pub id: Uuid,
-    /// Its position in the log.
+    /// The payment's position in the log.
     pub position: u64,
-    /// When it was logged, in nanoseconds since 1970.
+    /// When the payment was logged, in nanoseconds since 1970.
     pub time: u64,
-    /// Its whole amount.
+    /// The payment's full amount, in minor units.
     pub amount: u64,
-    /// The ledger's proof that this is a real payment. It never changes.
+    /// A check value that the ledger computes from the payment, and verifies when a return names
+    /// it. Pass it back unchanged.
     pub seal: u64,
 }
 
@@ -121,9 +123,10 @@ pub struct Transfer {
     /// ISO 20022's `AC04`. It may be empty, and on other kinds it must be.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub reason: String,
-    /// When it was first made, in nanoseconds since 1970. Once its ID may have left the window, a
-    /// dated transfer gets [`Outcome::TooOld`](crate::Outcome::TooOld). One with no date would be
-    /// taken for a new payment.
+    /// When the sender first created the transfer, in nanoseconds since 1970. If this is older than
+    /// the ID window (the recent history in which IDs are remembered), the transfer is refused with
+    /// [`Outcome::TooOld`](crate::Outcome::TooOld). Without a date, such a late retry would be paid
+    /// again as a new transfer.
     pub created_at: Option<u64>,
 }
 
@@ -185,8 +188,8 @@ impl Transfer {
         }
     }
 
-    /// Gives it an ID of your own, and the time at which you first made it. Give the same time
-    /// whenever you send it, and it is never paid twice.
+    /// Sets an ID of your own, and the time at which you first created the transfer. Pass the same
+    /// time on every retry, and the transfer is never paid twice.
     pub fn with_id_and_date(self, id: Uuid, created_at: SystemTime) -> Self {
         Self {
             id,
@@ -220,8 +223,8 @@ impl Transfer {
         }
     }
 
-    /// Whether this is the same payment as `other`. Dates are left out, since a repeat may not know
-    /// the first one.
+    /// Whether this is the same payment as `other`. `created_at` is ignored, since a retry may not
+    /// know the original date.
     pub(crate) fn is_repeat_of(&self, other: &Self) -> bool {
         *other
             == Self {
@@ -288,7 +291,8 @@ impl Transfer {
     }
 }
 
-/// The present time in whole seconds, which take the least room in the log.
+/// The current time in nanoseconds since 1970, rounded down to a whole second, which takes less
+/// space in the log.
 pub(crate) fn date_now() -> u64 {
     let now = nanos_since_1970(SystemTime::now());
     now - now % 1_000_000_000

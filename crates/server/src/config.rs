@@ -18,11 +18,11 @@ use mendlog_replica::Message;
 /// How long a new connection has to authenticate before it is closed.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Handshakes may use their thread's processor time divided by this.
+/// Handshakes may use at most 1/N of their thread's processor time, where N is this value.
 pub const HANDSHAKE_TIME_DIVISOR: u32 = 2;
 
-/// The processor time that handshakes may use, in microseconds. A second's worth can accumulate,
-/// which lets all the banks of a failed replica connect at full speed.
+/// The token bucket rate for handshakes' processor time, in microseconds per second. A second's
+/// worth can accumulate, which lets all the banks of a failed replica reconnect at full speed.
 pub const HANDSHAKE_TIME: Rate = Rate::per_second(
     1_000_000 / HANDSHAKE_TIME_DIVISOR as u64,
     1_000_000 / HANDSHAKE_TIME_DIVISOR as u64,
@@ -32,11 +32,12 @@ pub const HANDSHAKE_TIME: Rate = Rate::per_second(
 /// machines together. When it is reached, the set is cleared and learned again.
 pub const MAX_KNOWN_SOURCES: usize = 1 << 16;
 
-/// When a full handshake queue picks a group to evict from, group sizes are rounded down to a
-/// multiple of this. A few concurrent handshakes from one address are normal.
+/// A full handshake queue evicts from the source address with the most pending handshakes. Those
+/// counts are first rounded down to a multiple of this, because a few concurrent handshakes from
+/// one address are normal.
 pub const USUAL_SOURCE_HANDSHAKES: usize = 4;
 
-/// The same rounding for a source address that has authenticated before.
+/// Like [`USUAL_SOURCE_HANDSHAKES`], for a source address that has authenticated before.
 pub const USUAL_KNOWN_SOURCE_HANDSHAKES: usize = 16;
 
 /// The kernel's backlog of unaccepted connections. It is enough for every bank to reconnect at once
@@ -120,9 +121,10 @@ pub const PEER_READ_BUFFER: usize = 128 << 10;
 /// not read, so TCP slows the sender.
 pub const PEER_INBOX_BYTES: usize = 2 * Message::MAX_SIZE;
 
-/// The most incoming connections that stay open for one peer and class. A replica of a separately
-/// formatted cluster with the same name passes the hello, and only the core can tell it from the
-/// real peer. So a new connection must not displace the old one.
+/// The most incoming connections that stay open for one peer and link class (live or bulk). It is
+/// more than one because a replica of another cluster with the same name passes the connection
+/// handshake, and only the replica core can tell it from the real peer. So a new connection must
+/// not displace the old one.
 pub const CONNECTIONS_PER_LINK: usize = 3;
 
 /// The most bytes that may wait in the outbox of one link to a peer.
@@ -160,8 +162,8 @@ pub const BANK_CONTROL_FRAME_RATE: Rate = Rate::per_second(20_000, 2 * MAX_BANK_
 /// read more slowly.
 pub const REFUSED_CALL_FRAMES: u32 = 10;
 
-/// Each of a call's headers beyond this number counts as a control frame. One byte can encode a
-/// whole header, which takes as long to decode as a ping.
+/// Each header of a call beyond this number counts against [`BANK_CONTROL_FRAME_RATE`] as one
+/// frame. With HPACK one byte can encode a whole header, which takes as long to decode as a ping.
 pub const USUAL_HEADERS: usize = 32;
 
 /// How long a client connection may be silent. An HTTP/2 connection is then pinged and has as long
@@ -222,7 +224,8 @@ pub const WRITE_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(5);
 /// connection no later than this.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// How often a stalled connection checks the two write timeouts.
+/// How often a connection with blocked writes checks [`WRITE_TIMEOUT`] and
+/// [`WRITE_TIMEOUT_UNDER_PRESSURE`].
 pub const STALL_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// The most that one `StreamTransfers` call may have in flight, in bytes of memory quota. It is
@@ -232,7 +235,8 @@ pub const STREAM_MAX_IN_FLIGHT: usize = 8 << 20;
 /// After an error, how long a stream's other requests have to be answered before the stream ends.
 pub const STREAM_GRACE: Duration = Duration::from_millis(100);
 
-/// The same grace period when the error is overload.
+/// Replaces [`STREAM_GRACE`] when the stream's error is overload. It is longer because resending
+/// the unanswered requests would add to the overload.
 pub const STREAM_OVERLOAD_GRACE: Duration = Duration::from_secs(2);
 
 /// How often open reads are checked for having been cancelled. It is small compared with any
@@ -273,11 +277,12 @@ pub const OVERDRAFT_LIMIT: usize = FULL_QUOTA / 2 * 3;
 /// calls cannot starve small ones.
 pub const SMALL_RESERVATION: usize = 16 << 10;
 
-/// The part of a request body that the call's fixed memory charge covers.
+/// How many bytes of a request body are covered by the call's fixed memory charge, and so are not
+/// charged separately.
 pub const FREE_BYTES: usize = 4 << 10;
 
-/// How many of a bank's connections are charged for their typical buffers rather than their
-/// largest, so that all banks fit in the pool.
+/// A bank's first connections, up to this number, are each charged the memory that their buffers
+/// typically use. Further ones are charged the worst case. This lets all banks fit in the pool.
 pub const USUAL_CONNECTIONS: usize = 6;
 
 /// How long a bank cannot connect after it has been disconnected for using too much memory. Without
@@ -295,12 +300,12 @@ pub const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
 /// another's call by about this much at each of the call's few steps.
 pub const TIME_SLICE: Duration = Duration::from_micros(200);
 
-/// The longest that one poll of a task takes on a client thread. A longer poll is put down to
-/// preemption, and only this much is charged to the bank's time slice.
+/// The most time that one poll of a task on a client thread is charged to its bank's time slice. A
+/// longer poll is assumed to have been preempted by the kernel.
 pub const CLIENT_LONGEST_POLL: Duration = Duration::from_millis(2);
 
-/// The longest that one poll of a task takes on an offload thread, which is about the time to
-/// decode the largest message.
+/// Like [`CLIENT_LONGEST_POLL`], for an offload thread. It is about the time needed to decode the
+/// largest message.
 pub const OFFLOAD_LONGEST_POLL: Duration = Duration::from_millis(30);
 
 /// A request with more bytes than this is decoded on the offload thread.
@@ -314,15 +319,16 @@ pub const OFFLOAD_ITEMS: usize = 256;
 pub const STREAM_YIELD_BYTES: usize = 128 << 10;
 
 /// The least time between two polls of a busy client thread's sockets. It is about half the time
-/// between two batches, which a write must wait for anyway. So writes are gathered here, where that
-/// saves the most wake-ups, and are then forwarded at once.
+/// between two log batches, which a write must wait for anyway. Delaying writes on the client
+/// thread saves the most wake-ups, and they are then forwarded without further delay.
 pub const COALESCE_GAP: Duration = Duration::from_micros(700);
 
 /// The period over which a client thread measures its rate of calls, to decide whether to coalesce.
 pub const COALESCE_PERIOD: Duration = Duration::from_millis(10);
 
-/// The fewest calls per period for which a client thread coalesces. With fewer, a pause would
-/// seldom collect two requests, and would only add a wake-up.
+/// A client thread coalesces its socket polls only if it handles at least this many calls per
+/// [`COALESCE_PERIOD`]. With fewer, a pause would seldom collect two requests, and would only add a
+/// wake-up.
 pub const COALESCE_MIN_CALLS: usize = 25;
 
 // -------------------------------------------------------------------------------------------------
@@ -338,11 +344,11 @@ pub const MAX_BANK_SUBSCRIPTIONS: usize = 32;
 /// each of which takes several reads.
 pub const MAX_LIST_ITEMS: usize = 1000;
 
-/// The size of such a page when the request gives no limit.
+/// The number of items in a page of accounts or open holds when the request gives no limit.
 pub const DEFAULT_LIST_ITEMS: usize = 100;
 
-/// How often the replica proves, for its feeds, that it can reach a quorum. An idle feed is sent
-/// its position after every second check, which is sooner than the 500 ms after which clients
+/// How often a replica with subscribed feeds checks that it can reach a quorum. An idle feed is
+/// sent its position after every second check, which is sooner than the 500 ms after which clients
 /// suspect a silent replica.
 pub const FEED_HEALTH_CHECK_PERIOD: Duration = Duration::from_millis(200);
 
@@ -368,19 +374,21 @@ pub const WAKES_PER_TICK: usize = 24;
 /// commit and two ticks, this stays well within the 50 ms in which an entry should reach its bank.
 pub const FEED_MAX_WAKE_DELAY: Duration = Duration::from_millis(20);
 
-/// The fewest banks that a catching-up feed waits for. Fewer would share few blocks. Banks are
-/// counted, not feeds, so one bank cannot delay another by opening many.
+/// A feed that is catching up waits for others to share its disk reads only if at least this many
+/// banks are reading just behind it. Fewer would share few blocks. Banks are counted, not feeds, so
+/// one bank cannot delay another by opening many.
 pub const SCAN_MIN_GROUP_BANKS: usize = 8;
 
-/// A catching-up feed does not wait for banks that are more windows behind than this. It is half a
-/// minute of the log at peak load.
+/// A feed that is catching up does not wait for banks that are further behind it than this,
+/// measured in scan windows (fixed ranges of log positions). It is half a minute of the log at peak
+/// load.
 pub const SCAN_MAX_LEAD_WINDOWS: u64 = 64;
 
 /// The longest that one page of a catching-up feed is delayed for other banks.
 pub const SCAN_MAX_WAIT: Duration = Duration::from_secs(1);
 
-/// How often a delayed feed checks whether the banks behind it have caught up. They need several
-/// times this long per window.
+/// How often a feed that is waiting for slower banks checks whether they have caught up. Reading
+/// one scan window of the log takes them several times this long.
 pub const SCAN_POLL_PERIOD: Duration = Duration::from_millis(10);
 
 // -------------------------------------------------------------------------------------------------
@@ -399,8 +407,9 @@ pub const INLINE_LOAD_PERIOD: Duration = Duration::from_millis(10);
 /// then wait longer for the driver than it takes to wake a pool thread.
 pub const INLINE_MAX_UTILIZATION: f64 = 0.7;
 
-/// The most jobs that skip the inline attempt after a failed one. If every attempt fails, 3% of the
-/// work is done twice.
+/// After a job fails to run inline on the driver's thread because it would block, up to this many
+/// later jobs go straight to their thread pool. If every inline attempt fails, 3% of the work is
+/// done twice.
 pub const INLINE_MAX_SKIPS: u32 = 31;
 
 /// The least time between two status requests from one thread to the driver.
@@ -425,7 +434,8 @@ pub const STOP_CHECK_PERIOD: Duration = Duration::from_millis(500);
 /// are in active use. Each takes up to two descriptors.
 pub const MAX_OPEN_DATA_FILES: usize = 256;
 
-/// How often the ballast is refilled, and recycled files are checked against the free space.
+/// How often the ballast file (disk space held back for the log) is refilled, and recycled table
+/// files are deleted if free space is low.
 pub const SPACE_CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 /// How long a start waits for the previous process's io_uring writes to end. They take milliseconds
@@ -435,16 +445,17 @@ pub const ASYNC_WRITES_WAIT: Duration = Duration::from_secs(30);
 /// How often a start checks whether the previous process's io_uring writes have ended.
 pub const ASYNC_WRITES_POLL: Duration = Duration::from_millis(2);
 
-/// The ballast is the reserve divided by this. With the default reserve, that is twice the most log
-/// that can be uncommitted.
+/// The size of the ballast file is `--reserve` divided by this. With the default reserve, that is
+/// twice the largest amount of uncommitted log.
 pub const BALLAST_DIVISOR: u64 = 16;
 
-/// Recycled files may take up the free space above the reserve divided by this.
+/// Recycled table files may use at most 1/N of the free space above `--reserve`, where N is this
+/// value.
 pub const RECYCLED_SPACE_DIVISOR: u64 = 8;
 
-/// A recycled file is deleted once so many epochs have ended without its being reused. Every kind
-/// of table is written at least once an epoch, so it has then been passed over for more than a
-/// whole one.
+/// A recycled table file is deleted if it is still unused after this many epochs have ended. Every
+/// kind of table is written at least once an epoch, so by then the file has had a full epoch in
+/// which to be reused.
 pub const RECYCLED_EPOCHS: u32 = 2;
 
 // -------------------------------------------------------------------------------------------------
@@ -477,8 +488,9 @@ pub const LARGE_METRICS_KEPT: Duration = Duration::from_secs(1);
 /// one that takes this long is stuck.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The largest console sample that is accepted from a peer. Most have a few thousand bytes. One that
-/// lists [`MAX_LABELLED_BANKS`] banks, each refused for several reasons, has about half of this.
+/// The largest console sample that is accepted from a peer, in bytes. Most samples have a few
+/// thousand bytes. One that lists [`MAX_LABELLED_BANKS`] banks, each refused for several reasons,
+/// is about half this size.
 pub const MAX_CONSOLE_SAMPLE: usize = 1 << 20;
 
 /// How many events the console keeps. Older ones are in the replicas' logs.
@@ -488,10 +500,11 @@ pub const CONSOLE_EVENTS: usize = 100;
 /// Synchronized clocks differ by much less.
 pub const CONSOLE_CLOCK_SKEW: Duration = Duration::from_millis(100);
 
-/// How often a console sample lists the banks and all recent events. Those are most of its bytes.
+/// How often a console sample includes the table of banks and all recent events. They make up most
+/// of its size, so other samples omit them.
 pub const CONSOLE_DETAIL_PERIOD: Duration = Duration::from_secs(5);
 
-/// How many reasons for a bank's refusals a console sample has: the most frequent.
+/// The most refusal reasons that a console sample lists for one bank. The most frequent are kept.
 pub const CONSOLE_REFUSAL_REASONS: usize = 4;
 
 /// The most banks that get their own `bank` label. Further banks share the label `other`, which
@@ -501,11 +514,12 @@ pub const MAX_LABELLED_BANKS: usize = 2048;
 /// Each caller gets at most one `Refused` log line per reason in this interval.
 pub const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
-// The relations between these values that the code relies on.
+// Compile-time checks of the relations between this file's constants that the code relies on.
 const _: () = {
     assert!(MINIMUM_QUOTA < NEVER_RECLAIMED && NEVER_RECLAIMED < REDUCED_QUOTA);
     assert!(REDUCED_QUOTA < FULL_QUOTA && FULL_QUOTA < OVERDRAFT_LIMIT);
-    // A large reservation may use three quarters of a quota, and a request is charged twice over.
+    // A large reservation may use three quarters of a memory quota, and a request is charged at
+    // twice its size.
     assert!(2 * MAX_MESSAGE <= REDUCED_QUOTA / 4 * 3);
     assert!(STREAM_MAX_IN_FLIGHT < FULL_QUOTA / 2);
     assert!(MAX_HEADER_BLOCK <= HTTP1_BUFFER);

@@ -44,5 +44,5 @@ mod threads;
 pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent};
 pub use disk::{DirectoryError, FileDisk, IoInUse, IoMode};
 pub use inbox::Handle;
-pub use net::security::{Claim, Identity, Security, TlsError, TlsFiles};
+pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles};
 pub use server::{Options, Server, StartError};

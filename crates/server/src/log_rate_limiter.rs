@@ -12,7 +12,8 @@ const MOST_KINDS: usize = 256;
 /// Allows a burst of lines of each kind, and then one line per interval.
 pub struct LogRateLimiter<Kind> {
     rate: Rate,
-    /// `None` stands for all the kinds beyond [`MOST_KINDS`].
+    /// The rate limit state of each kind of line. The key `None` is shared by all kinds beyond
+    /// [`MOST_KINDS`].
     kinds: HashMap<Option<Kind>, KindState>,
 }
 

@@ -243,7 +243,8 @@ impl Server {
             .ok();
         let send_last_sample = async {
             (self.send_last_sample)(&self.handle.status().await);
-            // The live links share the driver's thread, so they have had a turn when it answers.
+            // Wait for one round trip to the driver. The live peer links share its thread, so by
+            // then they have had a chance to send the last sample.
             self.handle.status().await;
         };
         tokio::time::timeout(HANDOVER_TIMEOUT, send_last_sample)

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::BankId;
-use mendlog_server::{Claim, Identity};
+use mendlog_server::{CertIdentity, Identity};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose, SanType,
@@ -118,7 +118,7 @@ pub fn run(args: Args) -> Result {
         let path = args.dir.join(format!("{holder}.pem"));
         let old = CertificateDer::from_pem_file(&path)
             .ok()
-            .and_then(|old| Claim::read(&old, &args.cluster).ok());
+            .and_then(|old| CertIdentity::read(&old, &args.cluster).ok());
         let new = args.issue(&ca, holder, &path)?;
         let expires = humantime::format_rfc3339_seconds(new.expires).to_string();
         let replaces = old.map_or("-".into(), |old| old.serial.to_string());
@@ -133,8 +133,8 @@ pub fn run(args: Args) -> Result {
 }
 
 /// Makes sure that `dir` has a CA and a certificate for each of `holders`, for a local cluster at
-/// `host`. A replica's is always issued anew, since the host may have changed. A client's is kept,
-/// since it may have been copied elsewhere.
+/// `host`. Replica certificates are always reissued, since the host may have changed. Existing
+/// client certificates are kept, since they may have been copied elsewhere.
 pub fn provide(dir: &Path, cluster: &str, host: IpAddr, holders: &[Identity]) -> Result {
     let args = Args {
         dir: dir.into(),
@@ -183,7 +183,7 @@ impl Args {
         let Ok(earlier) = CertificateDer::from_pem_file(&path) else {
             return Ok(());
         };
-        Claim::read(&earlier, &self.cluster)
+        CertIdentity::read(&earlier, &self.cluster)
             .map(drop)
             .map_err(|why| {
                 Error::new(format!(
@@ -232,7 +232,7 @@ impl Args {
             })
     }
 
-    fn issue(&self, ca: &Issuer<KeyPair>, holder: Identity, path: &Path) -> Result<Claim> {
+    fn issue(&self, ca: &Issuer<KeyPair>, holder: Identity, path: &Path) -> Result<CertIdentity> {
         let serves = matches!(holder, Identity::Replica(_));
         let hosts = if serves {
             self.hosts.clone()
@@ -253,7 +253,7 @@ impl Args {
             .extend(serves.then_some(ExtendedKeyUsagePurpose::ServerAuth));
         let certificate = params.signed_by(&key, ca)?;
         save(path, &certificate.pem(), &key)?;
-        Claim::read(certificate.der(), &self.cluster).map_err(Error::new)
+        CertIdentity::read(certificate.der(), &self.cluster).map_err(Error::new)
     }
 
     fn params(&self, name: &str, hosts: Vec<String>, life: Duration) -> Result<CertificateParams> {

@@ -101,7 +101,7 @@ async fn close(args: Close) -> Result {
                     false => error,
                 }
             })?;
-        // It is refused only if another operator has just closed the same cycle.
+        // The control is refused only if another operator has just closed the same cycle.
         if receipts.outcomes != [Outcome::Accepted] {
             eprintln!("cycle {number} was already closed");
         }

@@ -76,7 +76,8 @@ pub async fn run(args: Args) -> Result {
         Some(bank) => bank,
         None => only_bank(&client).await?,
     };
-    // Start from a time. A position would need its incarnation, if the ledger has been restored.
+    // Start the feed from the cycle's opening time. Starting from a position would also need that
+    // position's incarnation, if the ledger has been restored.
     let period = Period {
         since: Some(UNIX_EPOCH + Duration::from_nanos(cycle.opened_at)),
         until: None,
@@ -124,7 +125,8 @@ pub async fn run(args: Args) -> Result {
     Ok(())
 }
 
-/// The caller's own bank, which is the only one whose position it is shown.
+/// The calling bank's number. It is found from `GetPositions`, which shows a bank only its own
+/// position.
 async fn only_bank(client: &Client) -> Result<u32> {
     match client.positions(None).await?.banks.as_slice() {
         [only] => Ok(only.bank),
@@ -134,7 +136,7 @@ async fn only_bank(client: &Client) -> Result<u32> {
     }
 }
 
-/// An entry and its transfer, if that moved money.
+/// Returns `entry` with its transfer if it moved money, and otherwise `None`.
 fn payment(entry: &Entry) -> Option<(&Entry, &Transfer)> {
     let transfer = entry.transfer()?;
     let moves_money = matches!(
@@ -144,8 +146,8 @@ fn payment(entry: &Entry) -> Option<(&Entry, &Transfer)> {
     (moves_money && entry.outcome == Some(Outcome::Accepted)).then_some((entry, transfer))
 }
 
-/// Those of the payments' accounts that belong to the bank. An account's bank and currency never
-/// change, so it does not matter that they are read after the cycle.
+/// Finds which of the accounts in `payments` belong to `bank`. An account's bank and currency never
+/// change, so it does not matter that they are read after the cycle has closed.
 async fn own_accounts(
     client: &Client,
     bank: u32,
@@ -168,8 +170,8 @@ async fn own_accounts(
 }
 
 impl<'a> Row<'a> {
-    /// The row for a payment. It is `None` for one between two of the bank's own accounts, which is
-    /// not settled.
+    /// The CSV row for a payment. `None` for a payment between two of the bank's own accounts,
+    /// which is not part of interbank settlement.
     fn new(
         cycle: u64,
         entry: &Entry,
@@ -204,8 +206,9 @@ impl<'a> Row<'a> {
     }
 }
 
-/// Puts an apostrophe before text that a spreadsheet would run as a formula, since a reference may
-/// be another bank's. Text that starts with an apostrophe gets one too, so that this can be undone.
+/// Prefixes a reference with an apostrophe if a spreadsheet would run it as a formula, since
+/// another bank may have written it. A reference that starts with an apostrophe gets one too, so
+/// that the escaping can be reversed.
 fn as_text(reference: String) -> String {
     if reference
         .trim_start()

@@ -79,7 +79,8 @@ pub async fn run(args: Args) -> Result {
     Error::if_any_missing("transfer", args.ids.iter().filter(|&&id| !found(id)))
 }
 
-/// An entry that was found and, if it is an accepted hold, what has become of that.
+/// An entry that the look-up found. If it is an accepted hold, the hold's current state is shown
+/// too.
 #[derive(serde::Serialize)]
 struct Shown<'a> {
     #[serde(flatten)]

@@ -41,7 +41,8 @@ pub async fn run(args: Args) -> Result {
         None => args.position.unwrap_or_default(),
     };
     let payment = client.returnable(position).await?;
-    // The default is not what remains, which would differ when the command is run again.
+    // Default to the payment's full amount. The amount that remains to be returned would change if
+    // the command were run again, and the retry would then be a different transfer.
     let transfer = payment.pay_back(args.amount.unwrap_or(payment.original.amount));
     let transfer = transfer.with_reason(args.reason.unwrap_or_default());
     args.sending.send(&client, transfer).await

@@ -150,7 +150,8 @@ fn describe(reports: &[Report]) -> String {
         .join("\n")
 }
 
-/// One line for each version that replicas run. It names them only if they differ.
+/// One line for each mendlog version that the replicas run. The replicas are listed only if their
+/// versions differ.
 fn versions(reports: &[Report]) -> Vec<String> {
     let mut versions = BTreeMap::<&str, BTreeSet<u32>>::new();
     for status in reports.iter().flat_map(|report| &report.status) {
@@ -184,8 +185,8 @@ fn archive_lines(reports: &[Report]) -> Vec<String> {
     }
     let mut lines = Vec::new();
     for (url, views) in &stores {
-        // Replicas take turns to upload, so show the view of the one that knows of the latest
-        // upload.
+        // Replicas take turns to upload, so show the store's status from the replica that knows of
+        // the latest upload.
         let best = views.iter().map(|(_, store)| store);
         let best = best.max_by_key(|store| (store.uploaded_position, store.lag_milliseconds));
         lines.extend(best.map(|store| {
@@ -256,7 +257,8 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
             "the replicas hold different ledgers under one name: {groups}"
         ));
     }
-    // Each group of replicas ignores the other, so report only those in the smaller group.
+    // The replicas have split into groups that each ignore the other, so report only the replicas
+    // in the smaller group.
     let size_of_side = |replica| {
         members
             .values()

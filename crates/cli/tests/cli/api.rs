@@ -123,7 +123,7 @@ async fn an_amount_with_a_decimal_point_is_refused_and_not_read_as_minor_units()
         assert!(error.to_string().contains(explanation), "{error}");
         assert_refused(error, "invalid_argument", "failed to decode JSON");
     }
-    // A cap is an optional field, which is decoded by other code.
+    // Test a net debit cap too, because an optional field has a different JSON decoder.
     let cap = json!({"setNetDebitCap": {"bank": 1, "currency": "GBP", "cap": "25.00"}});
     let request = json!({"clientId": Uuid::new_v4(), "requestNumber": 1, "controls": [cap]});
     let error = ledger(&cluster, "ApplyControls", request);

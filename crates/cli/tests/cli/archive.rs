@@ -42,8 +42,8 @@ impl Cluster {
         .await;
     }
 
-    /// Makes payments in bulk until `is_done`, which is given the number of archived epochs.
-    /// Returns that number and the commit position, from after it was done.
+    /// Makes payments in bulk until `is_done` returns true for the number of archived epochs.
+    /// Returns the number of archived epochs and the commit position, both read after that.
     async fn pay_until(&self, is_done: impl Fn(u32) -> bool) -> (u32, u64) {
         let client = self.client();
         let status = async || self.replica(0).status().await.unwrap();
@@ -69,8 +69,9 @@ impl Cluster {
         (status.archive.archived_epochs, status.commit_position)
     }
 
-    /// Pays until replica 0 has deleted the start of its log, and a restore would begin from a
-    /// later checkpoint. It would copy any history that its checkpoint does not call archived.
+    /// Makes payments until replica 0 has deleted the start of its log, and a restore would begin
+    /// from a checkpoint that records that history as archived. From an earlier checkpoint, a
+    /// restore would copy the history back to the disks.
     async fn until_pruned(&self, url: &str) {
         let is_pruned = |_| !self.data(0).join("log-00000000").exists();
         let (mut epochs, pruned_by) = self.pay_until(is_pruned).await;

@@ -1,5 +1,5 @@
-//! Tests of who is shown what by the console and the metrics. A browser tests the console itself, in
-//! `crates/server/tests/console/`.
+//! Tests of who is shown what by the console and the metrics. A browser tests the console itself,
+//! in `crates/server/tests/console/`.
 
 use std::process::Command;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use crate::curl;
 use crate::operating::{get, sample};
 use crate::tls::BANK_METRICS;
 
-/// Requests `path` on replica 0's client port, with a holder's certificate and more flags for `curl`.
+/// Requests `path` on replica 0's client port, with a holder's certificate and more flags for
+/// `curl`.
 fn fetch_as(cluster: &Cluster, holder: &str, path: &str, flags: &[&str]) -> (u16, String) {
     let [ca, cert, key] = cluster.files_of(holder);
     let mut curl = Command::new("curl");
@@ -83,7 +84,8 @@ async fn a_web_page_cannot_use_the_operators_certificate_to_call_the_api() {
     ];
     assert_eq!(fetch_as(&cluster, "certs/operator", path, &call).0, 200);
 
-    // This has no body. The refusal does not wait for one, and curl may then report a reset instead.
+    // Send this POST without a body. The replica refuses it without reading one, and curl could
+    // then report a connection reset instead of the refusal.
     let from_page = [
         "--request",
         "POST",

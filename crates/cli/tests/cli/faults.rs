@@ -75,8 +75,8 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
 
     assert!(reader.account(AccountId(99)).await.unwrap().is_some());
 
-    // In that case the old primary found messages from the new view in its sockets when it woke. In
-    // this one, the read must be its only input.
+    // Above, the old primary found messages from the new view in its sockets when it resumed. Now
+    // test a primary whose only input on resuming is the read.
     let primary = cluster.settle().await;
     let backups: Vec<_> = cluster
         .all()
@@ -89,8 +89,8 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
     let reader = Client::new([cluster.address(primary)], patient).unwrap();
     assert_eq!(reader.account(AccountId(100)).await.unwrap(), None);
 
-    // Restart the backups, so that they cannot send to the frozen primary: a new link needs its
-    // answer to their hello.
+    // Restart the backups, so that they cannot send to the frozen primary: a new peer connection
+    // carries no messages until the primary has answered its handshake.
     cluster.signal(primary, Signal::STOP);
     cluster.kill(backups.clone()).start(backups.clone());
     let newcomer = mendlog_client::Account::new(AccountId(100), 1, "GBP");

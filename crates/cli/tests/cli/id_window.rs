@@ -28,7 +28,7 @@ async fn with_short_window() -> Cluster {
     cluster
 }
 
-/// Pays between other accounts until all that has been logged so far has left the window.
+/// Makes payments between other accounts until everything logged so far has left the ID window.
 async fn forget(cluster: &Cluster) {
     let client = cluster.client();
     let marker = Transfer::new(AccountId(3), AccountId(4), 1);
@@ -36,7 +36,8 @@ async fn forget(cluster: &Cluster) {
     eventually(async || {
         let filling = (0..10_000).map(|_| Transfer::new(AccountId(3), AccountId(4), 1));
         let position = cluster.replica(0).status().await.unwrap().commit_position;
-        // Four epochs are enough. After that it is only a matter of time.
+        // Stop sending in bulk after about four epochs of entries. From then on the ID window only
+        // needs time to pass.
         if position < start + 350_000 {
             client
                 .submit(filling.collect())

@@ -17,7 +17,8 @@ fn scrape(cluster: &Cluster, replica: usize) -> String {
         .1
 }
 
-/// Repeats `work` until each metric, given by name and label, has been seen above its floor.
+/// Repeats `work` until each metric in `floors`, given by name and label, has been seen above its
+/// threshold.
 async fn until_above(
     cluster: &Cluster,
     replica: usize,
@@ -183,7 +184,7 @@ async fn without_a_quorum_pay_gives_the_replicas_reason() {
 async fn without_a_quorum_a_read_does_not_blame_the_addresses() {
     let mut cluster = Cluster::of(3).await;
     cluster.kill([1, 2]);
-    // The replica has not yet noticed, so the reason is not in its first answers.
+    // The replica has not yet noticed the fault, so its first answers do not give the reason.
     let read = cluster.run("account show 1 --deadline 5s");
     let read = read.assert_fails(5, "help: a replica answered");
     assert!(!read.stderr.contains("--addresses"), "{read:#?}");

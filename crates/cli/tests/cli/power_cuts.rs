@@ -154,9 +154,10 @@ fn a_read_comes_from_the_medium_and_not_from_the_page_cache() {
 /// How a test's replicas write their logs and superblocks.
 #[derive(Clone, Copy, PartialEq)]
 enum Io {
-    /// By their own choice, which is io_uring if this machine allows it.
+    /// The replicas choose for themselves, and use io_uring if this machine allows it.
     Uring,
-    /// On a thread, because the kernel refuses them io_uring.
+    /// The kernel refuses io_uring to the replicas, so they fall back to blocking writes on a
+    /// thread.
     Fallback,
 }
 

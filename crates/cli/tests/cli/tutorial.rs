@@ -34,7 +34,8 @@ fn steps() -> Vec<(&'static str, String)> {
 /// Hides what differs between runs, and nothing else.
 #[derive(Default)]
 struct Mask {
-    /// The order in which IDs first appeared. It replaces them, so one ID cannot pass for another.
+    /// The order in which each ID first appeared. IDs are replaced by this index, so that the
+    /// comparison still detects a wrong ID.
     ids: HashMap<Uuid, usize>,
 }
 

@@ -43,7 +43,7 @@ pub enum Step {
     RunThenFreeze,
     /// Runs a write, fails its call, and then answers nothing at all.
     RunThenFailAndFreeze,
-    /// Accepts all the writes of a stream, and neither runs nor answers them.
+    /// Accepts every write on a stream, but never runs or answers any of them.
     Swallow,
 }
 

@@ -10,7 +10,7 @@ use crate::message::Alarms;
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
 const LAST_RESORT: &str = "if what it needs is lost for good, see `mendlog recover --help`";
-const SUPERBLOCK_LOST: &str = "this replica has lost its record but still has its log, so do not empty its directory, and \
+const SUPERBLOCK_LOST: &str = "this replica has lost its superblock but still has its log, so do not empty its directory, and \
     see `mendlog recover --help`";
 const CLOSED: &str =
     "the ledger has been restored, and is closed; check it, and then run `mendlog open`";

@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 
 use super::{Caller, IfAbsent, unreachable};
 
-/// The subdirectory for files that are still being written.
+/// The subdirectory of the store's root for temporary files that are still being written.
 const INCOMING: &str = ".incoming";
 
 /// The archive holds every payment, so only its owner and its group may read it.
@@ -38,7 +38,8 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 /// hold.
 const MAX_CALLS: usize = 32;
 
-/// The most directories that are remembered as durable. Only the newest few get more objects.
+/// The most directories that are remembered as already flushed. Forgetting older ones costs little,
+/// because new objects go only into the newest few.
 const MAX_FLUSHED_DIRECTORIES: usize = 1024;
 
 /// A size limit above that of any object, so that a stray file is not read into memory whole.
@@ -54,12 +55,12 @@ pub(super) struct DirectoryBucket {
 /// The blocking file operations, which the helper threads run.
 struct Files {
     root: PathBuf,
-    /// Whether a missing root is a store that has yet to be made. Once the root has been seen, it
-    /// is an outage.
+    /// Whether the root directory may be created if it is missing. This is cleared once the root
+    /// has been seen, after which a missing root is an outage.
     may_create_root: AtomicBool,
-    /// Whether abandoned temporary files have been looked for.
+    /// Whether this process has already looked for abandoned temporary files to delete.
     is_swept: AtomicBool,
-    /// Directories whose own names are known to be durable, all the way up to the root.
+    /// Directories whose entries in their parents, all the way up to the root, have been flushed.
     flushed: Mutex<HashSet<PathBuf>>,
 }
 
@@ -207,7 +208,8 @@ impl Files {
         if self.flushed.lock().contains(directory) && directory.is_dir() {
             return Ok(());
         }
-        // One level at a time, so that a root which has just vanished is not made again.
+        // Create one level of directories at a time, so that a root which has just vanished is not
+        // recreated.
         if let Some(parent) = directory.parent().filter(|_| directory != self.root) {
             self.create_durable_directory(parent)?;
             create_directory(directory)?;
@@ -297,8 +299,8 @@ fn write_flushed(path: &Path, bytes: &[u8]) -> io::Result<()> {
         .open(path)?;
     file.write_all(bytes)?;
     file.sync_all()?;
-    // So that a read-back comes from the medium, and the archive does not crowd the replica out of
-    // the page cache.
+    // Drop the file from the page cache, so that a read-back comes from the device, and archive
+    // objects do not evict the replica's own data.
     rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).ok();
     Ok(())
 }
@@ -308,7 +310,8 @@ fn move_into_place(temporary: &Path, path: &Path, mode: PutMode) -> io::Result<S
         return fs::rename(temporary, path).map(|()| Stored::Now);
     }
     let moved = match rustix::fs::renameat_with(CWD, temporary, CWD, path, RenameFlags::NOREPLACE) {
-        // NFS has no such rename, but it has links.
+        // NFS does not support a rename that refuses to overwrite. A hard link also fails if the
+        // target exists.
         Err(Errno::INVAL | Errno::NOSYS) => fs::hard_link(temporary, path),
         renamed => renamed.map_err(io::Error::from),
     };

@@ -122,7 +122,7 @@ impl HttpService for Client {
     }
 }
 
-/// The word between `<Code>` and `</Code>`, or nothing.
+/// Extracts the S3 error code between `<Code>` and `</Code>`. Empty if the body has none.
 fn error_code(body: &[u8]) -> String {
     let body = String::from_utf8_lossy(body);
     let code = body

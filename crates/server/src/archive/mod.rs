@@ -27,17 +27,17 @@ use url::Location;
 /// second, and a call that hangs holds up the uploads behind it for this long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A call gets one more second for each of these that it moves, which makes 26 s for the largest
-/// object.
+/// A call's timeout grows by one second for each this many bytes that it transfers. That makes 26 s
+/// for the largest object.
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 
-/// Whether a directory that does not exist may be made.
+/// What to do if the directory of a `file://` store does not exist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IfAbsent {
-    /// It counts as an empty store, and is made by the first put. If it vanishes later, that is an
+    /// Treat it as an empty store, and create it at the first put. If it vanishes later, that is an
     /// outage.
     Create,
-    /// Every call fails.
+    /// Fail every call to the store.
     Fail,
 }
 
@@ -67,7 +67,8 @@ impl Caller {
         spawn_runtime("archive-io".into(), ThreadPriority::Archive).map(Self)
     }
 
-    /// Blocks until a call that moves about so many bytes has ended, or has run out of time.
+    /// Blocks until `call` has finished or timed out. `bytes` is about how much it transfers, which
+    /// extends the timeout.
     fn wait<T>(
         &self,
         bytes: u64,
@@ -85,9 +86,9 @@ fn unreachable(detail: impl Into<String>) -> BucketError {
     Outage::new(OutageCause::Unreachable, detail).into()
 }
 
-/// Runs tasks at the same time, on this thread and on others that last only as long as the call. A
-/// round trip takes far longer than starting a thread. If no more can be started, those that there
-/// are share the work.
+/// Runs `tasks` concurrently, on this thread and on temporary threads. A round trip to a store
+/// takes far longer than starting a thread. If a thread cannot be started, the others share its
+/// work.
 fn run_on_threads(tasks: Vec<mendlog_archive::Task<'_>>) {
     let helpers = tasks.len().saturating_sub(1);
     let queue = parking_lot::Mutex::new(tasks);

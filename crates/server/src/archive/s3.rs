@@ -96,7 +96,7 @@ impl Bucket for S3Bucket {
         let bytes = range
             .as_ref()
             .map_or(0, |range| range.end.saturating_sub(range.start));
-        // An HTTP range cannot be empty.
+        // An HTTP `Range` header cannot express an empty range, so that case is handled separately.
         let is_empty = range.as_ref().is_some_and(Range::is_empty);
         let options = GetOptions::new().with_range(if is_empty { Some(0..1) } else { range });
         self.caller.wait(bytes, async {
@@ -124,7 +124,7 @@ impl Bucket for S3Bucket {
         self.caller.wait(0, async {
             let mut keys = Vec::new();
             let mut page_token = None;
-            // A page may be short even though there are more.
+            // Keep listing, because S3 may return a short page even though more keys follow.
             while keys.len() < limit {
                 let max_keys = Some(limit - keys.len());
                 let options = PaginatedListOptions {
@@ -168,8 +168,8 @@ fn response_of(error: &object_store::Error) -> Option<&ErrorResponse> {
     causes(error).find_map(|cause| cause.downcast_ref())
 }
 
-/// Only S3's own word that a key is absent means that it is. A 404 may also come from a proxy, or
-/// be about the bucket.
+/// Converts an `object_store` error. A key counts as absent only if S3's error code says so,
+/// because a plain 404 may also come from a proxy, or mean that the bucket is missing.
 fn classify(error: &object_store::Error) -> BucketError {
     let Some(response) = response_of(error) else {
         let root_cause = causes(error).last().unwrap_or(error);
@@ -193,8 +193,9 @@ fn classify(error: &object_store::Error) -> BucketError {
     Outage::new(cause, response.to_string()).into()
 }
 
-/// Keys in a file, which is read for each call so that they can be rotated without a restart.
-/// Errors do not quote its path, in case somebody has put the keys themselves there.
+/// A file of S3 credentials, which is read for each call so that they can be rotated without a
+/// restart. Errors do not quote its path, in case somebody has passed the secret itself as the
+/// path.
 #[derive(Debug)]
 struct CredentialsFile(PathBuf);
 
@@ -215,8 +216,8 @@ impl CredentialProvider for CredentialsFile {
     }
 }
 
-/// Reads lines of `name = value`, as in one profile of AWS's own credentials file, or in a file of
-/// variables.
+/// Parses credentials from lines of `name = value`, as in one profile of an AWS credentials file,
+/// or in a file of environment variables.
 fn read_credentials(path: &Path) -> Result<AwsCredential, String> {
     let text = std::fs::read_to_string(path).map_err(|error| format!("cannot be read: {error}"))?;
     let settings = text.lines().filter_map(|line| line.split_once('='));

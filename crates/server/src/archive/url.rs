@@ -35,7 +35,8 @@ pub(super) struct S3Location {
     pub prefix: String,
     pub endpoint: Option<String>,
     pub region: Option<String>,
-    /// A file with this store's keys, since two independent stores cannot share the environment's.
+    /// A file with this store's credentials. It is needed with two stores, which cannot both use
+    /// the `AWS_` environment variables.
     pub credentials: Option<PathBuf>,
     /// The CA certificates to trust instead of the system's.
     pub ca: Option<PathBuf>,
@@ -177,8 +178,7 @@ fn decode(text: &str) -> Result<String, ArchiveUrlError> {
         .ok_or_else(|| ArchiveUrlError::new("it has characters that cannot be printed"))
 }
 
-/// The store's name in logs and the status: the URL, without the options that only say how to log
-/// in.
+/// The store's name in logs and the status: its URL without the authentication options.
 impl fmt::Display for ArchiveUrl {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match &self.location {

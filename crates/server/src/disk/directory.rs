@@ -26,7 +26,8 @@ pub enum DirectoryError {
     /// wrong.
     #[error("it holds {0:?}, and none of mendlog's files")]
     Foreign(String),
-    /// The directory was written with a format whose superblock file had another name.
+    /// The directory was written with an old disk format, which had other names for the superblock
+    /// files.
     #[error(
         "it has format version 3 or earlier, and this mendlog reads only version {FORMAT_VERSION}"
     )]
@@ -111,11 +112,12 @@ impl Directory {
         Ok(file)
     }
 
-    /// Waits until no ring holds the lock from [`Self::lock_for_async_writes`].
+    /// Waits until no io_uring of an earlier process holds the lock from
+    /// [`Self::lock_for_async_writes`].
     fn wait_for_async_writes(self) -> Result<Self, DirectoryError> {
         let deadline = Instant::now() + ASYNC_WRITES_WAIT;
-        // An error means that the file system lacks these locks. No ring can have been created
-        // there, so there is nothing to wait for.
+        // An error means that the file system does not support these locks. No process can then
+        // have used io_uring on this directory, so there is nothing to wait for.
         while fcntl_lock(&self.0, libc::F_OFD_GETLK, libc::F_WRLCK)
             .is_ok_and(|held| held != libc::F_UNLCK)
         {

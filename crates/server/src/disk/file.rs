@@ -225,8 +225,8 @@ impl OpenFile {
     }
 }
 
-/// A file that the [ring](super::ring) may write: its directory entry is durable, and it is open
-/// for direct I/O.
+/// A file that the [io_uring writer](super::ring) may write: its directory entry is durable, and it
+/// is open for direct I/O.
 ///
 /// It has its own descriptor, because the kernel reports a write-back error once per descriptor.
 pub struct RingFile {

@@ -21,10 +21,11 @@ use rustix::fs::{Advice, fadvise};
 /// On a cache miss in a busy file, this many neighboring blocks are read together. That costs a
 /// device about twice as much as one block.
 const CLUSTER_BLOCKS: u64 = 16;
-/// A file counts as busy while it gets one read per `BLOCKS_PER_READ` of its blocks in each
-/// `BUSY_PERIOD`. At that rate each cluster of blocks is needed every 80 seconds, so prefetched
-/// neighbors are used before they are evicted.
+/// A file counts as busy while, in each [`BUSY_PERIOD`], it gets one read for every this many of
+/// its blocks. At that rate each group of [`CLUSTER_BLOCKS`] blocks is needed every 80 seconds, so
+/// prefetched neighbors are used before they are evicted.
 const BLOCKS_PER_READ: u64 = 128;
+/// The period over which a file's rate of reads is measured.
 const BUSY_PERIOD: Duration = Duration::from_secs(10);
 /// The fewest reads that make a file busy, so that one short statement does not make a small file
 /// busy.

@@ -9,10 +9,11 @@ use std::hash::{BuildHasher, RandomState};
 
 use mendlog_store::BLOCK_SIZE;
 
-/// Appends of at least this size get no zeros. They amortize the allocation already, and writing
-/// every byte twice would slow them.
+/// A log append of at least this many bytes is not followed by zeros. It already amortizes the cost
+/// of allocation, and writing every byte twice would slow it.
 const LARGE: u64 = 32 * BLOCK_SIZE as u64;
-/// A stretch of zeros has between one and two times this many blocks.
+/// The minimum number of zero blocks written ahead of the log. The actual number is random, up to
+/// twice this.
 const SHORTEST_BLOCKS: u64 = 64;
 
 /// How many bytes of zeros should follow an append of `bytes` bytes. The length is random, so that

@@ -22,9 +22,9 @@ use crate::config::{RECYCLED_EPOCHS, RECYCLED_SPACE_DIVISOR};
 /// What a table's file name is prefixed with while the file awaits reuse.
 const PREFIX: &str = "recycled-";
 
-/// A recycled file is deleted by truncating this many bytes at a time, with a pause of up to
-/// `MAX_SHRINK_PAUSE` between steps.
+/// A recycled file is deleted gradually, by truncating this many bytes at a time.
 const SHRINK_STEP: u64 = 1 << 20;
+/// The longest pause between two truncations of a file that is being deleted.
 const MAX_SHRINK_PAUSE: Duration = Duration::from_millis(4);
 
 /// The files that await reuse, oldest first.
@@ -32,10 +32,10 @@ const MAX_SHRINK_PAUSE: Duration = Duration::from_millis(4);
 pub struct RecycledFiles(Mutex<Vec<Recycled>>);
 
 struct Recycled {
-    /// The table that it used to hold.
+    /// The table that the file used to hold.
     table: TableName,
     length: u64,
-    /// How many epochs have ended since it was added to the pool.
+    /// How many epochs have ended since the file was added to the pool.
     epochs_unused: u32,
 }
 
@@ -117,8 +117,8 @@ impl RecycledFiles {
         }
     }
 
-    /// Deletes the oldest recycled files, until the rest are recent and fit in their share of
-    /// `room` free bytes.
+    /// Deletes the oldest recycled files, until none has been unused for too many epochs and
+    /// together they fit in their allowed fraction of `room`, the free bytes above the reserve.
     pub fn free_excess(&self, directory: &Directory, room: u64) {
         let is_excess = |files: &[Recycled]| {
             let total: u64 = files.iter().map(|file| file.length).sum();

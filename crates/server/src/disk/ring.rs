@@ -173,7 +173,8 @@ impl Ring {
 impl Outcome {
     fn of_error(error: io::Error) -> Self {
         match error.kind() {
-            // Leave these to the blocking path, which can release ballast and can wait.
+            // Retry these errors with blocking calls, which can free the ballast file's space and
+            // can wait.
             io::ErrorKind::StorageFull | io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted => {
                 Self::Declined
             }

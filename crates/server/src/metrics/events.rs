@@ -21,15 +21,17 @@ pub struct ConsoleEvent {
     pub time: u64,
     /// The replica that reported it.
     pub replica: u8,
-    /// The `event` field of its log line.
+    /// The event's name, as in the `event` field of its log line.
     pub name: String,
     /// What happened, in words.
     pub text: String,
-    /// Whether it reports a problem.
+    /// Whether the event reports a problem.
     pub is_warning: bool,
-    /// For a new primary: the last view that it was in, and that view's primary.
+    /// If the event reports a new primary: the previous view that this replica was in, and that
+    /// view's primary.
     pub replaces: Option<(u64, u8)>,
-    /// For a primary that chose to step down: its view, and the reason in words.
+    /// If the event reports that a primary chose to step down: its view number, and the reason in
+    /// words.
     pub resigns: Option<(u64, String)>,
 }
 
@@ -62,10 +64,12 @@ impl EventHistory {
 
     /// Says why the view changed, if `event` is that of a new primary.
     ///
-    /// Only the old primary knows whether it chose to step down, so this needs both replicas' events.
+    /// Only the old primary knows whether it chose to step down, so this needs both replicas'
+    /// events.
     pub fn cause_of(&self, event: &ConsoleEvent) -> Option<String> {
         let (view, primary) = event.replaces?;
-        // A primary that resigns after it has been replaced, on waking from a pause, was not the cause.
+        // Ignore resignations from after the new primary started. A paused primary resigns when it
+        // wakes and finds that it has been replaced, which did not cause the view change.
         let latest = event
             .time
             .saturating_add(CONSOLE_CLOCK_SKEW.as_micros() as u64);
@@ -119,7 +123,8 @@ impl EventRecorder {
             Event::Leading { view, .. } => {
                 recorded.replaces = self.last_view.replace((view.0, self.me));
             }
-            // These are effects of losing touch with the backups, and not choices.
+            // Do not record these as voluntary resignations. They are the result of losing contact
+            // with the backups.
             Event::Resigned {
                 reason: Reason::LaterView | Reason::QuorumLost,
                 ..
@@ -143,7 +148,8 @@ impl EventRecorder {
         }
     }
 
-    /// The event's text, with a store named by its place in `--archive`.
+    /// The event's text, in which an archive store is named by its index in `--archive` instead of
+    /// its URL.
     fn describe(&self, event: &Event) -> String {
         let store = |name: &String| match self.stores.iter().position(|it| it == name) {
             Some(nth) => format!("store {nth} of the archive"),

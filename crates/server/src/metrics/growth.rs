@@ -10,7 +10,8 @@ const HORIZON: Duration = Duration::from_secs(3600);
 pub struct Growth {
     last: Option<(Instant, u64)>,
     bytes: f64,
-    /// Like `bytes`, but leaving out each moment at which it shrank.
+    /// The exponentially weighted sum of increases in the stored bytes. Unlike `bytes`, it ignores
+    /// decreases.
     added_bytes: f64,
     seconds: f64,
 }
@@ -35,7 +36,8 @@ impl Growth {
         (self.bytes >= 1.0).then(|| room as f64 * self.seconds / self.bytes)
     }
 
-    /// [`seconds_to_fill`](Self::seconds_to_fill), if nothing more is ever deleted.
+    /// Like [`seconds_to_fill`](Self::seconds_to_fill), but assumes that no more history will be
+    /// deleted.
     pub fn seconds_to_fill_without_deleting(&self, room: u64) -> Option<f64> {
         (self.added_bytes >= 1.0).then(|| room as f64 * self.seconds / self.added_bytes)
     }

@@ -89,8 +89,8 @@ impl Metrics {
         }
     }
 
-    /// How long the disk will last. History cannot be deleted while a store of the archive is
-    /// failing, so the forecast then leaves out what was deleted before.
+    /// The estimated seconds until the disk is full. History cannot be deleted while a store of the
+    /// archive is failing, so the forecast then assumes no further deletions.
     pub fn disk_seconds_left(&self, status: &Status, config: &Config) -> Option<f64> {
         let room = status
             .free_bytes

@@ -58,7 +58,7 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 /// because after a fail-over they open a connection with a backlog to send. Peers do not: their
 /// connections are long-lived, and small segments would slow them down.
 pub fn limit_segment_size(listener: &TcpListener) {
-    // Ignore failure, since this affects only speed.
+    // Ignore failure, since the segment size affects only speed.
     SockRef::from(listener).set_tcp_mss(CLIENT_MAX_SEGMENT).ok();
 }
 
@@ -316,8 +316,9 @@ impl HandshakePermit {
         let mut group = self.move_to(Stage::Queued)?;
         loop {
             {
-                // Only the holder of each lock queues for the next one, which makes the schedule
-                // round-robin at every level.
+                // Take the locks in order: source group, then known or unknown sources, then the
+                // thread's time budget. Each lock is FIFO, and only its holder queues for the next,
+                // so the schedule is round-robin at every level.
                 let _group = group.lock().await;
                 let _lane = self.shared.lanes[usize::from(self.key.is_known)]
                     .lock()

@@ -13,10 +13,10 @@ use crate::config::CONSOLE_REFUSAL_REASONS;
 use crate::metrics::Metrics;
 use crate::rpc::Connections;
 
-/// The figures of each caller, by the value of its `bank` label.
+/// The traffic statistics of each caller, by the value of its `bank` label.
 pub type BankTable = BTreeMap<String, BankRow>;
 
-/// One caller's figures. Rates are per second, and counts are since the replica started.
+/// One caller's traffic statistics. Rates are per second, and counts are since the replica started.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct BankRow {
@@ -26,7 +26,7 @@ pub struct BankRow {
     /// The rate of refused calls and connections.
     refusal_rate: f32,
     accepted: u64,
-    /// Entries that were logged with any other outcome.
+    /// Entries that were logged but not accepted by the ledger.
     refused_entries: u64,
     /// Calls and connections that were refused.
     refusals: u64,
@@ -35,7 +35,8 @@ pub struct BankRow {
 }
 
 impl BankRow {
-    /// Adds another replica's figures. They come from the network, so sums must not overflow.
+    /// Adds another replica's statistics for the same caller. They come from the network, so the
+    /// sums saturate instead of overflowing.
     fn add(&mut self, other: &Self) {
         self.connections = self.connections.saturating_add(other.connections);
         self.entry_rate += other.entry_rate;
@@ -59,7 +60,7 @@ pub fn sum<'a>(tables: impl Iterator<Item = &'a BankTable>) -> BankTable {
     sum
 }
 
-/// Makes this replica's table. It remembers the previous one, to work out the rates.
+/// Computes this replica's [`BankTable`]. It remembers the previous table, to work out the rates.
 pub struct BankSampler {
     previous: BankTable,
     previous_at: Instant,

@@ -47,7 +47,7 @@ pub struct ConsoleSample {
     pub free_bytes: u64,
     /// The estimated time until the disk is full. `None` if the data is not growing.
     pub disk_seconds_left: Option<f64>,
-    /// `None` without an archive.
+    /// How far the archive is behind the committed log, in seconds. `None` without an archive.
     pub archive_lag_seconds: Option<f64>,
     /// Why calls to a store of the archive fail, if they do.
     pub archive_trouble: Option<String>,
@@ -64,17 +64,19 @@ pub struct ConsoleSample {
     pub version: String,
     /// How long the replica's process has been running.
     pub uptime_seconds: u64,
-    /// Some of the replica's events: the new ones, and now and then all that it keeps.
+    /// The replica's events that are new since its previous sample. Periodically it is all the
+    /// events that the replica keeps.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub events: Vec<ConsoleEvent>,
-    /// Each caller's figures at this replica. Most samples leave them out.
+    /// Each caller's traffic statistics at this replica. They are sent only periodically, so most
+    /// samples have `None`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub banks: Option<BankTable>,
 }
 
 impl ConsoleSample {
-    /// Summarizes the core's `status`, with two figures that the server measures. The caller fills
-    /// in the fields that describe the process.
+    /// Summarizes the core's `status`, with the disk forecast and the latencies that the server
+    /// measures. The caller fills in the fields that describe the process.
     pub fn new(
         status: &Status,
         disk_seconds_left: Option<f64>,

@@ -18,8 +18,8 @@ use crate::metrics::{ConsoleEvent, EventHistory, latency_histogram};
 /// Prometheus.
 const POINTS: usize = 600;
 
-/// A console sample older than this is left out of a new point, because the previous point counted
-/// it.
+/// A console sample older than this is left out of the next point on the throughput and latency
+/// charts, because the previous point counted it.
 const FRESH: Duration = Duration::from_millis(1250);
 
 /// The latest sample from each replica, and the history that is plotted from them.
@@ -27,8 +27,8 @@ pub struct ConsoleState {
     latest: Vec<Option<(Instant, ConsoleSample)>>,
     history: VecDeque<Point>,
     events: EventHistory,
-    /// Each replica's latest table of banks. These are kept apart from the samples, which anyone
-    /// may read.
+    /// Each replica's latest table of banks, and when it arrived. The tables are stored apart from
+    /// the samples, because anyone may read a sample but only the operator may see banks.
     banks: Vec<Option<(Instant, BankTable)>>,
 }
 
@@ -99,7 +99,7 @@ impl ConsoleState {
         });
     }
 
-    /// Each bank's figures, summed over the replicas that have reported them lately.
+    /// Each bank's traffic statistics, summed over the replicas that have reported them recently.
     pub fn banks(&self, now: Instant) -> BankTable {
         let tables = self.banks.iter().flatten();
         let recent = tables.filter(|(heard, _)| now - *heard < 2 * CONSOLE_DETAIL_PERIOD);

@@ -105,7 +105,8 @@ impl Monitor {
             let mut console_sample = self.sample(&status, latencies);
             let now = Instant::now();
             if now >= details_due {
-                // Half a second early, so that jitter does not put it off to the next sample.
+                // Schedule the next detailed sample half a second early, so that timer jitter
+                // cannot delay it by a whole sample.
                 details_due = now + CONSOLE_DETAIL_PERIOD - SECOND / 2;
                 console_sample.banks =
                     Some(bank_sampler.sample(now, &self.metrics, &self.connections));

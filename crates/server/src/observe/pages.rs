@@ -52,9 +52,9 @@ const CONSOLE: [(&str, &str, &str); 4] = [
 /// Where a request for a page arrived.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Port {
-    /// On `--http`, from anyone.
+    /// The `--http` port, which anyone may call.
     Open,
-    /// On the client port, from the operator.
+    /// The client port, on a connection that has authenticated as the operator.
     Operator,
 }
 
@@ -82,8 +82,8 @@ impl Pages {
         })
     }
 
-    /// The client port's way to get a page. It is rendered on the monitor's thread, so that it
-    /// delays no payment.
+    /// Returns the function with which the client port serves these pages to the operator. Pages
+    /// are rendered on the monitor's thread, so that they delay no payment.
     pub fn for_operator(self: &Arc<Self>) -> OperatorPages {
         let pages = self.clone();
         Box::new(move |method, path| {

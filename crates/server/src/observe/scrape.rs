@@ -28,7 +28,7 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 
 type Labels<const N: usize> = [(&'static str, String); N];
 
-/// Whether a page tells the banks apart.
+/// Whether a metrics page has a separate series for each bank.
 #[derive(Clone, Copy)]
 pub enum BankLabels {
     /// Each bank has its own series.
@@ -388,8 +388,8 @@ fn disk(page: &mut Page, monitor: &Monitor, status: &Status) {
     }
 }
 
-/// The archive's metrics are absent if there is none. A store is labelled with its place in
-/// `--archive`, since anyone may read these and a URL can name internal hosts.
+/// Adds the archive's metrics, which are absent if there is no archive. A store is labelled with
+/// its index in `--archive`, since anyone may read the metrics and a URL can name internal hosts.
 fn archive(page: &mut Page, status: &Status) {
     page.level(
         "closed",
@@ -671,8 +671,8 @@ fn connections(page: &mut Page, monitor: &Monitor) {
     }
 }
 
-/// Adds each caller's traffic and refusals. The page may need no authentication, so only counts belong
-/// here, never accounts or amounts.
+/// Adds each caller's traffic and refusals. The page may need no authentication, so only counts
+/// belong here, never accounts or amounts.
 fn callers(page: &mut Page, monitor: &Monitor, banks: BankLabels) {
     let usage = monitor.connections.usage();
     let mut gauge = |name: &str, help: &str, value: fn(&Usage) -> usize| {

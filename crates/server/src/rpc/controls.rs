@@ -7,7 +7,8 @@ use mendlog_ledger::{
 };
 use mendlog_state::BankLimits;
 
-/// Decodes one control. An error starts with the rest of the field's path, as in `decode.rs`.
+/// Decodes one control. An error message continues the control's field path, as in
+/// `.bank must be ...`, and the caller prepends the start of that path.
 pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
     let control = match control
         .kind

@@ -64,7 +64,8 @@ pub fn account_state(state: AccountState) -> api::AccountState {
     }
 }
 
-/// The answer to `request`, which has been decoded without error.
+/// Encodes the response to a `GetTransfers` request. `request` must already have been decoded
+/// without error.
 pub fn transfers(
     request: &api::GetTransfersRequestView,
     position: Position,

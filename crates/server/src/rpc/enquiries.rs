@@ -50,7 +50,8 @@ pub fn decode_account_list(
     })
 }
 
-/// The bank that a list is of. It is `None` only if the operator named none.
+/// The bank whose accounts or holds are to be listed. It is `None` only if the caller is the
+/// operator and named no bank.
 fn listed_bank(caller: Caller, asked: Option<u32>) -> Result<Option<BankId>> {
     match (caller, asked.map(BankId)) {
         (_, Some(BankId(0))) => Err(ConnectError::invalid_argument("bank must not be 0")),

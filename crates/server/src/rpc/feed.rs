@@ -31,9 +31,10 @@ pub struct Feed {
     subscribers: Arc<Subscribers>,
     caller_context: CallerContext,
     cursor: Cursor,
-    /// The range of time that was asked for, until it has been given to the cursor.
+    /// The requested time range, until it has been converted to position bounds on the cursor.
     times: Option<RangeInclusive<Timestamp>>,
-    /// The incarnation of the log that the consumer has read up to the cursor.
+    /// The incarnation from which the consumer read the entries before the cursor. A restore of the
+    /// ledger starts a new incarnation.
     incarnation: u64,
     /// The feed's subscription to new entries. `None` unless the call set `follow`.
     subscription: Option<Subscription>,
@@ -139,7 +140,8 @@ impl Feed {
         })
     }
 
-    /// Refuses a cursor that is past entries which a restore has given up.
+    /// Refuses the call if the consumer's cursor is beyond the point to which the ledger has been
+    /// restored, since it has then read entries that are no longer in the log.
     async fn check_cursor(&mut self) -> Result<(), ConnectError> {
         let restores = match self.subscribers.restores.get() {
             Some(restores) => restores,
@@ -176,7 +178,8 @@ impl Feed {
         Ok(())
     }
 
-    /// Turns the range of time into bounds on the cursor. It does nothing after the first page.
+    /// Converts the requested time range to position bounds on the cursor. Only the first call does
+    /// anything.
     async fn resolve_times(&mut self) -> Result<(), ConnectError> {
         let Some((since, until)) = self.times.take().map(RangeInclusive::into_inner) else {
             return Ok(());

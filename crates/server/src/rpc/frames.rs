@@ -26,8 +26,8 @@ const PRIORITY: u8 = 0x20;
 /// table, where it counts as only 40 bytes.
 pub const PINNED_BUFFER_BYTES: usize = 32 << 10;
 
-/// The pseudo-headers in a connection's HPACK table that its fixed memory charge covers. An honest
-/// client has its authority and a few paths there.
+/// How many pseudo-headers in a connection's HPACK table are covered by its fixed memory charge. An
+/// honest client has its `:authority` and a few `:path` values there.
 const USUAL_PSEUDO_HEADERS: u32 = 8;
 
 /// HPACK's static table starts with the pseudo-headers, up to this index.

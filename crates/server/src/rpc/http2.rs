@@ -159,11 +159,12 @@ async fn wait_for_window(stream: &mut SendStream<Unsent>) -> Result<(), h2::Erro
 /// The part of a request body that has arrived and has not been read by its call.
 struct Received {
     chunks: VecDeque<Bytes>,
-    /// How many chunks at the front of `chunks` are copies. `copied_bytes` is the memory that they
-    /// use.
+    /// How many chunks at the front of `chunks` have been copied out of the connection's read
+    /// buffers.
     copies: usize,
+    /// The memory that the copied chunks use, in bytes.
     copied_bytes: usize,
-    /// The reservation for the copies, and for the chunk that was read last.
+    /// The memory reserved for the copied chunks, and for the chunk that the call read last.
     charge: Reservation,
     end: Option<End>,
     reader: Option<Waker>,

@@ -21,7 +21,7 @@ use crate::status_cache::StatusCache;
 
 /// One client thread's instance of `ReplicaService`.
 pub struct Replica {
-    /// The replica's configuration, among other things.
+    /// The state that the client threads share, including the replica's configuration.
     pub shared: Arc<Shared>,
     /// The thread's channel to the driver.
     pub dispatcher: Arc<Dispatcher>,

@@ -24,7 +24,8 @@ use crate::quota::Reservation;
 /// A bank's JSON request is charged at this multiple of its size, because it is also held in
 /// decoded form.
 const JSON_COST: usize = 2;
-/// The same multiple for protobuf, which is denser than JSON and whose unknown fields are kept.
+/// A bank's protobuf request is charged at this multiple of its size. It is higher than
+/// [`JSON_COST`], because protobuf is denser and its unknown fields are kept.
 const PROTOBUF_COST: usize = 4;
 
 /// The memory needed to keep a chunk of a body, besides its bytes.

@@ -25,8 +25,8 @@ const FRAME_OVERHEAD: usize = 1 << 10;
 pub(super) struct ChargedResponseBody<B> {
     body: B,
     quota: Arc<MemoryQuota>,
-    /// Whether the headers were counted as a refusal. A gRPC error has its status in both the
-    /// headers and the trailers.
+    /// Whether the response's headers have already been counted as a refusal. A gRPC error has its
+    /// status in both the headers and the trailers, and must be counted once.
     is_counted: bool,
     _call: OpenCall,
 }

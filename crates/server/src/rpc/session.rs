@@ -106,7 +106,8 @@ impl Session {
         ChargedResponseBody::of(response, self.caller_context.quota.clone(), call)
     }
 
-    /// Keeps banks out of the web pages, and web pages out of the operator's API.
+    /// Refuses a bank's request for a web page, and refuses API calls that a web page makes
+    /// (cross-site request forgery).
     ///
     /// A browser that has the operator's certificate presents it on behalf of any site that it has
     /// open. It marks every POST with `Origin`, which no other client sends.

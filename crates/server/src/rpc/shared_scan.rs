@@ -23,7 +23,7 @@ use crate::metrics::QueueMeter;
 /// it delays nobody.
 #[derive(Default)]
 pub struct SharedScan {
-    /// The number of reads in progress, by window of the log and by bank.
+    /// The number of reads in progress, by scan window (a range of log positions) and by bank.
     reads: Mutex<BTreeMap<(u64, BankId), usize>>,
     meter: Arc<QueueMeter>,
 }
@@ -43,8 +43,8 @@ impl SharedScan {
         }
     }
 
-    /// Waits, if a group of banks is slightly behind, until `bank` should read the page that
-    /// follows position `after`.
+    /// Registers a read of the page after position `after` for `bank`. If a group of banks is
+    /// reading slightly behind that position, first waits for them to catch up.
     pub async fn begin_read(&self, bank: BankId, after: Position) -> ScanRead<'_> {
         let window = after.0.saturating_add(1) / WINDOW_POSITIONS;
         let deadline = Instant::now() + SCAN_MAX_WAIT;

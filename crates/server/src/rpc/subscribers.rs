@@ -32,8 +32,8 @@ use super::wake_queue::WakeQueue;
 use crate::metrics::{Metrics, QueueName};
 use crate::quota::MemoryPool;
 
-/// A feed with no new entries is woken once the tail has advanced this far. Otherwise its position
-/// would fall out of the tail.
+/// A feed with no new entries is woken once the in-memory tail of the log has advanced by this many
+/// positions. Otherwise the feed's cursor would fall behind the start of the tail.
 const MAX_UNSEEN_POSITIONS: u64 = Tail::CAPACITY as u64 / 2;
 
 /// The shared state of all subscribers on one replica.
@@ -42,8 +42,8 @@ pub struct Subscribers {
     pub metrics: Arc<Metrics>,
     /// Synchronizes the feeds that are reading the stored log to catch up.
     pub shared_scan: SharedScan,
-    /// What cursors are checked against. A running cluster never logs a restore, so one read of it
-    /// lasts.
+    /// The ledger's past restores, against which feeds' cursors are checked. They are read only
+    /// once, because a running cluster never logs a restore.
     pub restores: OnceLock<Arc<Restores>>,
     tail: RwLock<Tail>,
     feeds: Mutex<Feeds>,
@@ -61,10 +61,10 @@ struct Feeds {
 
 /// A feed (one bank's, or the whole log) that has at least one subscriber.
 struct FollowedFeed {
-    /// Each change wakes the subscribers. It holds a rejection once they must move to another
-    /// replica.
+    /// Wakes the feed's subscribers on each change. Its value becomes a rejection once they must
+    /// move to another replica.
     signal: watch::Sender<Option<Rejection>>,
-    /// The end of the tail when this feed was last put in the wake queue.
+    /// The last position in the in-memory tail when this feed was last put in the wake queue.
     queued_at: Position,
     /// Whether this feed has been queued for a wake-up since the last health check.
     active: bool,

@@ -26,8 +26,8 @@ pub struct TimeSlicer {
 }
 
 impl TimeSlicer {
-    /// A poll that takes more than `longest_step` is charged as only that long. The thread was
-    /// probably preempted, which is not the bank's fault.
+    /// Creates a time slicer. A poll that takes more than `longest_step` is charged as only that
+    /// long, because the thread was probably preempted, which is not the bank's fault.
     pub fn new(longest_step: Duration, metrics: Arc<CallerMetrics>) -> Arc<Self> {
         Arc::new(Self {
             used: FifoMutex::default(),

@@ -127,7 +127,8 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
             // Remove this thread from the idle list, where a spurious wake-up may have left it.
             queue.idle.retain(|thread| thread.id() != me.id());
             if job.is_none() {
-                // Another idle thread stays, so that no lane is ever left without one.
+                // Exit after a long idle time, but only if another thread is idle too, so that the
+                // pool always keeps one.
                 if done.is_none()
                     && worked_at.elapsed() >= POOL_THREAD_IDLE_TIMEOUT
                     && !queue.idle.is_empty()
@@ -135,8 +136,8 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
                     queue.threads -= 1;
                     return;
                 }
-                // A thread that woke only for its timeout must not become the first to be given
-                // work.
+                // The idle list is a stack. Put a thread that woke only for its timeout at the
+                // bottom, so that recently used threads are given work first.
                 let place = if done.is_some() { queue.idle.len() } else { 0 };
                 queue.idle.insert(place, me.clone());
             }

@@ -11,8 +11,8 @@ const SHORT_SLICE_NANOS: u64 = 300_000;
 /// How far the nice value of latency-sensitive threads is below that of the process's other
 /// threads.
 const NICE_OFFSET: i32 = 10;
-/// How much nicer the archive's threads are. They then get a quarter of a contended core, so
-/// uploads never starve.
+/// How much higher the nice value of the archive's threads is. They then get a quarter of a
+/// contended core, so uploads never starve.
 const ARCHIVE_NICENESS: i32 = 5;
 
 /// How urgent a thread's work is.
@@ -24,7 +24,7 @@ pub enum ThreadPriority {
     Live,
     /// No call normally waits for this thread.
     Background,
-    /// Only the archive waits for it.
+    /// Only archive uploads and reads wait for this thread.
     Archive,
 }
 

@@ -41,10 +41,11 @@ const MAX_IN_FLIGHT: usize = 16_384;
 /// How many times the benchmark tries to resolve a write with an unknown outcome, so that it can
 /// still check the balances.
 const RESOLVE_ATTEMPTS: usize = 3;
-/// A run stops waiting for answers this many deadlines after its duration has ended.
+/// After a run's duration has ended, it waits for answers for at most this multiple of
+/// `--deadline`.
 const DEADLINES_TO_FINISH: u32 = 2;
 
-/// What the load threads share.
+/// The state that the load threads share.
 struct Shared<'a> {
     args: &'a Args,
     expected: &'a ExpectedBalances,
@@ -165,7 +166,7 @@ struct Sender {
     /// The bank that this client sends as, and whose accounts it must pay from. `None` for the
     /// operator.
     bank: Option<u32>,
-    /// This client's share of an open loop's requests.
+    /// The fraction of an open loop's requests that this client sends.
     share: f64,
     /// The client's counters after it had connected, which are subtracted from the run's.
     stats_at_start: Stats,

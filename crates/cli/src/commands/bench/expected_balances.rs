@@ -37,7 +37,8 @@ pub struct ExpectedBalances {
     /// For each bank, the digest of what its feed must contain, and the last position in it. Empty
     /// without `--followers`.
     feeds: Vec<Mutex<(FeedDigest, u64)>>,
-    /// The origin of the due times that are written in holds' references.
+    /// The reference time for holds. Each hold's `reference` text carries its scheduled send time
+    /// as an offset from this instant.
     epoch: Instant,
     balances: Vec<AtomicI64>,
     /// Accounts with holds that an earlier, interrupted run left open.
@@ -159,8 +160,8 @@ impl ExpectedBalances {
         Some(self.first_bank + (index % u64::from(self.banks)) as u32)
     }
 
-    /// The index of an account of `bank` that is close to `index`, which preserves the skew of the
-    /// workload.
+    /// The index of an account that belongs to `bank` and is close to `index`. Choosing a nearby
+    /// one preserves the skew of the workload.
     pub fn nearby_index_of(&self, bank: u32, index: u64) -> u64 {
         let banks = u64::from(self.banks);
         let nearby = index - index % banks + u64::from(bank - self.first_bank);
@@ -203,8 +204,8 @@ impl ExpectedBalances {
             .unwrap_or(0)
     }
 
-    /// Writes a hold's due time into its reference, for the payee to read with
-    /// [`due_time`](Self::due_time).
+    /// Writes the time at which a hold is due to be sent into its `reference`, for the payee to
+    /// read with [`due_time`](Self::due_time).
     pub fn with_due_time(&self, hold: Transfer, due: Instant) -> Transfer {
         hold.with_reference((due - self.epoch).as_micros().to_string())
     }

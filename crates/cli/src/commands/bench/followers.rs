@@ -39,7 +39,7 @@ pub struct Followers {
 pub struct FeedTally {
     /// The number of followers.
     pub followers: usize,
-    /// The entries that they received.
+    /// The total number of entries that the followers received.
     pub entries: u64,
     /// How many streams broke or fell silent.
     pub cut_offs: u64,
@@ -47,7 +47,8 @@ pub struct FeedTally {
     pub lag: Latencies,
     /// The time from when each hold was due to be sent until its payee's post was acknowledged.
     pub settled: Latencies,
-    /// The last moment, measured from the followers' start, at which any of them was behind.
+    /// The last time at which any follower was more than [`BEHIND`] behind the log, measured from
+    /// the followers' start.
     pub behind_until: Duration,
 }
 

@@ -61,11 +61,12 @@ struct Feeds {
     entries: u64,
     cut_offs: u64,
     lag_ms: Percentiles,
-    /// When an entry last arrived more than a second late. It is 0 if none did.
+    /// The last time at which an entry arrived more than a second late, in seconds from the
+    /// followers' start. It is 0 if none did.
     behind_until_s: f64,
-    /// With `--payee-posts`, the number of holds that were posted. `settled_ms` is the time from
-    /// hold to post.
+    /// With `--payee-posts`, the number of holds that were posted.
     settled: u64,
+    /// With `--payee-posts`, the time from each hold to its post, in milliseconds.
     #[serde(skip_serializing_if = "Option::is_none")]
     settled_ms: Option<Percentiles>,
 }

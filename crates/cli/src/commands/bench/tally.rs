@@ -46,7 +46,7 @@ const EMPTY_MILLISECOND: Millisecond = Millisecond {
 pub struct Tally {
     /// The length of each interval of the timeline.
     pub interval: Duration,
-    /// The timeline.
+    /// The results of each interval of the run, in order.
     pub steps: Vec<Step>,
     by_millisecond: Vec<Millisecond>,
     /// The delay from when each request was due until it was handed to its client, which is the

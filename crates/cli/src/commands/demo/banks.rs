@@ -68,8 +68,8 @@ impl Banks {
         self.history.lock().paid.len()
     }
 
-    /// The position of the payment that is the fraction `share` of the way through the acknowledged
-    /// ones.
+    /// The log position of an acknowledged payment, chosen by `share`: 0 is the first to be
+    /// acknowledged, and 0.5 is the middle one.
     pub fn settled_position(&self, share: f64) -> Result<u64> {
         let paid = &self.history.lock().paid;
         let payment = paid.get((paid.len() as f64 * share) as usize);
@@ -78,7 +78,7 @@ impl Banks {
             .ok_or_else(|| Error::new("no payment has been acknowledged"))
     }
 
-    /// The longest time without an answer since the last call.
+    /// The longest gap between two answers since this method was last called.
     pub fn take_longest_pause(&self) -> Duration {
         let mut history = self.history.lock();
         std::mem::take(&mut history.longest_pause).max(history.last_answer.elapsed())

@@ -23,8 +23,8 @@ pub fn concerns(plan: &Plan, sources: &Sources) -> Result<Vec<String>, RestoreEr
     if sources.without_unused_stores()?.buckets.len() < sources.buckets.len() {
         concerns.push("one of the stores is empty; if it should not be, check its URL, and that it is mounted".to_owned());
     }
-    // Warn about restoring an unused restore. Otherwise running the same command on six machines
-    // would make six successive restores.
+    // Warn if the incarnation to restore was itself created by a restore and has not been used.
+    // Otherwise running the same command on six machines would make six successive restores.
     if let Some(earlier) = Plan::published(sources, plan.parent)?
         && (plan.target, plan.is_rehearsal) == (Target::End, false)
         && earlier.head() == plan.kept

@@ -123,8 +123,8 @@ attacks! {
         attacker.http1(60, &post(CREATE_TRANSFERS, JSON, FOUR_MIB, &vec![b' '; FOUR_MIB - 1])).await
     }
 
-    /// Gives responses no window, so that the replica stops reading the streams and their receive
-    /// windows fill.
+    /// Grants no flow control window for responses, so that the replica stops reading the streams
+    /// and their receive windows fill.
     bank full_windows ["memory_quota", "memory_pool", "memory_overdraft"] |attacker| {
         let requests = reflection_request().repeat(60_000);
         attacker.http2(60, 4, NoWindow, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
@@ -138,7 +138,8 @@ attacks! {
         attacker.http2(16, 400, Read, frames).await
     }
 
-    /// Sends 20 KB requests whose responses are nearly a megabyte, and gives those no window.
+    /// Sends 20 KB requests whose responses are nearly a megabyte, and grants no flow control
+    /// window for the responses.
     bank unread_answers ["memory_quota", "memory_overdraft", "memory_pool"] |attacker| {
         let request = serde_json::json!({"ids": vec![attacker.bank; 10_000]}).to_string();
         attacker.http2(30, 200, NoWindow, |id| call(id, GET_ACCOUNTS, JSON, request.as_bytes())).await

@@ -15,7 +15,7 @@ use super::wire::{Attacker, keep_up, post};
 
 /// How long each attack runs. This leaves time to reach a limit, and for its holds to expire.
 pub const SECONDS: u32 = 40;
-/// How long after an expiry flood starts its holds all expire.
+/// The time from the start of an expiry flood until all its holds expire.
 const FALLS_DUE: Duration = Duration::from_secs(25);
 /// How many full requests an attacker keeps in flight.
 const IN_FLIGHT: usize = 4;

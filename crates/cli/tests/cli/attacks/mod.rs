@@ -329,7 +329,8 @@ async fn hellos_cost_no_time_on_the_threads_that_serve_banks_and_peers() {
                 .iter()
                 .any(|name| stat.contains(&format!("({name}")))
         });
-        // The 14th and 15th fields are the ticks in user mode and in the kernel.
+        // The 14th and 15th fields of `/proc`'s `stat` file are the clock ticks spent in user mode
+        // and in the kernel.
         named
             .map(|stat| {
                 stat.split(' ')

@@ -1,12 +1,12 @@
-//! `make soak`: six replicas run through many ID windows under load and faults, and must not grow.
+//! `make soak`: six replicas run through many ID windows under load and faults, and their disk use,
+//! memory and restart time must not grow.
 //!
 //! Each window has the same load, one fault, a few timed restarts, and a retry of the very first
-//! request. Disk, memory and restart time in the last five windows are then compared with the
-//! second five. Replica 0 is never restarted, since a restart would hide a leak, and its memory is
-//! what is measured.
+//! request. The last five windows are then compared with windows 6 to 10. Replica 0 is never
+//! restarted, since a restart would hide a leak, and its memory is what is measured.
 //!
-//! `SOAK_WINDOWS` and `SOAK_WINDOW_SECONDS` make it longer. It writes `soak.csv` and `soak.svg` to
-//! `SOAK_OUTPUT`.
+//! `SOAK_WINDOWS` and `SOAK_WINDOW_SECONDS` make the run longer. It writes `soak.csv` and
+//! `soak.svg` to `SOAK_OUTPUT`.
 
 mod payers;
 mod report;
@@ -32,11 +32,13 @@ use crate::operating::sample;
 const REPLICAS: usize = 6;
 /// The replica that is never restarted.
 const STEADY: usize = 0;
-/// How many restarts are timed in each ID window. The window's figure is their median.
+/// How many restarts are timed in each ID window. Their median is reported as that window's restart
+/// time.
 const RESTARTS_PER_WINDOW: usize = 5;
 /// How long a pause or an outage lasts.
 const FAULT_TIME: Duration = Duration::from_secs(2);
-/// The fewest ID windows in a run, so that the second five and the last five are well apart.
+/// The fewest ID windows in a run, so that the two groups that are compared (windows 6 to 10, and
+/// the last five) are well apart.
 const MIN_WINDOWS: u64 = 20;
 
 fn setting(name: &str, default: u64) -> u64 {
@@ -144,7 +146,8 @@ async fn pass_window(cluster: &mut Cluster, number: usize, span: Duration) -> Wi
     }
 }
 
-/// Samples the replicas' directories, and the memory of one of them, for some time.
+/// Samples the size of the replicas' directories, and the memory of process `pid`, for the duration
+/// `span`.
 fn measure(pid: u32, metrics_url: &str, disks: &[PathBuf], span: Duration) -> Vec<Sample> {
     let began = Instant::now();
     let mut samples = Vec::new();
@@ -207,8 +210,8 @@ async fn time_restart(cluster: &mut Cluster, replica: usize) -> Restart {
     }
 }
 
-/// The processor time that a process has used, which depends less than the clock does on what else
-/// is running.
+/// The processor time that a process has used. Other load on the machine affects this less than it
+/// does elapsed time.
 fn processor_time(pid: u32) -> Duration {
     let stat = fs::read_to_string(format!("/proc/{pid}/stat")).unwrap();
     let user_and_system = stat
@@ -224,8 +227,8 @@ fn processor_time(pid: u32) -> Duration {
     Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
 }
 
-/// Deals one of five faults, so that any five windows in a row have the same ones, and returns its
-/// name.
+/// Injects the fault for window `number`, and returns its name. Five faults are used in rotation,
+/// so that any five consecutive windows have the same ones.
 async fn inject_fault(cluster: &mut Cluster, number: usize) -> &'static str {
     let primary = cluster.settle().await;
     let victim = 1 + number / 5 % (REPLICAS - 1);

@@ -18,7 +18,8 @@ use crate::cluster::Cluster;
 const ACCOUNTS: u64 = 200_000;
 /// The account that every request pays.
 const SHOP: AccountId = AccountId(1);
-/// Together these make 20,000 transfers a second.
+/// The number of payers. Each sends `BATCH` transfers every `PERIOD`, which makes 20,000 transfers
+/// a second in all.
 const PAYERS: u64 = 50;
 const BATCH: u64 = 40;
 const PERIOD: Duration = Duration::from_millis(100);
@@ -30,7 +31,7 @@ const REQUESTS_PER_CLIENT: u64 = 300;
 struct Digest {
     transfers: u64,
     hashes: u64,
-    /// What the shop has been paid.
+    /// The total amount that has been paid to the `SHOP` account.
     takings: u64,
 }
 
@@ -66,7 +67,7 @@ pub struct Payers {
     ending: Arc<AtomicBool>,
     /// A hold that stays open for the whole run, long after its ID has left the ID window.
     hold: (u64, Transfer),
-    /// The shop's first payments, oldest first.
+    /// The first payments to the `SHOP` account, oldest first.
     first_takings: Vec<u64>,
     before_load: Digest,
 }
@@ -164,8 +165,8 @@ async fn pay(connect: impl Fn() -> Client, payer: u64, ending: Arc<AtomicBool>) 
     let mut client = connect();
     tokio::time::sleep(PERIOD * payer as u32 / PAYERS as u32).await;
     let mut ticks = interval(PERIOD);
-    // Send the requests that a fault delayed afterwards, so that every window has the same number
-    // of transfers.
+    // After a fault, send the delayed requests in a burst, so that every ID window has the same
+    // number of transfers.
     ticks.set_missed_tick_behavior(MissedTickBehavior::Burst);
     for request in payer * REQUESTS_PER_CLIENT / PAYERS.. {
         ticks.tick().await;

@@ -6,14 +6,16 @@ use std::path::Path;
 use std::time::Duration;
 
 const MIB: f64 = (1 << 20) as f64;
-/// The factor by which a figure in the last five windows may exceed that in the second five.
+/// The factor by which a measurement in the last five ID windows may exceed the same measurement in
+/// windows 6 to 10.
 const TOLERANCE: f64 = 1.1;
 
 /// What was measured in one ID window.
 pub struct Window {
     pub number: usize,
     pub fault: &'static str,
-    /// The length of the log at the end of the window. The next two fields are also taken then.
+    /// The number of entries in the log at the end of this ID window. `pruned_epochs` and `horizon`
+    /// are read at the same moment.
     pub entries: u64,
     pub pruned_epochs: u64,
     pub horizon: u64,
@@ -26,17 +28,19 @@ pub struct Window {
 pub struct Sample {
     pub disk_bytes: f64,
     pub resident_bytes: f64,
-    /// The part that would grow with the log if there were no ID window.
+    /// The bytes of the transfer ID index, which would grow with the log if there were no ID
+    /// window.
     pub index_bytes: f64,
 }
 
-/// How long a replica took to come back.
+/// How long a replica took to restart and rejoin, in elapsed time and in processor time.
 pub struct Restart {
     pub elapsed: Duration,
     pub processor: Duration,
 }
 
-/// A figure that must stay flat: its title, and a function that computes it over some windows.
+/// A measurement that must not grow: its title, and a function that computes it over some ID
+/// windows.
 type Figure = (&'static str, fn(&[Window]) -> f64);
 
 const FIGURES: [Figure; 5] = [
@@ -88,8 +92,8 @@ impl fmt::Display for Window {
     }
 }
 
-/// Requires that the last five windows cost no more than the second five, and that history was
-/// forgotten meanwhile.
+/// Asserts that the last five ID windows cost no more than windows 6 to 10, within [`TOLERANCE`],
+/// and that old history left the ID window meanwhile.
 pub fn assert_flat(windows: &[Window]) {
     let early = &windows[5..10];
     let late = &windows[windows.len() - 5..];

@@ -20,7 +20,7 @@ use rustls::pki_types::CertificateDer;
 use tokio::sync::oneshot;
 
 use super::deny_list::DenyList;
-use super::identity::{Claim, Identity};
+use super::identity::{CertIdentity, Identity};
 use super::trust::{Keys, Trust};
 use super::{TlsError, TlsFiles};
 use crate::config::TLS_RELOAD_PERIOD;
@@ -30,7 +30,7 @@ use crate::config::TLS_RELOAD_PERIOD;
 #[derive(Default)]
 pub struct ConnectionGrant {
     held: Option<oneshot::Receiver<()>>,
-    /// The certificate that it was granted to.
+    /// The serial number of the connection's certificate. `None` without TLS.
     pub certificate: Option<CertificateSerial>,
 }
 
@@ -47,7 +47,7 @@ impl ConnectionGrant {
 /// The reloader's record of one open connection. Dropping it withdraws the connection's
 /// [`ConnectionGrant`].
 struct GrantEntry {
-    claim: Claim,
+    cert_identity: CertIdentity,
     chain: Vec<CertificateDer<'static>>,
     verified_by: Arc<Keys>,
     grant: oneshot::Sender<()>,
@@ -121,11 +121,14 @@ impl CertReloader {
         chain: Option<&[CertificateDer<'static>]>,
     ) -> io::Result<(Identity, ConnectionGrant)> {
         let chain = chain.unwrap_or_default().to_vec();
-        let claim = trust.keys.claim(&chain).ok_or(io::ErrorKind::InvalidData)?;
-        let (identity, (grant, held)) = (claim.identity, oneshot::channel());
-        let certificate = Some(claim.serial.to_bytes());
+        let cert_identity = trust
+            .keys
+            .cert_identity(&chain)
+            .ok_or(io::ErrorKind::InvalidData)?;
+        let (identity, (grant, held)) = (cert_identity.identity, oneshot::channel());
+        let certificate = Some(cert_identity.serial.to_bytes());
         self.grants.lock().push(GrantEntry {
-            claim,
+            cert_identity,
             chain,
             verified_by: trust.keys.clone(),
             grant,
@@ -209,7 +212,7 @@ impl CertReloader {
             let Some(why) = grant_entry.withdrawal_reason(&trust) else {
                 return true;
             };
-            closed.insert((grant_entry.claim.identity, why));
+            closed.insert((grant_entry.cert_identity.identity, why));
             false
         });
         self.grants.lock().append(&mut grants);
@@ -224,9 +227,9 @@ impl GrantEntry {
     /// must. The chain is verified again only when the keys have changed.
     fn withdrawal_reason(&mut self, trust: &Trust) -> Option<&'static str> {
         let verified_by = mem::replace(&mut self.verified_by, trust.keys.clone());
-        if trust.deny_list.covers(&self.claim) {
+        if trust.deny_list.covers(&self.cert_identity) {
             Some("is on the deny list")
-        } else if self.claim.expires < SystemTime::now() {
+        } else if self.cert_identity.expires < SystemTime::now() {
             Some("has expired")
         } else if !Arc::ptr_eq(&verified_by, &trust.keys) && trust.keys.verify(&self.chain).is_err()
         {
@@ -254,10 +257,10 @@ impl Reader {
         ])
     }
 
-    fn keys(&self, pems: &[Vec<u8>; 3]) -> Result<(Arc<Keys>, Claim), TlsError> {
+    fn keys(&self, pems: &[Vec<u8>; 3]) -> Result<(Arc<Keys>, CertIdentity), TlsError> {
         let keys = Keys::parse(&self.files, pems, &self.cluster)?;
         let me = Identity::Replica(self.me);
-        let why = match keys.own_claim() {
+        let why = match keys.own_identity() {
             Ok(mine) if mine.identity == me => return Ok((Arc::new(keys), mine)),
             Ok(other) => format!("it is {}'s certificate, and this is {me}", other.identity),
             Err(rejection) => format!("its peers would refuse it: {rejection}"),

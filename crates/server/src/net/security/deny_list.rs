@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::identity::{Claim, Identity, Serial};
+use super::identity::{CertIdentity, Identity, Serial};
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Line {
@@ -45,9 +45,11 @@ impl DenyList {
     }
 
     /// Whether the certificate or its holder is on the list.
-    pub fn covers(&self, claim: &Claim) -> bool {
-        self.0.contains(&Line::Holder(claim.identity))
-            || self.0.contains(&Line::Certificate(claim.serial.clone()))
+    pub fn covers(&self, cert_identity: &CertIdentity) -> bool {
+        self.0.contains(&Line::Holder(cert_identity.identity))
+            || self
+                .0
+                .contains(&Line::Certificate(cert_identity.serial.clone()))
     }
 
     /// The number of entries.
@@ -65,7 +67,7 @@ mod tests {
     fn covers(list: &DenyList, holder: &str, serial: &str) -> bool {
         let identity = holder.parse().unwrap();
         let serial = serial.parse().unwrap();
-        list.covers(&Claim {
+        list.covers(&CertIdentity {
             identity,
             serial,
             expires: SystemTime::UNIX_EPOCH,

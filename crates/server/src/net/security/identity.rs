@@ -84,7 +84,8 @@ impl FromStr for Identity {
 pub struct Serial(String);
 
 impl Serial {
-    /// The number as it is logged. Of one that is longer than X.509 allows, the low bytes are kept.
+    /// The serial number as the bytes that are stored in log entries. If it is longer than the 20
+    /// bytes that X.509 allows, the low bytes are kept.
     pub fn to_bytes(&self) -> CertificateSerial {
         let mut bytes = [0; 20];
         for (byte, digits) in bytes.iter_mut().rev().zip(self.0.as_bytes().rchunks(2)) {
@@ -116,9 +117,10 @@ impl fmt::Display for Serial {
     }
 }
 
-/// What a certificate states about its holder. Reading a claim does not verify the certificate.
+/// The identity, serial number and expiry parsed from a certificate. Parsing does not verify the
+/// certificate.
 #[derive(Clone, Debug)]
-pub struct Claim {
+pub struct CertIdentity {
     /// The certificate's holder.
     pub identity: Identity,
     /// The certificate's serial number.
@@ -127,7 +129,7 @@ pub struct Claim {
     pub expires: SystemTime,
 }
 
-impl Claim {
+impl CertIdentity {
     /// Parses a DER certificate. Fails unless it has exactly one identity, and that is in
     /// `cluster`.
     pub fn read(certificate: &[u8], cluster: &str) -> Result<Self, String> {

@@ -26,7 +26,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use cert_reloader::CertReloader;
 pub(crate) use cert_reloader::{CertStats, ConnectionGrant};
-pub use identity::{Claim, Identity};
+pub use identity::{CertIdentity, Identity};
 use socket::Socket;
 use trust::Trust;
 

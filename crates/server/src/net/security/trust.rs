@@ -22,7 +22,7 @@ use rustls::{
 };
 
 use super::deny_list::DenyList;
-use super::identity::{Claim, Identity};
+use super::identity::{CertIdentity, Identity};
 use super::{TlsError, TlsFiles};
 use crate::config::{MAX_CHAIN_BYTES, MAX_CHAIN_CERTIFICATES};
 
@@ -39,10 +39,10 @@ pub enum CertRejection {
     LongChain,
     /// The certificate has no valid identity in this cluster.
     #[error("{0}")]
-    Claim(String),
+    CertIdentity(String),
     /// The certificate or its holder is on the deny list.
     #[error("{} ({}) is on the deny list", .0.identity, .0.serial)]
-    DenyList(Claim),
+    DenyList(CertIdentity),
     /// A client's certificate was presented on the peer port, or a replica's on the client port.
     #[error("it is {0}'s, which is not allowed on this port")]
     WrongPort(Identity),
@@ -76,13 +76,13 @@ impl Keys {
         })
     }
 
-    /// Verifies this replica's own certificate as its peers would, and returns its claim.
-    pub fn own_claim(&self) -> Result<Claim, CertRejection> {
+    /// Verifies this replica's own certificate as its peers would, and returns its parsed identity.
+    pub fn own_identity(&self) -> Result<CertIdentity, CertRejection> {
         self.verify(&self.mine.cert)
     }
 
-    /// Verifies `chain` against the trusted CAs, and returns the claim of its leaf certificate.
-    pub fn verify(&self, chain: &[CertificateDer]) -> Result<Claim, CertRejection> {
+    /// Verifies `chain` against the trusted CAs, and returns the identity in its leaf certificate.
+    pub fn verify(&self, chain: &[CertificateDer]) -> Result<CertIdentity, CertRejection> {
         let (leaf, rest) = chain
             .split_first()
             .ok_or(rustls::Error::NoCertificatesPresented)?;
@@ -92,13 +92,13 @@ impl Keys {
         }
         self.authority
             .verify_client_cert(leaf, rest, UnixTime::now())?;
-        Claim::read(leaf, &self.cluster).map_err(CertRejection::Claim)
+        CertIdentity::read(leaf, &self.cluster).map_err(CertRejection::CertIdentity)
     }
 
-    /// Reads the claim of a chain without verifying it. Use this only for a chain that a handshake
-    /// has just verified.
-    pub fn claim(&self, chain: &[CertificateDer]) -> Option<Claim> {
-        Claim::read(chain.first()?, &self.cluster).ok()
+    /// Parses the identity in a chain's leaf certificate without verifying it. Use this only for a
+    /// chain that a handshake has just verified.
+    pub fn cert_identity(&self, chain: &[CertificateDer]) -> Option<CertIdentity> {
+        CertIdentity::read(chain.first()?, &self.cluster).ok()
     }
 }
 
@@ -206,13 +206,15 @@ struct CertVerifier {
 
 impl CertVerifier {
     fn check(&self, leaf: &CertificateDer, rest: &[CertificateDer]) -> Result<(), CertRejection> {
-        let claim = self
+        let cert_identity = self
             .keys
             .verify(&[std::slice::from_ref(leaf), rest].concat())?;
-        if self.deny_list.covers(&claim) {
-            Err(CertRejection::DenyList(claim))
-        } else if matches!(claim.identity, Identity::Replica(_)) != (self.port == Port::Peers) {
-            Err(CertRejection::WrongPort(claim.identity))
+        if self.deny_list.covers(&cert_identity) {
+            Err(CertRejection::DenyList(cert_identity))
+        } else if matches!(cert_identity.identity, Identity::Replica(_))
+            != (self.port == Port::Peers)
+        {
+            Err(CertRejection::WrongPort(cert_identity.identity))
         } else {
             Ok(())
         }
