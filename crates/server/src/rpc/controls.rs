@@ -8,7 +8,7 @@ use mendlog_ledger::{
 use mendlog_state::BankLimits;
 
 /// Decodes one control. An error message continues the control's field path, as in
-/// `.bank must be ...`, and the caller prepends the start of that path.
+/// `.kind must not be ...`, and the caller prepends the start of that path.
 pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
     let control = match control
         .kind
