@@ -155,9 +155,9 @@ impl Session {
 }
 
 /// Whether a request is for a web page. Its path then has one segment, and an RPC's has two.
+/// `HEAD` is left out, because the HTTP/2 server would send it a body.
 fn is_for_page<B>(request: &Request<B>) -> bool {
-    matches!(*request.method(), Method::GET | Method::HEAD)
-        && request.uri().path().rfind('/') == Some(0)
+    request.method() == Method::GET && request.uri().path().rfind('/') == Some(0)
 }
 
 /// An error as a JSON body, for a person who has made the wrong kind of request.
