@@ -33,6 +33,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [id-index.md](id-index.md) | Recognizing any transfer ID at any age, in under 2 bytes of memory each |
 | [id-window.md](id-window.md) | Forgetting old transfer IDs and idle clients, without paying twice |
 | [transfer-id-ownership.md](transfer-id-ownership.md) | Giving each bank its own IDs, and a payment sent again its first outcome |
+| [settlement.md](settlement.md) | Returns that need no history, and cycles that take no memory |
 | [retries.md](retries.md) | Giving a late retry its first answer, with no sessions |
 | [statements.md](statements.md) | A page of an account's history, for the cost of that page |
 | [enquiries.md](enquiries.md) | What became of a hold, running balances and lists, for under a byte a transfer |

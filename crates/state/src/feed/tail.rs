@@ -115,7 +115,7 @@ impl Default for Tail {
 }
 
 impl Tail {
-    /// How many entries a tail keeps by default. They take about 25 MB, and cover most of a second
+    /// How many entries a tail keeps by default. They take about 30 MB, and cover most of a second
     /// at 150,000 transfers a second.
     pub const CAPACITY: usize = 1 << 17;
 
