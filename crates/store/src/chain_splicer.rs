@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Position, View};
+use mendlog_base::{Hash, Head, Position, View};
 
 use crate::block::Header;
 use crate::splice::{bodies, intact_through, splice};
@@ -25,6 +25,8 @@ pub struct ChainSplicer {
     ledger: LedgerId,
     wanted: BlockRef,
     parent: Option<Hash>,
+    /// An earlier head of the log, whose hash is known without any copy of its block.
+    known: Head,
     copies: BTreeMap<u64, Vec<Bytes>>,
 }
 
@@ -43,6 +45,7 @@ impl ChainSplicer {
             ledger,
             wanted,
             parent: None,
+            known: Head::GENESIS,
             copies: BTreeMap::new(),
         }
     }
@@ -50,6 +53,12 @@ impl ChainSplicer {
     /// Supplies the previous block's hash, if it is known. No earlier blocks are then needed.
     pub fn after(self, parent: Option<Hash>) -> Self {
         Self { parent, ..self }
+    }
+
+    /// Supplies an earlier head of the log, from which splicing can start. It is needed where
+    /// pruned history ends, since no replica has the block before that.
+    pub fn knowing(self, known: Head) -> Self {
+        Self { known, ..self }
     }
 
     /// Adds one replica's bytes for log block `index`.
@@ -72,12 +81,19 @@ impl ChainSplicer {
         let first = self
             .anchor()
             .unwrap_or_else(|| self.copies.keys().next().map_or(index, |&it| it.min(index)));
-        let mut parents = vec![vec![Guess {
+        let known_parent = |index| {
+            let hash = self.known.hash;
+            (index == self.known.blocks).then(|| vec![Guess { hash, view: None }])
+        };
+        let unknown = Guess {
             hash: Hash::ZERO,
             view: None,
-        }]];
+        };
+        let mut parents = vec![known_parent(first).unwrap_or(vec![unknown])];
         for earlier in first..index {
-            parents.push(self.guesses(earlier, &parents[parents.len() - 1]));
+            let guesses = known_parent(earlier + 1)
+                .unwrap_or_else(|| self.guesses(earlier, &parents[parents.len() - 1]));
+            parents.push(guesses);
         }
         let mut blocks = Vec::new();
         let mut wanted = self.wanted;

@@ -24,7 +24,7 @@ mod sweep;
 
 use std::ops::Range;
 
-use mendlog_base::{Hash, Position};
+use mendlog_base::{Hash, Head, Position};
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
 use mendlog_store::{Address, Damage, PruneFloor, Store, Table, TableKind, TableName};
 
@@ -164,6 +164,14 @@ impl CheckpointSet {
         self.manifest()
             .or(self.listing.as_ref())
             .map_or(&[], |manifest| &manifest.epochs)
+    }
+
+    /// The head of the log at the prune floor. It is the log's start if nothing is pruned, or if no
+    /// manifest has been read yet.
+    pub fn head_at_floor(&self) -> Head {
+        let is_pruned = |epoch: &Epoch| epoch.end.blocks <= self.floor.blocks;
+        let pruned = &self.epochs()[..self.epochs().partition_point(is_pruned)];
+        pruned.last().map_or(Head::GENESIS, |epoch| epoch.end)
     }
 
     /// The epoch that a log block, or a table of one epoch's history, belongs to.

@@ -2,7 +2,7 @@
 //! describes.
 
 use bytes::Bytes;
-use mendlog_base::{Hash, Instant, Position, ReplicaId, ReplicaSet};
+use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LogBlock, Store};
 use mendlog_vsr::BootId;
 
@@ -240,12 +240,13 @@ impl BlockRepair {
     }
 
     /// Takes the result of rereading the local disk. Returns the blocks to write, if that has
-    /// completed the search.
+    /// completed the search. `pruned` is the head of the log at the prune floor.
     pub fn on_examined(
         &mut self,
         cx: &Context,
         examined: Examined,
         parent: Option<Hash>,
+        pruned: Head,
     ) -> Vec<Block> {
         if let Some(block) = examined.intact {
             return self.take(vec![block]);
@@ -268,7 +269,9 @@ impl BlockRepair {
         self.denied = ReplicaSet::NONE;
         self.chain_splicer.take_if(|_| self.reach == 0);
         self.chain_splicer.get_or_insert_with(|| {
-            ChainSplicer::of(cx.store.ledger(), examined.block).after(parent)
+            ChainSplicer::of(cx.store.ledger(), examined.block)
+                .after(parent)
+                .knowing(pruned)
         });
         self.add_damaged_copies(examined.damaged_copies)
     }

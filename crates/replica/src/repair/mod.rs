@@ -24,7 +24,7 @@ mod requests;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use mendlog_base::{Hash, Instant, Position, ReplicaId};
+use mendlog_base::{Hash, Head, Instant, Position, ReplicaId};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
 
@@ -455,8 +455,9 @@ impl Repairer {
         self.summarize();
     }
 
-    /// Takes the result of rereading a block from the local disk.
-    pub fn on_examined(&mut self, cx: &mut Context, examined: Examined) {
+    /// Takes the result of rereading a block from the local disk. `pruned` is the head of the log at
+    /// the prune floor.
+    pub fn on_examined(&mut self, cx: &mut Context, examined: Examined, pruned: Head) {
         self.examining -= 1;
         self.review_at = cx.now;
         let parent = self.wanted_before(examined.block);
@@ -465,7 +466,7 @@ impl Repairer {
             .get_mut(&examined.block)
             .filter(|repair| matches!(repair.stage, Stage::Examining))
         {
-            let to_write = repair.on_examined(cx, examined, parent);
+            let to_write = repair.on_examined(cx, examined, parent, pruned);
             self.write(cx, to_write);
         }
     }

@@ -104,7 +104,9 @@ impl Replica {
             Finished::HashLookedUp(comparison, ours) => {
                 self.divergence.on_looked_up(cx, comparison.unpack(), ours)
             }
-            Finished::Examined(examined) => repairer.on_examined(cx, examined.unpack()),
+            Finished::Examined(examined) => {
+                repairer.on_examined(cx, examined.unpack(), applier.checkpoints.head_at_floor())
+            }
             Finished::FetchedFromArchive(fetched) => {
                 repairer.on_fetched_from_archive(cx, fetched.unpack())
             }

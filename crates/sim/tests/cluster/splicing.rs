@@ -1,5 +1,7 @@
 //! Splicing: rebuilding a log block from several damaged copies, even when no copy has its header.
 
+use std::time::Duration;
+
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::{Caller, Operation};
 use mendlog_replica::{Call, Event};
@@ -8,6 +10,7 @@ use mendlog_state::Query;
 use mendlog_store::{Address, BLOCK_SIZE, FileName};
 
 use crate::fixtures::*;
+use crate::pruning::{archived, cut_off_from_archive, prune};
 
 #[test]
 fn entries_survive_with_no_header_left_on_their_block_or_the_blocks_before() {
@@ -28,6 +31,27 @@ fn entries_survive_with_no_header_left_on_their_block_or_the_blocks_before() {
         .assert_serves()
         .assert_repairs()
         .assert_guarantees_hold();
+}
+
+#[test]
+fn blocks_with_no_header_left_are_spliced_from_the_prune_floor_without_the_archive() {
+    let mut cluster = Cluster::with(archived(1, Duration::ZERO));
+    let first = cluster.commit(transfer(1, 2, 100));
+    prune(&mut cluster, [A], first.position);
+    let last = cut_off_from_archive(&mut cluster, [A]).commit(transfer(1, 2, 5));
+    cluster.run_for(seconds(1));
+    let kept = cluster.status(A).pruned.0 + 1..=cluster.world.truth.commit_position().0;
+
+    cluster.crash([A]);
+    for position in kept.clone() {
+        cluster.damage_with([A], Position(position), Corruption::Zero);
+    }
+    for position in kept {
+        cluster.put_back([A], Position(position));
+    }
+    cluster.start([A]).assert_serves();
+    assert_eq!(cluster.position_of(last.transfer.id), Some(last.position));
+    cut_off_from_archive(&mut cluster, []).assert_repairs();
 }
 
 #[test]
