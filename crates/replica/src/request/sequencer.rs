@@ -37,6 +37,8 @@ pub(crate) struct Sequencer {
     window: ReplicationWindow,
     /// Whether a request has found the window full since room was last freed.
     is_saturated: bool,
+    /// Whether the window is closed until it is empty, because a batch has outlasted its callers.
+    is_draining: bool,
     duplicates: InflightDedup,
     rate_limits: RateLimits,
     timer: BatchTimer,
@@ -111,6 +113,7 @@ impl Sequencer {
             inflight: VecDeque::new(),
             window: ReplicationWindow::default(),
             is_saturated: false,
+            is_draining: false,
             duplicates: InflightDedup::default(),
             rate_limits: RateLimits::default(),
             timer: BatchTimer::default(),
@@ -254,6 +257,7 @@ impl Sequencer {
             self.expiries = Expiries::NotBefore(cx.now);
         }
         self.forget_skipped(cx, primary.applied);
+        self.update_draining(cx);
         if let Some(batch) = self.seal_control(cx, primary) {
             return Some(batch);
         }
@@ -466,6 +470,25 @@ impl Sequencer {
         };
     }
 
+    /// Closes the window once a batch has gone unapplied for a whole call timeout, and opens it
+    /// again when it is empty. The window's minimum size assumes a reasonably fast machine. On a
+    /// much slower one, every answer would come after its deadline, and the retries would keep the
+    /// window full for ever.
+    fn update_draining(&mut self, cx: &Context) {
+        let is_overdue = |batch: &InflightBatch| cx.now - batch.sealed_at > cx.tuning.call_timeout;
+        self.is_draining |= self.inflight.front().is_some_and(is_overdue);
+        self.is_draining &= self.window.in_flight() > 0;
+    }
+
+    /// How much may be in flight now.
+    fn limits(&self, cx: &Context) -> Limits {
+        if self.is_draining {
+            Limits::CLOSED
+        } else {
+            self.window.limits(&cx.tuning)
+        }
+    }
+
     fn update_clock_doubt(&mut self, cx: &mut Context, time: Time) {
         let span = cx.tuning.clock_doubt_timeout();
         self.doubt.take_if(|(_, seen_at)| cx.now - *seen_at > span);
@@ -539,7 +562,7 @@ impl Sequencer {
     /// Whether a batch should be sealed now: some request or expiry can go in it, and either it
     /// would be full or its timer is due.
     fn is_batch_due(&mut self, cx: &mut Context, primary: &PrimaryState) -> bool {
-        let limits = self.window.limits(&cx.tuning);
+        let limits = self.limits(cx);
         let next = if self.all_fit(limits) {
             None
         } else {
@@ -574,7 +597,7 @@ impl Sequencer {
 
     /// Takes requests in their fair order, for as long as they fit in the batch and in the window.
     fn take_batch(&mut self, cx: &Context) -> Taken {
-        let limits = self.window.limits(&cx.tuning);
+        let limits = self.limits(cx);
         let mut taken = Taken::default();
         if self.all_fit(limits) {
             taken.extend(

@@ -82,6 +82,15 @@ pub(super) struct Limits {
     pub small_reserve: usize,
 }
 
+impl Limits {
+    /// A window that has room for nothing.
+    pub const CLOSED: Self = Self {
+        all: 0,
+        one_bank: 0,
+        small_reserve: 0,
+    };
+}
+
 impl ReplicationWindow {
     /// The window's current size.
     pub fn limits(&self, tuning: &Tuning) -> Limits {

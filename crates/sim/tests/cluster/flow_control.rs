@@ -2,7 +2,7 @@
 //! more scenarios.
 
 use mendlog_ledger::{BankId, Caller, ClientId, Operation, Request, RequestId};
-use mendlog_replica::{Call, CallToken, Overload, Rejection, Unavailability};
+use mendlog_replica::{Call, CallToken, Lane, Overload, Rejection, Unavailability};
 use mendlog_sim::flow::{Requirement, Scenario};
 use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 
@@ -89,6 +89,26 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
     assert!(cluster.response(flood[0]).is_ok());
     let later = send(cluster.run_for(millis(100)), F, 1, 200);
     assert!(cluster.run_for(millis(20)).response(later).is_ok());
+}
+
+#[test]
+fn a_primary_whose_answers_are_overdue_seals_nothing_more_until_it_has_applied_them() {
+    let mut cluster = Cluster::of(1);
+    let call_timeout = cluster.world.setup.tuning.call_timeout;
+    let overdue = send(cluster.stall([A], Lane::Apply), A, 1, 1_000);
+    assert!(cluster.response(overdue).is_err());
+
+    // Sealing this request would only add to a backlog that nobody is waiting for.
+    let logged = cluster.run_for(call_timeout / 4).status(A).durable;
+    let refused = send(&mut cluster, A, 2, 1);
+    assert_eq!(
+        cluster.response(refused),
+        Err(Rejection::Overloaded(Overload::Sequencer))
+    );
+    assert_eq!(cluster.status(A).durable, logged);
+
+    let later = send(cluster.unstall([A], Lane::Apply), A, 2, 1);
+    assert!(cluster.response(later).is_ok());
 }
 
 #[test]
