@@ -6,8 +6,9 @@
 
 mod cases;
 
+use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
-use mendlog_replica::{Call, Rejection};
+use mendlog_replica::{Call, Event, Rejection, Reply};
 use mendlog_store::BLOCK_SIZE;
 
 use crate::check::{Guarantee, ensure};
@@ -104,7 +105,14 @@ fn judge(mut cluster: Cluster) -> Verdict {
         .world
         .committed_losses(cluster.world.setup.everyone());
     let request = cluster.start(cluster.all()).request(transfer(1, 2, 1));
-    let response = cluster.ask(0, Call::Write(request.clone()));
+    let readable = readable_replicas(&cluster);
+    let asked = readable.iter().next().expect("at most one is unreadable");
+    let mut response = cluster.ask(asked.0, Call::Write(request.clone()));
+    let is_copy_out_of_reach = cluster.world.committed_losses(readable).len() > losses.len();
+    if is_copy_out_of_reach && response == Err(Rejection::DataLoss) {
+        // The refusal must end with no help, once the replica with the copy gives up its superblock.
+        response = Ok(Reply::Written(cluster.write(&request)));
+    }
     let owed = if losses.is_empty() {
         Ok(())
     } else {
@@ -143,6 +151,17 @@ fn judge(mut cluster: Cluster) -> Verdict {
     } else {
         Verdict::Refused
     }
+}
+
+/// The replicas that could read their superblocks when they started. Any other refuses all calls and
+/// serves no blocks for a while, in case the failed reads are only an outage.
+fn readable_replicas(cluster: &Cluster) -> ReplicaSet {
+    let is_readable = |replica: &ReplicaId| {
+        let mut events = cluster.replica_events(replica.0);
+        !events.any(|event| matches!(event, Event::Unreadable(_)))
+    };
+    let everyone = cluster.world.setup.everyone();
+    everyone.iter().filter(is_readable).collect()
 }
 
 /// The network traffic of repairing one entry.
