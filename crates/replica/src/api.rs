@@ -597,6 +597,10 @@ pub enum PruneReason {
     /// The replica had not fetched the epochs yet, and every peer has already pruned them.
     #[error("the peers have pruned it too")]
     Peers,
+    /// The epochs' files were missing at startup, although the superblock did not record them as
+    /// pruned. Either the superblock is an old copy, or the files have been lost.
+    #[error("its files were missing at startup")]
+    Absent,
 }
 
 impl PruneReason {
@@ -606,6 +610,7 @@ impl PruneReason {
             Self::Age => "age",
             Self::Room => "room",
             Self::Peers => "peers",
+            Self::Absent => "absent",
         }
     }
 }

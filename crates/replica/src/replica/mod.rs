@@ -42,8 +42,8 @@ use crate::request::{
 use crate::scrub::Scrubber;
 use crate::superblock::{Critical, Hints, Recovered, State, Superblock, SuperblockWriter, recover};
 use crate::{
-    Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, Rejection, StopReason,
-    Unavailability,
+    Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection,
+    StopReason, Unavailability,
 };
 
 /// One replica of the cluster.
@@ -149,6 +149,7 @@ impl Replica {
             reading,
             debris_end,
             logged,
+            absent_epoch,
             ..
         } = found;
         let membership = state.critical.membership;
@@ -184,6 +185,13 @@ impl Replica {
             cx.event(Event::Empty);
         } else if reading.doubt == Doubt::Growth {
             cx.event(Event::SuperblockRebuilt);
+        }
+        if let Some(epoch) = absent_epoch {
+            cx.event(Event::Pruned {
+                through: epoch.end.position,
+                epochs: epoch.number + 1,
+                reason: PruneReason::Absent,
+            });
         }
         Self::assemble(
             cx,

@@ -19,9 +19,11 @@ pub(crate) fn floor_on_disk(
     files: &[FileName],
     checkpoint: Checkpoint,
 ) -> PruneFloor {
-    let Ok(manifest) = Manifest::read_listing(store, checkpoint) else {
-        return PruneFloor::default();
-    };
+    last_absent_epoch(store, files, checkpoint).map_or(PruneFloor::default(), |it| it.floor_after())
+}
+
+fn last_absent_epoch(store: &Store, files: &[FileName], checkpoint: Checkpoint) -> Option<Epoch> {
+    let manifest = Manifest::read_listing(store, checkpoint).ok()?;
     let is_absent = |name| files.binary_search(&FileName::Table(name)).is_err();
     // An epoch counts as pruned even if some of its segment indexes remain, since a power cut can
     // bring back files that were removed just before it.
@@ -32,17 +34,18 @@ pub(crate) fn floor_on_disk(
         .epochs
         .iter()
         .take(manifest.archive.archived_epochs as usize);
-    archived
-        .rfind(is_gone)
-        .map_or(PruneFloor::default(), Epoch::floor_after)
+    archived.rfind(is_gone).copied()
 }
 
 /// Raises the prune floor in `state` to where the files show it to be. If the recorded checkpoint
 /// has been deleted too, the state moves on to the newest checkpoint on the disk, as in a state
 /// transfer. Nothing is changed for a replica that has never pruned, since it can replay its whole
 /// history instead.
-pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Result<()> {
+///
+/// Returns the last pruned epoch, if the floor rose.
+pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Result<Option<Epoch>> {
     let critical = &mut state.critical;
+    let recorded = critical.floor;
     let files = store.disk().list()?;
     let has = |name: TableName| files.binary_search(&FileName::Table(name)).is_ok();
     let is_usable = |checkpoint: &Checkpoint, floor: PruneFloor| {
@@ -56,14 +59,15 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
             && epochs.all(|number| has(Epoch::table_name(number, geometry)))
     };
     if critical.checkpoint.is_some_and(is_all_here) {
-        return Ok(());
+        return Ok(None);
     }
     let Some(newest) = checkpoints_on_disk(store, &files).next() else {
-        return Ok(());
+        return Ok(None);
     };
-    let floor = floor_on_disk(store, &files, newest).max(critical.floor);
+    let absent = last_absent_epoch(store, &files, newest);
+    let floor = absent.map_or(recorded, |epoch| epoch.floor_after().max(recorded));
     if floor == PruneFloor::default() {
-        return Ok(());
+        return Ok(None);
     }
     // Do not rely on a checkpoint that state transfer was still fetching. Its tables may be missing
     // because they never arrived.
@@ -86,5 +90,5 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
     critical
         .loss
         .take_if(|loss| critical.floor.covers(loss.block.address));
-    Ok(())
+    Ok(absent.filter(|_| critical.floor > recorded))
 }

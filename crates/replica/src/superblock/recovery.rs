@@ -10,6 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mendlog_base::{Head, ReplicaId, View};
+use mendlog_state::Epoch;
 use mendlog_store::superblock::{self, Doubt, Reading};
 use mendlog_store::{
     Address, BLOCK_SIZE, Block, Disk, FileName, Flaw, LedgerId, LogBlock, MAX_BATCH_BLOCKS, Store,
@@ -46,6 +47,8 @@ pub(crate) struct Recovered {
     /// The error from a failed read that matters: had it succeeded, it might have given a newer
     /// `state`, or shown that the disk is another replica's. The replica waits while this is set.
     pub obstacle: Option<String>,
+    /// The last epoch that counts as pruned only because its files are missing.
+    pub absent_epoch: Option<Epoch>,
 }
 
 impl Recovered {
@@ -62,6 +65,7 @@ impl Recovered {
             debris_end: 0,
             logged: LogOrigin::default(),
             obstacle: None,
+            absent_epoch: None,
         }
     }
 
@@ -274,7 +278,7 @@ pub(crate) fn first_error(reading: &Reading) -> Option<String> {
 /// A replica that counts as empty keeps its blocks, and serves them to any peer that knows their
 /// hashes.
 pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
-    account_for_pruning(store, &mut state)?;
+    let absent_epoch = account_for_pruning(store, &mut state)?;
     let hard_state = state.critical.hard_state;
     // The lost superblock could have acked more only if the replica had installed its current view.
     // A replica acks only in a view that it has installed, and stops once it has promised a later
@@ -313,6 +317,7 @@ pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::
         debris_end: tail.used_end,
         logged: LogOrigin::default(),
         obstacle,
+        absent_epoch,
     })
 }
 

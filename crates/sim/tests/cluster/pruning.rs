@@ -348,6 +348,25 @@ fn a_superblock_that_is_put_back_from_before_the_pruning_loses_nothing() {
 }
 
 #[test]
+fn a_replica_that_takes_missing_files_for_pruned_history_says_so() {
+    let mut cluster = Cluster::with(archived(3, Duration::MAX));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    pass_epochs(&mut cluster, 4).crash([C]);
+    let is_of_first_epoch = |file: &FileName| {
+        matches!(file, FileName::Table(name) if name.first == 0
+            && matches!(name.kind, TableKind::Epoch | TableKind::SegmentIndex))
+    };
+    for file in cluster.files(C).into_iter().filter(is_of_first_epoch) {
+        cluster.tamper([C], |drive| drive.medium.lose_file(file));
+    }
+
+    cluster.start([C]).assert_converges();
+    assert!(cluster.status(C).pruned > paid.position);
+    assert!(has_pruned_for(&cluster, C, PruneReason::Absent));
+    cluster.assert_repairs().assert_holds(paid);
+}
+
+#[test]
 fn a_cluster_that_has_pruned_is_recovered_from_the_loss_of_every_superblock() {
     let (mut cluster, paid) = six_pruned();
     let report = cluster.crash(ALL).lose_superblocks(ALL).recover(ALL);
