@@ -39,7 +39,7 @@ pub enum CertRejection {
     LongChain,
     /// The certificate has no valid identity in this cluster.
     #[error("{0}")]
-    CertIdentity(String),
+    InvalidIdentity(String),
     /// The certificate or its holder is on the deny list.
     #[error("{} ({}) is on the deny list", .0.identity, .0.serial)]
     DenyList(CertIdentity),
@@ -92,7 +92,7 @@ impl Keys {
         }
         self.authority
             .verify_client_cert(leaf, rest, UnixTime::now())?;
-        CertIdentity::read(leaf, &self.cluster).map_err(CertRejection::CertIdentity)
+        CertIdentity::read(leaf, &self.cluster).map_err(CertRejection::InvalidIdentity)
     }
 
     /// Parses the identity in a chain's leaf certificate without verifying it. Use this only for a
