@@ -5,4 +5,4 @@ inputs:
 plugins:
   - local: [go, tool, protoc-gen-go]
     out: .
-    opt: [module=blackbox, "Mmendlog/v1/ledger.proto=blackbox/api"]
+    opt: [module=blackbox, "Mmendlog/v1/ledger.proto=blackbox/api;api"]

@@ -69,6 +69,12 @@ func checkErrors(h *History, v *Verdict) {
 			if call.Conflict == call.ok() && !call.Skipped {
 				v.Break(Once, "%v, of %v, ended with %v; had its contents changed? %v", call, call.Name, call.Code, call.Conflict)
 			}
+		case codes.NotFound:
+			// The replay judges these two. Nothing else is asked about what may not exist.
+			if call.Method == GetCycle || call.Method == GetReturnable {
+				break
+			}
+			fallthrough
 		default:
 			v.Break(Answered, "%v ended with %v: %s", call, call.Code, call.Message)
 		}
@@ -86,7 +92,7 @@ func checkPromptness(h *History, v *Verdict) {
 	}
 	for _, call := range h.calls {
 		// Skip banks' calls, which use a different connection from the statuses, and methods that have no time limit.
-		if call.Caller != operator || slices.Contains([]Method{StreamTransfers, ReadLog, Scrub, GetStateHash}, call.Method) {
+		if call.Caller != operator || slices.Contains([]Method{StreamTransfers, ReadLog, ReadFeed, Scrub, GetStateHash}, call.Method) {
 			continue
 		}
 		var awake time.Duration

@@ -135,11 +135,15 @@ func (c *Cluster) Ask(call Call, limit time.Duration, request, reply proto.Messa
 	ctx, stop := within(limit)
 	defer stop()
 	call.Request, call.Sent = encode(request), now()
-	replicas := c.replicas
+	return c.finish(ctx, call, reply, c.connection(call).Invoke(ctx, call.Method.path(), request, reply))
+}
+
+// connection returns the connection to a call's replica that has its caller's certificate.
+func (c *Cluster) connection(call Call) *grpc.ClientConn {
 	if call.Caller != operator {
-		replicas = c.members[call.Caller]
+		return c.members[call.Caller][call.Replica]
 	}
-	return c.finish(ctx, call, reply, replicas[call.Replica].Invoke(ctx, call.Method.path(), request, reply))
+	return c.replicas[call.Replica]
 }
 
 // Stream sends requests on one stream without waiting between them, and returns the answers by number.
@@ -177,8 +181,8 @@ func (c *Cluster) Stream(replica int, requests []*api.CreateTransfersRequest) ma
 	return answers
 }
 
-func (c *Cluster) readLog(ctx context.Context, replica int, request *api.ReadLogRequest, each func([]*api.Entry)) error {
-	stream, err := c.replicas[replica].NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, ReadLog.path())
+func (c *Cluster) readLog(ctx context.Context, call Call, request *api.ReadLogRequest, each func([]*api.Entry)) error {
+	stream, err := c.connection(call).NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, ReadLog.path())
 	if err != nil {
 		return err
 	}
@@ -202,7 +206,7 @@ func (c *Cluster) Excerpt(call Call, limit time.Duration, request *api.ReadLogRe
 	defer stop()
 	call.Method, call.Request, call.Sent = ReadLog, encode(request), now()
 	excerpt := Excerpt{After: request.AfterPosition}
-	err := c.readLog(ctx, call.Replica, request, func(entries []*api.Entry) {
+	err := c.readLog(ctx, call, request, func(entries []*api.Entry) {
 		for _, entry := range entries {
 			excerpt.Count++
 			excerpt.Sum += digest(entry) * (excerpt.After + excerpt.Count)
@@ -212,6 +216,16 @@ func (c *Cluster) Excerpt(call Call, limit time.Duration, request *api.ReadLogRe
 	call.Excerpt = excerpt
 	c.finish(ctx, call, nil, err)
 	return excerpt
+}
+
+// Feed reads a short part of one bank's feed, and records all its entries.
+func (c *Cluster) Feed(call Call, request *api.ReadLogRequest) {
+	ctx, stop := within(callLimit)
+	defer stop()
+	call.Method, call.Request, call.Sent = ReadFeed, encode(request), now()
+	all := new(api.ReadLogResponse)
+	err := c.readLog(ctx, call, request, func(entries []*api.Entry) { all.Entries = append(all.Entries, entries...) })
+	c.finish(ctx, call, all, err)
 }
 
 // A Log iterates over the log's entries in order, in chunks.
@@ -252,7 +266,7 @@ func (c *Cluster) readStripe(ctx context.Context, first int, request *api.ReadLo
 	for i := range c.replicas {
 		ctx, cancel := context.WithTimeout(ctx, time.Minute)
 		entries := make([]*api.Entry, 0, request.Limit)
-		err := c.readLog(ctx, (first+i)%len(c.replicas), request, func(more []*api.Entry) { entries = append(entries, more...) })
+		err := c.readLog(ctx, Call{Replica: (first + i) % len(c.replicas)}, request, func(more []*api.Entry) { entries = append(entries, more...) })
 		cancel()
 		if err == nil {
 			return entries, nil

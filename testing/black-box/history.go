@@ -56,7 +56,7 @@ func NewHistory(calls []*Call) *History {
 		}
 		if call.Name != (Name{}) && !call.Conflict {
 			h.addAttempt(call)
-		} else if call.ok() && (call.Method == GetAccounts || call.Method == GetTransfers || call.Method == GetStatement) {
+		} else if call.ok() && call.Method.isRead() {
 			h.reads = append(h.reads, Read{call, position})
 		}
 	}
@@ -86,16 +86,13 @@ func shown(call *Call) uint64 {
 	if !call.ok() {
 		return 0
 	}
-	switch call.Method {
-	case CreateAccounts, CreateTransfers, StreamTransfers:
+	if call.Method.isRead() {
+		// Every read's answer has its position in the same field, so any of their types can decode it.
+		return decode[api.GetLogPositionResponse](call.Reply).Position
+	}
+	if call.Name != (Name{}) {
 		reply := decode[api.WriteResponse](call.Reply)
 		return max(1, reply.FirstPosition+uint64(len(reply.Outcomes))) - 1
-	case GetAccounts:
-		return decode[api.GetAccountsResponse](call.Reply).Position
-	case GetTransfers:
-		return decode[api.GetTransfersResponse](call.Reply).Position
-	case GetStatement:
-		return decode[api.GetStatementResponse](call.Reply).Position
 	}
 	return 0
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # lab.sh [MENDLOG]: injects random faults on one machine. It must run as root, to give each replica its
 # own network namespace and file system.
-# See README.md. It keeps the replicas' logs if it fails.
+# See README.md. It keeps the record and the replicas' logs if it fails.
 set -uo pipefail
 [ -n "${IN_LAB:-}" ] || IN_LAB=1 exec unshare --mount --net "$0" "$@"
 
@@ -10,6 +10,7 @@ MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 seconds=${DURATION:-120} rate=${RATE:-10000} singles=${SINGLES:-0} seed=${SEED:-$RANDOM}
 machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew mislead strand wipe old damage}
 network_faults=${NETWORK-isolate deafen mute link shun muffle choke blur}
+store_faults=${ARCHIVE:+${STORE-hang unmount empty rot}}
 home=$(mktemp -d -t blackbox.XXXXXX)
 export MENDLOG BLACKBOX=${BLACKBOX:-$here/blackbox} MENDLOG_CLUSTER=blackbox MENDLOG_PEERS
 [ -x "$BLACKBOX" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
@@ -115,6 +116,34 @@ strand() {
         sleep $(($2 * 3)) && each "$1" act start
 }
 
+# Each store has an image of its own, so that it can be made to hang.
+build_store() {
+    truncate -s "${DISK:-4G}" "$home/image-$1" && mkfs.ext4 -q -m 0 -i 4096 "$home/image-$1" && mkdir "$home/disk-$1" && plug "$1" &&
+        mkdir "$home/disk-$1/store"
+}
+
+# Hides a store behind an empty directory that cannot be written, as if its mount had gone.
+unmount() { mount -t tmpfs -o ro none "$home/disk-$1/store" && sleep "$2" && umount --lazy "$home/disk-$1/store"; }
+
+# Injects faults into the stores. Only one of them, always the same, loses data. They excuse no pause in writes.
+harm_stores() {
+    local kinds=("$@") reaches=(a b "a b") kind who time
+    RANDOM=$((seed + 2))
+    while (($# > 0 && SECONDS < end - 10)); do
+        kind=${kinds[RANDOM % $#]} who=${reaches[RANDOM % 3]} time=$((1 + RANDOM % 12))
+        [[ ! $kind =~ empty|rot ]] || who=$lossy_store
+        echo "$(date -u +%T.%3N) fault: $kind of store $who, $time s"
+        case $kind in
+        hang) each "$who" stall "$time" ;;
+        unmount) each "$who" unmount "$time" ;;
+        empty) find "$home/disk-$who/store" -type f -delete 2>/dev/null || true ;;
+        rot) "$BLACKBOX" damage --data "$home/disk-$who/store" --sectors 20 >/dev/null || true ;;
+        *) false ;;
+        esac || echo "error: that fault could not be made" | tee -a "$home/errors"
+        sleep $((5 + RANDOM % 15))
+    done
+}
+
 primary() {
     "$MENDLOG" status --addresses "$addresses" --deadline 300ms --json 2>/dev/null |
         awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1; exit }'
@@ -196,7 +225,7 @@ clean_up() {
     for disk in "$home"/disk-?; do fsfreeze --unfreeze "$disk" 2>/dev/null; done
     each "$all" act kill
     umount "$home"/disk-? "$home"/net-?
-    rm -rf "$home"/image-? "$home"/notes-?/old-copy "$home/record"
+    rm -rf "$home"/image-? "$home"/notes-?/old-copy
     [ -n "${held:-}" ] && rm -rf "$home" && echo "all held" || echo "FAILED: see $home"
 }
 
@@ -211,6 +240,12 @@ if [ -n "${APART:-}" ]; then
     "$BLACKBOX" distance --device miles --round-trip "$APART" &
     priority=20 both_ways "0 1" "2 3 4 5" table 20 && priority=20 both_ways "2 3" "4 5" table 20 || exit 2
 fi
+if [ -n "${ARCHIVE:-}" ]; then
+    stores=(a b) && lossy_store=${stores[seed % 2]} sound_store=${stores[1 - seed % 2]}
+    each "a b" build_store || exit 2
+    export MENDLOG_ARCHIVE=file://$home/disk-a/store,file://$home/disk-b/store
+    export MENDLOG_KEEP=0s MENDLOG_GEOMETRY=tiny MENDLOG_ID_WINDOW=10s,1000
+fi
 as_banks=()
 if [ -n "${TLS:-}" ]; then
     "$MENDLOG" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts "${addresses//:7400/}" --banks 1-3 >/dev/null || exit 2
@@ -220,7 +255,7 @@ fi
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
 "$BLACKBOX" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
-    --clients 900 --accounts "${ACCOUNTS:-5000}" --settle-timeout "${SETTLE_TIMEOUT:-120}s" "${as_banks[@]}" &
+    --clients 900 --accounts "${ACCOUNTS:-5000}" --settle-timeout "${SETTLE_TIMEOUT:-120}s" --controls=$((singles == 0)) "${as_banks[@]}" &
 work=($!) end=$((SECONDS + seconds - 10))
 if [ "$singles" != 0 ]; then
     timeout $((seconds + 90)) "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 ${BENCH:---holds 0.3} \
@@ -228,6 +263,8 @@ if [ "$singles" != 0 ]; then
     work+=($!)
 fi
 sleep 3
+harm_stores $store_faults &
+work+=($!)
 if [ -n "${IN_TURN:-}" ]; then
     in_turn $machine_faults $network_faults
 else
@@ -237,4 +274,6 @@ else
 fi
 wait "${work[@]}"
 "$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} &&
-    each "$all" act finish && [ ! -e "$home/errors" ] && held=1
+    each "$all" act finish &&
+    { [ -z "${ARCHIVE:-}" ] || MENDLOG_ARCHIVE=file://$home/disk-$sound_store/store "$MENDLOG" archive verify --replay --scratch "$home/replay" | tail -3; } &&
+    [ ! -e "$home/errors" ] && held=1

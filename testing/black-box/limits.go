@@ -1,5 +1,5 @@
-// The model of the limits on open holds, written from the comments in ledger.proto. Rate limits affect no outcome,
-// so they are not modelled.
+// The model of the limits on banks, written from the comments in ledger.proto. Rate limits affect no outcome,
+// so only their values are modelled.
 
 package main
 
@@ -9,9 +9,13 @@ import "blackbox/api"
 const allBanks = 0
 
 var builtInLimits = map[api.Limit]uint64{
-	api.Limit_LIMIT_OPEN_HOLDS:       2_000_000,
-	api.Limit_LIMIT_RESERVED_HOLDS:   10_000,
-	api.Limit_LIMIT_TOTAL_OPEN_HOLDS: 20_000_000,
+	api.Limit_LIMIT_OPEN_HOLDS:           2_000_000,
+	api.Limit_LIMIT_RESERVED_HOLDS:       10_000,
+	api.Limit_LIMIT_TOTAL_OPEN_HOLDS:     20_000_000,
+	api.Limit_LIMIT_TRANSFERS_PER_SECOND: 1_000_000,
+	api.Limit_LIMIT_NEW_CLIENTS_PER_HOUR: 100_000,
+	api.Limit_LIMIT_OWN_ACCOUNTS:         10_000,
+	api.Limit_LIMIT_RETURNED_PAYMENTS:    50_000,
 }
 
 // A LimitName identifies one limit of one bank.
@@ -20,13 +24,17 @@ type LimitName struct {
 	limit api.Limit
 }
 
-// Limits has what the operator has set, and how many holds each bank has open.
+// Limits has what the operator has set, and how much of each limit each bank uses.
 type Limits struct {
-	settings  map[LimitName]uint64
-	openHolds map[uint32]int64
+	settings         map[LimitName]uint64
+	openHolds        map[uint32]int64
+	ownAccounts      map[uint32]uint64
+	returnedPayments map[uint32]uint64 // a run is too short for any to become 30 days old
 }
 
-func NewLimits() Limits { return Limits{map[LimitName]uint64{}, map[uint32]int64{}} }
+func NewLimits() Limits {
+	return Limits{map[LimitName]uint64{}, map[uint32]int64{}, map[uint32]uint64{}, map[uint32]uint64{}}
+}
 
 func (l Limits) set(change *api.SetLimit) {
 	if name := (LimitName{change.GetBank(), change.Limit}); change.Value == nil {
@@ -44,7 +52,8 @@ func (l Limits) count(sender uint32, holds int64) {
 	}
 }
 
-func (l Limits) reached(bank uint32, limit api.Limit) bool {
+// Value returns the limit that is in force for a bank.
+func (l Limits) Value(bank uint32, limit api.Limit) uint64 {
 	value, isSet := l.settings[LimitName{bank, limit}]
 	if !isSet {
 		value, isSet = l.settings[LimitName{allBanks, limit}]
@@ -52,7 +61,15 @@ func (l Limits) reached(bank uint32, limit api.Limit) bool {
 	if !isSet {
 		value = builtInLimits[limit]
 	}
-	return uint64(l.openHolds[bank]) >= value
+	return value
+}
+
+func (l Limits) reached(bank uint32, limit api.Limit) bool {
+	return uint64(l.openHolds[bank]) >= l.Value(bank, limit)
+}
+
+func (l Limits) refusesReturn(sender uint32) bool {
+	return sender != operator && l.returnedPayments[sender] >= l.Value(sender, api.Limit_LIMIT_RETURNED_PAYMENTS)
 }
 
 func (l Limits) refusesHold(sender uint32) bool {

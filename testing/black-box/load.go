@@ -18,6 +18,7 @@ import (
 const (
 	longestHold = 3 // seconds
 	expiryGrace = 5 * time.Second
+	pairBank    = 900 // owns the account pairs; no control touches it
 )
 
 // A Load is the settings and the shared state of one recording.
@@ -25,13 +26,30 @@ type Load struct {
 	Duration, SettleTimeout time.Duration
 	Rate                    float64
 	Banks, Accounts         int
+	Controls                bool
 
 	*Cluster
-	firstAccount uint64 // random, so that other traffic's accounts do not collide with ours
-	end, giveUp  time.Time
-	newest       atomic.Uint64 // the highest position acknowledged
-	recent       [256]atomic.Pointer[api.Transfer]
-	sent         Sample
+	firstAccount     uint64 // random, so that other traffic's accounts do not collide with ours
+	end, giveUp      time.Time
+	newest           atomic.Uint64 // the highest position acknowledged
+	recent           [256]atomic.Pointer[api.Transfer]
+	sent             Sample[string]
+	operators, banks Samples
+	closedCycles     atomic.Uint64
+}
+
+// Samples has what some clients' accepted transfers left for later reads and returns.
+type Samples struct {
+	payments, holds Sample[uint64] // their positions
+	originals       Sample[*api.GetReturnableResponse]
+}
+
+// samplesOf returns the operator's samples, or those that the banks share.
+func (l *Load) samplesOf(caller uint32) *Samples {
+	if caller == operator {
+		return &l.operators
+	}
+	return &l.banks
 }
 
 func (l *Load) running() bool { return time.Now().Before(l.end) }
@@ -58,13 +76,25 @@ func (l *Load) Run(cluster *Cluster) error {
 	}
 	for bank := range l.members {
 		for range clientsPerMember {
-			clients.Go(func() { l.newWriter().actAsMember(bank) })
+			clients.Go(l.newWriterFor(bank).actAsMember)
 		}
+	}
+	for caller := range uint32(1 + len(l.members)) {
+		for range returners {
+			clients.Go(l.newWriterFor(caller).returnPayments)
+		}
+		for range idlers {
+			clients.Go(l.newWriterFor(caller).idle)
+		}
+	}
+	if l.Controls {
+		clients.Go(l.newWriter().applyControls)
 	}
 	clients.Go(l.follow)
 	for replica := range l.replicas {
 		clients.Go(func() { l.read(replica) })
 		clients.Go(func() { l.readMuch(replica) })
+		clients.Go(func() { l.enquire(replica) })
 		watchers.Go(func() {
 			for ; !written.Load(); time.Sleep(probeGap) {
 				l.Ask(Call{Method: GetStatus, Replica: replica}, callLimit, &api.GetStatusRequest{}, new(api.GetStatusResponse))
@@ -84,19 +114,19 @@ func (l *Load) Run(cluster *Cluster) error {
 }
 
 // openAccounts opens the writers' accounts, many with low overdraft limits and a few in another currency. It also
-// opens two for each account pair, and one for each bank whose certificate we have.
+// opens two for each account pair, and one with no limit for each of the member banks.
 func (l *Load) openAccounts() bool {
 	var accounts []*api.Account
 	for i := range l.Accounts + 2*pairs {
 		account := &api.Account{Id: l.firstAccount + uint64(i), Bank: uint32(1 + i%900), Currency: "XTS"}
 		if i >= l.Accounts {
-			account.OverdraftLimit = pairLimit
+			account.Bank, account.OverdraftLimit = pairBank, pairLimit
 		} else if account.OverdraftLimit = uint64(i%4) * 5_000; i%100 == 99 {
 			account.Currency = "XXX"
 		}
 		accounts = append(accounts, account)
 	}
-	for bank := range l.members {
+	for bank := uint32(1); bank <= memberBanks; bank++ {
 		accounts = append(accounts, &api.Account{Id: l.unlimitedAccount(bank), Bank: bank, Currency: "XTS", OverdraftLimit: math.MaxInt64})
 	}
 	for bank := l.newWriter(); len(accounts) > 0; {

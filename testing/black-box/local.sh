@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# local.sh [MENDLOG]: the whole check on one machine, in under two minutes. It keeps its files if it fails.
+# local.sh [MENDLOG]: the whole check on one machine, in about two minutes. It keeps its files if it fails.
 set -euo pipefail
 here=$(cd "$(dirname "$0")" && pwd)
 MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")

@@ -68,6 +68,7 @@ func recordCommand(flags *flag.FlagSet) func() error {
 	flags.Float64Var(&load.Rate, "rate", 10_000, "transfers a second to offer")
 	flags.IntVar(&load.Banks, "clients", 200, "writing clients")
 	flags.IntVar(&load.Accounts, "accounts", 5_000, "accounts that they share")
+	flags.BoolVar(&load.Controls, "controls", true, "freeze, suspend and cap banks 1 to 4, and close cycles; other traffic would be refused too")
 	bankCerts := flags.String("bank-certs", "", "a directory with the certificates of banks 1 to 3, to call as them too")
 	return func() (err error) {
 		cluster, err := dial()

@@ -19,7 +19,8 @@ const (
 )
 
 // actAsMember writes and reads as one bank until the load ends.
-func (b *Writer) actAsMember(bank uint32) {
+func (b *Writer) actAsMember() {
+	bank := b.caller
 	for ; b.running(); time.Sleep(rand.N(memberGap)) {
 		transfers := make([]*api.Transfer, 1+rand.IntN(3))
 		for i := range transfers {
@@ -27,9 +28,11 @@ func (b *Writer) actAsMember(bank uint32) {
 			transfers[i].Linked = i+1 < len(transfers) && oneIn(4)
 		}
 		request := b.request(transfers...)
-		call := callOf(request)
-		call.Caller = bank
-		b.sendUntilAnswered(call, request)
+		b.remember(request, b.send(request))
+		b.revisit()
+		if oneIn(30) {
+			b.openSpareAccount()
+		}
 		// Publish the transfer, so that other senders reuse its ID or try to close it.
 		b.recent[rand.IntN(len(b.recent))].Store(transfers[0])
 		b.readAsMember(bank)
@@ -59,7 +62,13 @@ func (b *Writer) memberPayment(bank uint32) *api.Transfer {
 	case 6:
 		t.Kind, t.TimeoutSeconds, t.HoldId, t.Amount = api.TransferKind_TRANSFER_KIND_POST, 0, other.Id, other.Amount
 	case 7:
-		t.DebitAccount, t.Amount = b.unlimitedAccount(bank), math.MaxInt64-rand.Uint64N(10_000)
+		t.DebitAccount, t.Amount = b.unlimitedAccount(bank), math.MaxInt64-1-rand.Uint64N(10_000)
+	case 8:
+		if oneIn(4) {
+			t.CreditAccount = b.spareAccount()
+		} else if oneIn(3) {
+			t.DebitAccount = b.spareAccount()
+		}
 	}
 	return t
 }

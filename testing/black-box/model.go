@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"hash/crc32"
 	"math"
 	"slices"
@@ -31,6 +32,10 @@ func idOf(text string) (id ID) {
 	return id
 }
 
+func (id ID) String() string {
+	return fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // digest hashes every field of an entry that the API defines.
@@ -42,11 +47,14 @@ func digest(e *api.Entry) uint64 {
 	} {
 		bytes = binary.AppendUvarint(bytes, number)
 	}
-	for _, text := range [...]string{e.ClientId, a.GetCurrency(), t.GetId(), t.GetHoldId(), t.GetReference()} {
+	for _, text := range [...]string{e.ClientId, a.GetCurrency(), t.GetId(), t.GetHoldId(), t.GetReference(), t.GetReason(), e.CertificateSerial} {
 		bytes = append(append(bytes, text...), 0)
 	}
 	if control := e.GetControl(); control != nil {
 		bytes = append(bytes, encode(control)...)
+	}
+	if original := t.GetOriginal(); original != nil {
+		bytes = append(bytes, encode(original)...)
 	}
 	if t.GetLinked() {
 		bytes = append(bytes, 1)
@@ -74,6 +82,7 @@ func holdName(t *api.Transfer) HoldName {
 // A Model is the ledger's expected state after some prefix of the log.
 type Model struct {
 	accounts map[uint64]*api.AccountState
+	opened   []*api.AccountState     // the same, in the order of opening
 	owners   map[SentID]uint64       // the position of the last entry to own each ID
 	former   map[SentID][]uint64     // its earlier owners, which had left the window
 	banks    map[ID][]uint32         // the banks that have used each ID
@@ -81,6 +90,7 @@ type Model struct {
 	ownHolds map[SentID]bool         // the open holds, by sender and ID
 	limits   Limits
 	window   *Window
+	scheme   Scheme
 	undo     []func() // rolls back the chain in progress
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 }
@@ -89,7 +99,7 @@ func NewModel(entries uint64) *Model {
 	return &Model{
 		accounts: map[uint64]*api.AccountState{}, owners: make(map[SentID]uint64, entries), banks: map[ID][]uint32{},
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]bool{}, limits: NewLimits(),
-		former: map[SentID][]uint64{}, window: NewWindow(),
+		former: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(),
 	}
 }
 
@@ -104,11 +114,10 @@ func (m *Model) Run(entries []*api.Entry) []api.Outcome {
 	}
 	chain, refused := 0, -1
 	for i, entry := range entries {
-		if account := entry.GetAccount(); account != nil {
-			outcomes[i] = m.open(account)
-		} else if change := entry.GetControl().GetSetLimit(); change != nil {
-			m.limits.set(change)
-			outcomes[i] = accepted
+		if entry.GetAccount() != nil {
+			outcomes[i] = m.open(entry)
+		} else if entry.GetControl() != nil {
+			outcomes[i] = m.control(entry)
 		} else if outcomes[i] == duplicate || !m.claim(entry) {
 			outcomes[i] = duplicate
 		} else if m.window.IsTooOld(entry) {
@@ -139,14 +148,6 @@ func (m *Model) failChain(outcomes []api.Outcome, refused int) {
 			outcomes[i] = api.Outcome_OUTCOME_CHAIN_FAILED
 		}
 	}
-}
-
-func (m *Model) open(account *api.Account) api.Outcome {
-	if m.accounts[account.Id] != nil {
-		return duplicate
-	}
-	m.accounts[account.Id] = &api.AccountState{Account: account}
-	return accepted
 }
 
 func (m *Model) claim(entry *api.Entry) bool {
@@ -185,14 +186,14 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 		return api.Outcome_OUTCOME_CURRENCY_MISMATCH
 	}
 	holds, posts := t.Kind == api.TransferKind_TRANSFER_KIND_HOLD, t.Kind == api.TransferKind_TRANSFER_KIND_POST
-	moves := posts || t.Kind == api.TransferKind_TRANSFER_KIND_IMMEDIATE
+	moves, returns := movesMoney(t), t.Kind == api.TransferKind_TRANSFER_KIND_RETURN
 	var closed *api.Entry
 	if t.HoldId != "" {
 		closed = m.holds[holdName(t)]
 		if closed == nil && !isExpiry(entry) && m.ownHolds[SentID{sender, idOf(t.HoldId)}] {
 			return api.Outcome_OUTCOME_HOLD_MISMATCH
 		}
-		if closed == nil || isExpiry(entry) && entry.Time < deadlineOf(closed) {
+		if closed == nil || isExpiry(entry) && entry.Time < deadlineOf(closed) && !m.IsReleased(t.DebitAccount) {
 			return api.Outcome_OUTCOME_HOLD_NOT_OPEN
 		}
 		hold := closed.GetTransfer()
@@ -200,7 +201,16 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 		if !fits {
 			return api.Outcome_OUTCOME_HOLD_MISMATCH
 		}
-	} else if t.Amount > uint64(from.Balance)-from.Held+from.Account.OverdraftLimit {
+	}
+	if outcome := m.scheme.blockage(sender, from, to); (moves || holds) && outcome != accepted {
+		return outcome
+	}
+	if returns {
+		if outcome := m.scheme.judgeReturn(entry); outcome != accepted {
+			return outcome
+		}
+	}
+	if closed == nil && t.Amount > available(from) {
 		return api.Outcome_OUTCOME_INSUFFICIENT_FUNDS
 	}
 	if moves && to.Balance > math.MaxInt64-int64(t.Amount) {
@@ -219,10 +229,21 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if holds && m.holds[holdName(t)] != nil {
 		return api.Outcome_OUTCOME_HOLD_ID_IN_USE
 	}
+	if closed == nil && m.scheme.exceedsCap(from.Account, to.Account, t.Amount) {
+		return api.Outcome_OUTCOME_NET_DEBIT_CAP_EXCEEDED
+	}
+	if returns && m.scheme.returned[t.Original.Position] == 0 && m.limits.refusesReturn(sender) {
+		return api.Outcome_OUTCOME_TOO_MANY_RETURNS
+	}
 
 	if moves {
-		from.Balance, to.Balance = from.Balance-int64(t.Amount), to.Balance+int64(t.Amount)
-		m.undo = append(m.undo, func() { from.Balance, to.Balance = from.Balance+int64(t.Amount), to.Balance-int64(t.Amount) })
+		m.move(from, to, t.Amount, 1)
+		m.undo = append(m.undo, func() { m.move(from, to, t.Amount, -1) })
+	}
+	if returns {
+		m.noteReturn(entry)
+	} else if moves {
+		m.notePayment(entry)
 	}
 	if holds {
 		m.reserve(entry)
@@ -235,12 +256,50 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	return accepted
 }
 
+func movesMoney(t *api.Transfer) bool {
+	return t.Kind == api.TransferKind_TRANSFER_KIND_IMMEDIATE || t.Kind == api.TransferKind_TRANSFER_KIND_POST ||
+		t.Kind == api.TransferKind_TRANSFER_KIND_RETURN
+}
+
+// available returns how much an account may pay or hold. Its limit may have been lowered below what it uses.
+func available(state *api.AccountState) uint64 {
+	free := state.Balance - int64(state.Held)
+	if free < -int64(state.Account.OverdraftLimit) {
+		return 0
+	}
+	return uint64(free) + state.Account.OverdraftLimit
+}
+
+// move pays an amount, or with a sign of -1 undoes that.
+func (m *Model) move(from, to *api.AccountState, amount uint64, sign int64) {
+	from.Balance -= sign * int64(amount)
+	to.Balance += sign * int64(amount)
+	m.scheme.countPayment(from.Account, to.Account, amount, sign)
+}
+
+func (m *Model) notePayment(entry *api.Entry) {
+	t, before := entry.GetTransfer(), len(m.scheme.payments)
+	m.scheme.payments = append(m.scheme.payments, Payment{idOf(t.Id), entry.Position, entry.Time, t.Amount, t.DebitAccount, t.CreditAccount})
+	m.undo = append(m.undo, func() { m.scheme.payments = m.scheme.payments[:before] })
+}
+
+func (m *Model) noteReturn(entry *api.Entry) {
+	t := entry.GetTransfer()
+	if m.scheme.returned[t.Original.Position] == 0 {
+		m.limits.returnedPayments[entry.SenderBank]++
+		m.undo = append(m.undo, func() { m.limits.returnedPayments[entry.SenderBank]-- })
+	}
+	m.scheme.returned[t.Original.Position] += t.Amount
+	m.undo = append(m.undo, func() { m.scheme.returned[t.Original.Position] -= t.Amount })
+}
+
 func (m *Model) reserve(hold *api.Entry) {
 	t := hold.GetTransfer()
 	m.accounts[t.DebitAccount].Held += t.Amount
 	m.holds[holdName(t)] = hold
 	m.ownHolds[SentID{hold.SenderBank, idOf(t.Id)}] = true
 	m.limits.count(hold.SenderBank, 1)
+	m.scheme.countHold(m.accounts[t.DebitAccount].Account, m.accounts[t.CreditAccount].Account, t.Amount, 1)
 }
 
 func (m *Model) release(hold *api.Entry) {
@@ -249,6 +308,7 @@ func (m *Model) release(hold *api.Entry) {
 	delete(m.holds, holdName(t))
 	delete(m.ownHolds, SentID{hold.SenderBank, idOf(t.Id)})
 	m.limits.count(hold.SenderBank, -1)
+	m.scheme.countHold(m.accounts[t.DebitAccount].Account, m.accounts[t.CreditAccount].Account, t.Amount, -1)
 }
 
 // Senders returns the operator, and the banks that have ever used an ID.

@@ -23,37 +23,52 @@ const (
 	smallRead, pageRead, largestRead = 64, 256, 10_000
 )
 
-// A Sample holds some of the transfer IDs that have been sent, from throughout the run.
-type Sample struct {
+// A Sample holds some things from throughout the run, such as the IDs of transfers.
+type Sample[T any] struct {
 	mutex sync.Mutex
-	ids   []string
+	items []T
 }
 
-func (s *Sample) add(id string) {
+func (s *Sample[T]) add(item T) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.ids = append(s.ids, id)
+	s.items = append(s.items, item)
 }
 
-func (s *Sample) all() []string {
+func (s *Sample[T]) all() []T {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.ids
+	return s.items
 }
 
-func (l *Load) read(replica int) {
+// pick returns one of the newest few items or, as often, one of any age. It returns zero if there are none.
+func (s *Sample[T]) pick() (item T) {
+	items := s.all()
+	if len(items) == 0 {
+		return item
+	}
+	if oneIn(2) {
+		items = items[max(0, len(items)-10):]
+	}
+	return items[rand.IntN(len(items))]
+}
+
+// repeatedly starts a read after each gap until the load ends, unless a hundred are still waiting.
+func (l *Load) repeatedly(gap time.Duration, read func()) {
 	waiting := make(chan struct{}, 100)
-	for ; l.running(); time.Sleep(readGap) {
+	for ; l.running(); time.Sleep(gap) {
 		select {
 		case waiting <- struct{}{}:
 			l.pending.Go(func() {
-				l.readOnce(replica)
+				read()
 				<-waiting
 			})
 		default:
 		}
 	}
 }
+
+func (l *Load) read(replica int) { l.repeatedly(readGap, func() { l.readOnce(replica) }) }
 
 func (l *Load) readOnce(replica int) {
 	call := Call{Replica: replica}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,14 +25,31 @@ const (
 	CreateAccounts  Method = "CreateAccounts"
 	CreateTransfers Method = "CreateTransfers"
 	StreamTransfers Method = "StreamTransfers"
+	ApplyControls   Method = "ApplyControls"
 	GetAccounts     Method = "GetAccounts"
 	GetTransfers    Method = "GetTransfers"
 	GetStatement    Method = "GetStatement"
+	GetHolds        Method = "GetHolds"
+	ListOpenHolds   Method = "ListOpenHolds"
+	ListAccounts    Method = "ListAccounts"
+	GetLogPosition  Method = "GetLogPosition"
+	GetLimits       Method = "GetLimits"
+	GetPositions    Method = "GetPositions"
+	GetCycle        Method = "GetCycle"
+	GetReturnable   Method = "GetReturnable"
 	ReadLog         Method = "ReadLog"
+	ReadFeed        Method = "ReadFeed" // ReadLog for one bank, with all its entries as the reply
 	GetStatus       Method = "GetStatus"
 	GetStateHash    Method = "GetStateHash"
 	Scrub           Method = "Scrub"
 )
+
+// isRead reports whether a method's answer is the ledger's state at one position.
+func (m Method) isRead() bool {
+	return slices.Contains([]Method{
+		GetAccounts, GetTransfers, GetStatement, GetHolds, ListOpenHolds, ListAccounts, GetLogPosition, GetLimits, GetPositions, GetCycle, GetReturnable,
+	}, m)
+}
 
 func (m Method) path() string {
 	if m == GetStatus || m == GetStateHash || m == Scrub {

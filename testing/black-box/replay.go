@@ -21,6 +21,18 @@ type numbers struct {
 	word   uint64
 }
 
+// A line is an entry on an account's statement, with the balance after it.
+type line struct {
+	position uint64
+	balance  int64
+}
+
+// A datedID is what makes two dated transfers the same one.
+type datedID struct {
+	id   SentID
+	date uint64
+}
+
 // A Replay is the state of one pass over the log.
 type Replay struct {
 	*History
@@ -31,22 +43,31 @@ type Replay struct {
 	position, time uint64
 	sums           []uint64              // prefix sums of each entry's digest times its position
 	ran            map[numbers]uint64    // the requests seen so far
-	statements     map[uint64][]uint64   // for each of our accounts, the positions of its accepted transfers
+	statements     map[uint64][]line     // for each of our accounts, its accepted transfers
 	deadlines      map[HoldName][]uint64 // the deadline of every accepted hold, until its expiry is seen
-	membersSee     map[uint64]*api.Entry // by position, the transfers that a bank that we called as sent, or is a party to
+	membersSee     map[uint64]*api.Entry // by position, the transfers that a bank that we called as sent, or may be a party to
+	feeds          map[uint32][]uint64   // for each bank that we called as, the positions of the transfers that it is a party to
+	stamps         []stamp
+	paid           map[datedID]bool       // the dated transfers that the log says were accepted
+	askedHolds     map[uint64]*api.Hold   // each position that GetHolds was asked for, and the hold there if it has one
+	askedOpenHolds map[HoldName]*api.Hold // those of them that are open
 	unread         []Read
 }
 
 func checkLog(h *History, log Log, given Given, v *Verdict) {
 	r := &Replay{
 		History: h, Verdict: v, Given: given, model: NewModel(h.End()), unread: h.reads,
-		sums: make([]uint64, 1, h.End()+1), ran: map[numbers]uint64{}, statements: map[uint64][]uint64{},
-		deadlines: map[HoldName][]uint64{}, membersSee: map[uint64]*api.Entry{},
+		sums: make([]uint64, 1, h.End()+1), ran: map[numbers]uint64{}, statements: map[uint64][]line{},
+		deadlines: map[HoldName][]uint64{}, membersSee: map[uint64]*api.Entry{}, feeds: map[uint32][]uint64{},
+		paid: map[datedID]bool{}, askedHolds: map[uint64]*api.Hold{}, askedOpenHolds: map[HoldName]*api.Hold{},
 	}
+	r.noteEnquiries()
 	if r.walk(log) {
 		r.checkNothingIsMissing()
 		r.checkExcerpts()
 		r.checkOpenHolds()
+		r.checkDenials()
+		r.checkFeeds()
 	}
 	v.Count("log: entries", int(r.position))
 }
@@ -73,6 +94,7 @@ func (r *Replay) walk(log Log) bool {
 			}
 			if entry.Time != r.time {
 				r.checkStamp(entry)
+				r.stamps = append(r.stamps, stamp{entry.Position, entry.Time})
 			}
 			r.position, r.time = entry.Position, entry.Time
 			r.sums = append(r.sums, r.sums[r.position-1]+digest(entry)*r.position)
@@ -118,7 +140,7 @@ func (r *Replay) run(entries []*api.Entry) {
 		if read := r.unread[0]; read.position < last.Position {
 			r.Break(Ordered, "%v answers at %d, inside a request", read.Call, read.position)
 		} else if r.Count("reads compared with the model", 1); !r.isTrue(read) {
-			r.Break(Ordered, "%v is not the ledger as it stood at %d", read.Call, read.position)
+			r.Break(Ordered, "%v, by caller %d, is not the ledger as it stood at %d", read.Call, read.Caller, read.position)
 		} else if items := itemsOf(read.Call); items > pageRead {
 			r.Count("reads of over 256 items found true: "+string(read.Method), 1)
 		} else if items > smallRead {
@@ -134,8 +156,10 @@ func itemsOf(call *Call) int {
 		return len(decode[api.GetAccountsRequest](call.Request).Ids)
 	case GetTransfers:
 		return len(decode[api.GetTransfersRequest](call.Request).Ids)
+	case GetStatement:
+		return int(decode[api.GetStatementRequest](call.Request).Limit)
 	}
-	return int(decode[api.GetStatementRequest](call.Request).Limit)
+	return 1
 }
 
 func (r *Replay) apply(entries []*api.Entry) {
@@ -143,6 +167,21 @@ func (r *Replay) apply(entries []*api.Entry) {
 		entry := entries[i]
 		if entry.Outcome != outcome {
 			r.Break(Rules, "the outcome should be %v: %v", outcome, entry)
+		}
+		if entry.Outcome == accepted && entry.GetTransfer().GetCreatedAt() != 0 {
+			r.checkPaidOnce(entry)
+		}
+		if entry.GetControl() != nil {
+			r.noteControl(entry, outcome)
+		}
+		if original := entry.GetTransfer().GetOriginal(); original != nil {
+			r.Count("log: returns, "+outcome.String(), 1)
+			if outcome == accepted && original.Position <= r.model.window.horizon.Position {
+				r.Count("log: returns accepted of payments before the window", 1)
+			}
+		}
+		if entry.GetAccount() != nil && entry.SenderBank != operator {
+			r.Count("log: banks' own accounts, "+outcome.String(), 1)
 		}
 		if outcome == tooOld {
 			r.Count("log: transfers refused for their dates", 1)
@@ -155,7 +194,7 @@ func (r *Replay) apply(entries []*api.Entry) {
 			r.Count("log: holds refused at a limit", 1)
 		}
 		if account := entry.GetAccount(); outcome == accepted && account != nil && r.clients[entry.ClientId] {
-			r.statements[account.Id] = []uint64{}
+			r.statements[account.Id] = []line{}
 		}
 		if t := entry.GetTransfer(); outcome == accepted && t.GetTimeoutSeconds() > 0 {
 			r.deadlines[holdName(t)] = append(r.deadlines[holdName(t)], deadlineOf(entry))
@@ -163,17 +202,71 @@ func (r *Replay) apply(entries []*api.Entry) {
 		if t := entry.GetTransfer(); t != nil && len(r.members) > 0 {
 			r.noteForMembers(entry)
 		}
-		if t := entry.GetTransfer(); outcome == accepted && t != nil && r.statements[t.DebitAccount] != nil {
-			r.statements[t.DebitAccount] = append(r.statements[t.DebitAccount], entry.Position)
-			r.statements[t.CreditAccount] = append(r.statements[t.CreditAccount], entry.Position)
+		if t := entry.GetTransfer(); outcome == accepted && t != nil {
+			r.followHold(entry)
+			r.addLine(t.DebitAccount, entry, -1)
+			r.addLine(t.CreditAccount, entry, 1)
 		}
 	}
 }
 
+// checkPaidOnce checks, without the model, that no dated transfer is accepted twice.
+func (r *Replay) checkPaidOnce(entry *api.Entry) {
+	t := entry.GetTransfer()
+	key := datedID{SentID{entry.SenderBank, idOf(t.Id)}, t.CreatedAt}
+	if r.Count("log: dated transfers accepted", 1); r.paid[key] {
+		r.Break(Once, "a dated transfer is accepted again: %v", entry)
+	}
+	r.paid[key] = true
+}
+
+// noteControl checks that a control names its certificate, and makes the holds that it releases due.
+func (r *Replay) noteControl(entry *api.Entry, outcome api.Outcome) {
+	r.Count("log: controls, "+outcome.String(), 1)
+	if len(r.members) > 0 && entry.CertificateSerial == "" {
+		r.Break(Rules, "a control that was sent over TLS names no certificate: %v", entry)
+	}
+	if entry.GetControl().GetCloseCycle() != nil && outcome == accepted {
+		r.Count("log: cycles closed", 1)
+	}
+	if change := entry.GetControl().GetSetBankStatus(); change.GetStatus() == releasing && outcome == accepted {
+		for _, hold := range r.model.HoldsDebiting(change.Bank) {
+			deadlines := r.deadlines[holdName(hold.GetTransfer())]
+			if i := slices.Index(deadlines, deadlineOf(hold)); i >= 0 {
+				deadlines[i] = min(deadlines[i], entry.Time)
+			}
+		}
+	}
+}
+
+// addLine adds an accepted transfer to an account's statement, if it is one of ours. sign is -1 for the payer.
+func (r *Replay) addLine(account uint64, entry *api.Entry, sign int64) {
+	lines := r.statements[account]
+	if lines == nil {
+		return
+	}
+	next := line{position: entry.Position}
+	if len(lines) > 0 {
+		next.balance = lines[len(lines)-1].balance
+	}
+	if t := entry.GetTransfer(); movesMoney(t) {
+		next.balance += sign * int64(t.Amount)
+	}
+	r.statements[account] = append(lines, next)
+}
+
 func (r *Replay) noteForMembers(entry *api.Entry) {
 	t := entry.GetTransfer()
-	if slices.ContainsFunc(append(r.model.Parties(t), entry.SenderBank), func(bank uint32) bool { return r.members[bank] }) {
+	parties := r.model.Parties(t)
+	// A look-up goes by who owns the accounts now, so a bank may yet open one that does not exist, and see this entry.
+	namesUnopened := slices.Contains(parties, 0)
+	if namesUnopened || slices.ContainsFunc(append(parties, entry.SenderBank), func(bank uint32) bool { return r.members[bank] }) {
 		r.membersSee[entry.Position] = entry
+	}
+	for _, bank := range slices.Compact(parties) {
+		if r.members[bank] {
+			r.feeds[bank] = append(r.feeds[bank], entry.Position)
+		}
 	}
 	if entry.SenderBank != operator {
 		r.Count("log: banks' transfers, "+entry.Outcome.String(), 1)
@@ -225,12 +318,17 @@ func requestOf(entries []*api.Entry) []byte {
 	name := nameOf(entries[0])
 	accounts := &api.CreateAccountsRequest{ClientId: name.Client, RequestNumber: name.Number}
 	transfers := &api.CreateTransfersRequest{ClientId: name.Client, RequestNumber: name.Number}
+	controls := &api.ApplyControlsRequest{ClientId: name.Client, RequestNumber: name.Number}
 	for _, entry := range entries {
+		controls.Controls = append(controls.Controls, entry.GetControl())
 		accounts.Accounts = append(accounts.Accounts, entry.GetAccount())
 		transfers.Transfers = append(transfers.Transfers, entry.GetTransfer())
 	}
 	if entries[0].GetAccount() != nil {
 		return encode(accounts)
+	}
+	if entries[0].GetControl() != nil {
+		return encode(controls)
 	}
 	return encode(transfers)
 }
@@ -274,22 +372,42 @@ func (r *Replay) isTrue(read Read) bool {
 		if len(entries) > 0 && entries[0].Position <= r.model.window.horizon.Position {
 			r.Count("look-ups that found entries before the window", 1)
 		}
-		if read.Caller == operator {
-			return r.areAt(entries, want)
+		if read.Caller != operator {
+			r.Count("entries in banks' look-ups", len(entries))
 		}
-		r.Count("entries in banks' look-ups", len(entries))
-		return slices.EqualFunc(entries, want, func(entry *api.Entry, position uint64) bool {
-			return proto.Equal(entry, shownTo(read.Caller, r.membersSee[position]))
-		})
+		return r.areShown(read.Caller, entries, want)
+	case GetStatement:
+		return r.isTrueStatement(read)
 	}
+	return r.isTrueEnquiry(read)
+}
+
+func (r *Replay) isTrueStatement(read Read) bool {
 	request, reply := decode[api.GetStatementRequest](read.Request), decode[api.GetStatementResponse](read.Reply)
-	all := r.statements[request.Account]
+	all, inTimes := r.statements[request.Account], r.inTimes(request.Since, request.Until)
 	if request.BeforePosition != 0 {
-		all = all[:sort.Search(len(all), func(i int) bool { return all[i] >= request.BeforePosition })]
+		all = all[:sort.Search(len(all), func(i int) bool { return all[i].position >= request.BeforePosition })]
 	}
-	want := slices.Clone(all[max(0, len(all)-int(request.Limit)):])
-	slices.Reverse(want)
-	return proto.Equal(reply.Account, r.model.accounts[request.Account]) && r.areAt(reply.Entries, want)
+	var positions []uint64
+	var balances []int64
+	for i := len(all) - 1; i >= 0 && len(positions) < int(request.Limit); i-- {
+		if inTimes(all[i].position) {
+			positions, balances = append(positions, all[i].position), append(balances, all[i].balance)
+		}
+	}
+	r.Count("running balances compared", len(balances))
+	return proto.Equal(reply.Account, r.model.accounts[request.Account]) && slices.Equal(reply.Balances, balances) &&
+		r.areShown(read.Caller, reply.Entries, positions)
+}
+
+// areShown reports whether entries are those at some positions, as a caller must see them.
+func (r *Replay) areShown(caller uint32, entries []*api.Entry, positions []uint64) bool {
+	if caller == operator {
+		return r.areAt(entries, positions)
+	}
+	return slices.EqualFunc(entries, positions, func(entry *api.Entry, position uint64) bool {
+		return proto.Equal(entry, shownTo(caller, r.membersSee[position]))
+	})
 }
 
 // lookUp returns the positions of the entries that GetTransfers must answer with, and the IDs that it must list as
@@ -347,11 +465,20 @@ func (r *Replay) maySee(caller uint32, position uint64, senderNamed bool) bool {
 	return entry != nil && slices.Contains(r.model.Parties(entry.GetTransfer()), caller) && (senderNamed || entry.Outcome == accepted)
 }
 
-// shownTo returns an entry as a bank sees it: without the client ID and request number, if another sender sent it.
+// The outcomes that a bank is not shown on another sender's entry.
+var privateOutcomes = []api.Outcome{
+	api.Outcome_OUTCOME_ACCOUNT_CLOSED, api.Outcome_OUTCOME_ACCOUNT_FROZEN, api.Outcome_OUTCOME_BANK_SUSPENDED,
+	api.Outcome_OUTCOME_NET_DEBIT_CAP_EXCEEDED, api.Outcome_OUTCOME_TOO_MANY_RETURNS,
+}
+
+// shownTo returns an entry as a bank sees it. Another sender's has no client ID, request number or private outcome.
 func shownTo(bank uint32, entry *api.Entry) *api.Entry {
 	if entry.SenderBank != bank {
 		entry = proto.CloneOf(entry)
 		entry.ClientId, entry.RequestNumber = "", 0
+		if slices.Contains(privateOutcomes, entry.Outcome) {
+			entry.Outcome = api.Outcome_OUTCOME_COUNTERPARTY_UNAVAILABLE
+		}
 	}
 	return entry
 }
@@ -400,6 +527,10 @@ func (r *Replay) checkExpiry(expiry *api.Entry) {
 	hold := r.model.holds[name]
 	if hold == nil || expiry.Outcome != accepted && expiry.Time < deadlineOf(hold) {
 		r.Count("log: expiries that found the hold closed", 1)
+		return
+	}
+	if r.model.IsReleased(name.debit) {
+		r.Count("log: holds released", 1)
 		return
 	}
 	write := r.writes[nameOf(hold)]

@@ -153,7 +153,7 @@ func pauses(h *History, counts func(*Call) bool) []Pause {
 }
 
 func placesHold(call *Call) bool {
-	return call.Method != CreateAccounts && slices.ContainsFunc(decode[api.CreateTransfersRequest](call.Request).Transfers,
+	return call.Method != CreateAccounts && call.Method != ApplyControls && slices.ContainsFunc(decode[api.CreateTransfersRequest](call.Request).Transfers,
 		func(t *api.Transfer) bool { return t.Kind == api.TransferKind_TRANSFER_KIND_HOLD })
 }
 

@@ -281,9 +281,16 @@ func tamperCommand(flags *flag.FlagSet) func() error {
 
 func (e *Evidence) checkMutations() error {
 	var all sync.WaitGroup
-	mutations := mutations
+	mutations := slices.Concat(mutations, enquiryMutations)
+	hasControls := slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Method == ApplyControls })
+	if hasControls {
+		mutations = slices.Concat(mutations, controlMutations)
+	}
 	if slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Caller != operator }) {
 		mutations = slices.Concat(mutations, bankMutations)
+		if hasControls {
+			mutations = slices.Concat(mutations, memberMutations)
+		}
 	}
 	if slices.ContainsFunc(e.log, movesHorizon) {
 		mutations = slices.Concat(mutations, windowMutations)

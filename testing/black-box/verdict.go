@@ -49,6 +49,7 @@ func Check(h *History, log Log, given Given) *Verdict {
 	v := &Verdict{broken: map[Guarantee]int{}, examples: map[Guarantee][]string{}, figures: map[string]int{}}
 	checkLog(h, log, given, v)
 	checkOrder(h, v)
+	checkNets(h, v)
 	checkPairs(h, v)
 	checkErrors(h, v)
 	checkPromptness(h, v)

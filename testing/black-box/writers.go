@@ -22,6 +22,7 @@ const (
 // A Writer is one writing client, with its own client ID.
 type Writer struct {
 	*Load
+	caller   uint32 // the bank that it calls as, or the operator
 	name     Name
 	home     int
 	holds    []*api.Transfer // accepted holds, which may have expired since
@@ -29,8 +30,10 @@ type Writer struct {
 	skipped  []Name
 }
 
-func (l *Load) newWriter() *Writer {
-	return &Writer{Load: l, name: Name{Client: newID()}, home: l.anyReplica()}
+func (l *Load) newWriter() *Writer { return l.newWriterFor(operator) }
+
+func (l *Load) newWriterFor(caller uint32) *Writer {
+	return &Writer{Load: l, caller: caller, name: Name{Client: newID()}, home: l.anyReplica()}
 }
 
 func newID() string {
@@ -56,7 +59,7 @@ func (b *Writer) sendUntilAnswered(call Call, request proto.Message) *api.WriteR
 	answers := make(chan *api.WriteResponse, 1)
 	for wait := silence; b.beforeDeadline(); b.home = b.anyReplica() {
 		attempt, failed := call, make(chan struct{})
-		attempt.Replica = b.home
+		attempt.Replica, attempt.Caller = b.home, b.caller
 		b.pending.Go(func() {
 			reply := new(api.WriteResponse)
 			if !b.Ask(attempt, callLimit, request, reply) {
@@ -168,6 +171,13 @@ func (b *Writer) remember(request *api.CreateTransfersRequest, answer *api.Write
 		if transfer.Kind == api.TransferKind_TRANSFER_KIND_HOLD && answer.Outcomes[i] == accepted && !oneIn(5) {
 			b.holds = append(b.holds, transfer)
 		}
+		if samples, position := b.samplesOf(b.caller), answer.FirstPosition+uint64(i); answer.Outcomes[i] == accepted && i < 10 {
+			if movesMoney(transfer) {
+				samples.payments.add(position)
+			} else if transfer.TimeoutSeconds > 0 {
+				samples.holds.add(position)
+			}
+		}
 	}
 	if len(b.answered) == 0 || oneIn(20) {
 		b.answered = append(b.answered, request)
@@ -185,7 +195,7 @@ func (b *Writer) repeat() {
 	switch b.home = b.anyReplica(); rand.IntN(4) {
 	case 0:
 		transfer.Amount++
-		call.Conflict, call.Replica = true, b.home
+		call.Conflict, call.Replica, call.Caller = true, b.home, b.caller
 		b.pending.Go(func() { b.Ask(call, callLimit, request, new(api.WriteResponse)) })
 		return
 	case 1:
@@ -248,11 +258,13 @@ func (b *Writer) payment() *api.Transfer {
 		b.holds = b.holds[:len(b.holds)-1]
 		t.HoldId, t.DebitAccount, t.CreditAccount = hold.Id, hold.DebitAccount, hold.CreditAccount
 		if t.Kind = api.TransferKind_TRANSFER_KIND_POST; oneIn(3) {
-			t.Kind = api.TransferKind_TRANSFER_KIND_VOID
+			t.Kind, t.Reason = api.TransferKind_TRANSFER_KIND_VOID, anyReason()
 		}
 		if !oneIn(4) {
 			t.Amount = hold.Amount
 		}
+	case draw == 97 && oneIn(20):
+		t.CreditAccount = b.spareAccount()
 	case draw == 98:
 		t.Reference = t.Id[:rand.IntN(36)]
 	case draw == 99:

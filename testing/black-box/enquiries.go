@@ -1,0 +1,289 @@
+// The expected answers to enquiries: holds, lists, positions, cycles, limits, returnable payments and banks' feeds.
+
+package main
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+	"sort"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"blackbox/api"
+)
+
+// noteEnquiries prepares for the replay. It learns the seals, and which holds' fates must be kept.
+func (r *Replay) noteEnquiries() {
+	for _, read := range r.reads {
+		switch read.Method {
+		case GetHolds:
+			for _, position := range decode[api.GetHoldsRequest](read.Request).Positions {
+				r.askedHolds[position] = nil
+			}
+		case GetReturnable:
+			original := decode[api.GetReturnableResponse](read.Reply).Original
+			if _, isKnown := r.model.scheme.seals[original.GetPosition()]; !isKnown {
+				r.model.scheme.seals[original.GetPosition()] = original.GetSeal()
+			}
+		}
+	}
+}
+
+var stateAfter = map[api.TransferKind]api.HoldState{
+	api.TransferKind_TRANSFER_KIND_POST:   api.HoldState_HOLD_STATE_POSTED,
+	api.TransferKind_TRANSFER_KIND_VOID:   api.HoldState_HOLD_STATE_VOIDED,
+	api.TransferKind_TRANSFER_KIND_EXPIRE: api.HoldState_HOLD_STATE_EXPIRED,
+}
+
+// followHold notes an accepted transfer, if it places or closes a hold that some read asks about.
+func (r *Replay) followHold(entry *api.Entry) {
+	t := entry.GetTransfer()
+	if _, isAsked := r.askedHolds[entry.Position]; isAsked && t.TimeoutSeconds > 0 {
+		r.askedHolds[entry.Position] = openHold(entry)
+		r.askedOpenHolds[holdName(t)] = r.askedHolds[entry.Position]
+	} else if t.HoldId != "" {
+		if hold := r.askedOpenHolds[holdName(t)]; hold != nil {
+			hold.State, hold.ClosedBy = stateAfter[t.Kind], entry
+			delete(r.askedOpenHolds, holdName(t))
+		}
+	}
+}
+
+func openHold(entry *api.Entry) *api.Hold {
+	t := entry.GetTransfer()
+	return &api.Hold{
+		Position: entry.Position, Id: t.Id, SenderBank: entry.SenderBank, DebitAccount: t.DebitAccount, CreditAccount: t.CreditAccount,
+		Amount: t.Amount, Deadline: deadlineOf(entry), State: api.HoldState_HOLD_STATE_OPEN,
+	}
+}
+
+// isTrueEnquiry compares an enquiry's answer with the model.
+func (r *Replay) isTrueEnquiry(read Read) bool {
+	var want proto.Message
+	switch read.Method {
+	case GetHolds:
+		want = r.holds(read.Caller, decode[api.GetHoldsRequest](read.Request))
+	case ListOpenHolds:
+		want = r.openHolds(read.Caller, decode[api.ListOpenHoldsRequest](read.Request))
+	case ListAccounts:
+		want = r.accounts(read.Caller, decode[api.ListAccountsRequest](read.Request))
+	case GetLogPosition:
+		want = &api.GetLogPositionResponse{Position: r.position, PositionAtTime: r.positionAt(decode[api.GetLogPositionRequest](read.Request).Time)}
+	case GetLimits:
+		want = r.limitsOf(cmp.Or(read.Caller, decode[api.GetLimitsRequest](read.Request).GetBank()))
+	case GetPositions:
+		want = r.positions(cmp.Or(read.Caller, decode[api.GetPositionsRequest](read.Request).GetBank()))
+	case GetCycle:
+		want = r.cycle(read.Caller, decode[api.GetCycleRequest](read.Request))
+	case GetReturnable:
+		want = r.returnable(read.Caller, decode[api.GetReturnableRequest](read.Request).PaymentPosition)
+	}
+	r.Count("enquiries compared: "+string(read.Method), 1)
+	got := want.ProtoReflect().Type().New().Interface()
+	return proto.Equal(want, must(got, proto.Unmarshal(read.Reply, got)))
+}
+
+// isParty reports whether a caller is the operator, or owns one of two accounts.
+func (r *Replay) isParty(caller uint32, debit, credit uint64) bool {
+	return caller == operator || slices.Contains(r.model.Parties(&api.Transfer{DebitAccount: debit, CreditAccount: credit}), caller)
+}
+
+func (r *Replay) holds(caller uint32, request *api.GetHoldsRequest) *api.GetHoldsResponse {
+	want := &api.GetHoldsResponse{Position: r.position}
+	for _, position := range request.Positions {
+		hold := r.askedHolds[position]
+		if hold == nil || !r.isParty(caller, hold.DebitAccount, hold.CreditAccount) {
+			continue
+		}
+		if position <= r.model.window.horizon.Position {
+			r.Count("holds read from before the window: "+hold.State.String(), 1)
+		}
+		if hold.ClosedBy != nil && caller != operator {
+			hold = proto.CloneOf(hold)
+			hold.ClosedBy = shownTo(caller, hold.ClosedBy)
+		}
+		want.Holds = append(want.Holds, hold)
+	}
+	return want
+}
+
+func (r *Replay) openHolds(caller uint32, request *api.ListOpenHoldsRequest) *api.ListOpenHoldsResponse {
+	order := func(a, b *api.Hold) int {
+		return cmp.Or(cmp.Compare(a.Deadline, b.Deadline), cmp.Compare(a.Position, b.Position))
+	}
+	var holds []*api.Hold
+	for _, entry := range r.model.HoldsDebiting(cmp.Or(caller, request.GetBank())) {
+		if hold := openHold(entry); order(hold, &api.Hold{Deadline: request.AfterDeadline, Position: request.AfterPosition}) > 0 {
+			holds = append(holds, hold)
+		}
+	}
+	slices.SortFunc(holds, order)
+	return &api.ListOpenHoldsResponse{Position: r.position, Holds: holds[:min(len(holds), int(request.Limit))]}
+}
+
+func (r *Replay) accounts(caller uint32, request *api.ListAccountsRequest) *api.ListAccountsResponse {
+	want, bank := &api.ListAccountsResponse{Position: r.position}, cmp.Or(caller, request.GetBank())
+	after := slices.Index(r.model.opened, r.model.accounts[request.AfterAccount])
+	for _, state := range r.model.opened[after+1:] {
+		if len(want.Accounts) == int(request.Limit) {
+			break
+		}
+		if bank == allBanks || state.Account.Bank == bank {
+			want.Accounts = append(want.Accounts, state)
+		}
+	}
+	return want
+}
+
+// positionAt returns the last position so far that was logged at or before a time.
+func (r *Replay) positionAt(time uint64) uint64 {
+	later := sort.Search(len(r.stamps), func(i int) bool { return r.stamps[i].time > time })
+	if later == len(r.stamps) {
+		return r.position
+	}
+	return r.stamps[later].position - 1
+}
+
+// inTimes returns a test of whether a position was logged in a range of time, either of whose ends may be unset.
+func (r *Replay) inTimes(since, until *uint64) func(position uint64) bool {
+	after, last := uint64(0), r.position
+	if since != nil && *since > 0 {
+		after = r.positionAt(*since - 1)
+	}
+	if until != nil {
+		last = r.positionAt(*until)
+	}
+	return func(position uint64) bool { return after < position && position <= last }
+}
+
+func (r *Replay) limitsOf(bank uint32) *api.GetLimitsResponse {
+	limits := r.model.limits
+	want := &api.BankLimits{Bank: &bank, OpenHolds: uint64(limits.openHolds[bank])}
+	for _, limit := range slices.Sorted(maps.Keys(builtInLimits)) {
+		_, isSet := limits.settings[LimitName{bank, limit}]
+		want.Limits = append(want.Limits, &api.LimitValue{Limit: limit, Value: limits.Value(bank, limit), IsSet: isSet})
+	}
+	return &api.GetLimitsResponse{Position: r.position, Banks: []*api.BankLimits{want}}
+}
+
+func (r *Replay) positions(only uint32) *api.GetPositionsResponse {
+	scheme := &r.model.scheme
+	want := &api.GetPositionsResponse{Position: r.position, Cycle: scheme.OpenCycle().Cycle, FirstPosition: scheme.OpenCycle().FirstPosition}
+	numbers := []uint32{only}
+	if only == allBanks {
+		numbers = slices.Sorted(maps.Keys(scheme.banks))
+	}
+	for _, number := range numbers {
+		bank := scheme.bank(number)
+		state := &api.BankState{Bank: number, Status: bank.status, OwnAccounts: r.model.limits.ownAccounts[number]}
+		for _, currency := range slices.Sorted(maps.Keys(bank.positions)) {
+			if p := bank.positions[currency]; p.hasAccount || p.cap != nil {
+				state.Positions = append(state.Positions, &api.BankPosition{Totals: p.totals(number, currency), Held: p.held.String(), NetDebitCap: p.cap})
+			}
+		}
+		if number == only || len(state.Positions) > 0 || bank.status != active {
+			want.Banks = append(want.Banks, state)
+		}
+	}
+	return want
+}
+
+// cycle returns the answer to GetCycle, or nil if that must be NOT_FOUND.
+func (r *Replay) cycle(caller uint32, request *api.GetCycleRequest) *api.GetCycleResponse {
+	cycles := r.model.scheme.cycles
+	number := cmp.Or(request.Cycle, uint64(len(cycles)))
+	if number == 0 || number > uint64(len(cycles)) {
+		return nil
+	}
+	want, bank := proto.CloneOf(cycles[number-1]), cmp.Or(caller, request.GetBank())
+	want.Position = r.position
+	want.Totals = slices.DeleteFunc(want.Totals, func(t *api.Totals) bool { return bank != allBanks && t.Bank != bank })
+	return want
+}
+
+// returnable returns the answer to GetReturnable, or nil if that must be NOT_FOUND.
+func (r *Replay) returnable(caller uint32, position uint64) *api.GetReturnableResponse {
+	scheme := &r.model.scheme
+	payment := scheme.PaymentAt(position)
+	if payment == nil || !r.isParty(caller, payment.debit, payment.credit) {
+		return nil
+	}
+	return &api.GetReturnableResponse{
+		Position: r.position, DebitAccount: payment.credit, CreditAccount: payment.debit, Remaining: payment.amount - scheme.returned[position],
+		Original: &api.Original{Id: payment.id.String(), Position: position, Time: payment.time, Amount: payment.amount, Seal: scheme.seals[position]},
+	}
+}
+
+// checkDenials checks each NOT_FOUND, once the whole log has been replayed. Such an answer has no position, so it is
+// wrong only if the thing was in the part of the log that had been shown when the call began.
+func (r *Replay) checkDenials() {
+	for _, call := range r.calls {
+		if call.Code != codes.NotFound {
+			continue
+		}
+		var position uint64
+		switch call.Method {
+		case GetCycle:
+			number := max(1, decode[api.GetCycleRequest](call.Request).Cycle)
+			position = r.cycle(call.Caller, &api.GetCycleRequest{Cycle: number}).GetLastPosition()
+		case GetReturnable:
+			position = r.returnable(call.Caller, decode[api.GetReturnableRequest](call.Request).PaymentPosition).GetOriginal().GetPosition()
+		}
+		if position != 0 && position <= r.ShownBefore(call.Sent) {
+			r.Break(Durable, "%v did not find what is at %d", call, position)
+		}
+	}
+}
+
+// checkFeeds checks the transfers in each complete read of a bank's feed, and that it has no controls.
+func (r *Replay) checkFeeds() {
+	for _, call := range r.calls {
+		if call.Method != ReadFeed || !call.ok() {
+			continue
+		}
+		request, entries := decode[api.ReadLogRequest](call.Request), decode[api.ReadLogResponse](call.Reply).Entries
+		feed, inTimes := r.feeds[request.Bank], r.inTimes(request.Since, request.Until)
+		first, _ := slices.BinarySearch(feed, request.AfterPosition+1)
+		end, _ := slices.BinarySearch(feed, request.LastPosition+1)
+		want := slices.DeleteFunc(slices.Clone(feed[first:end]), func(position uint64) bool { return !inTimes(position) })
+		entries = slices.DeleteFunc(entries, func(entry *api.Entry) bool { return entry.GetAccount() != nil })
+		if r.Count("entries in banks' feeds", len(entries)); !r.areShown(request.Bank, entries, want) {
+			r.Break(Ordered, "%v is not the feed of %v: it has %d transfers, and the log has %d", call, request, len(entries), len(want))
+		}
+	}
+}
+
+// checkNets checks, without the model, that the net figures of all banks sum to zero in each currency.
+func checkNets(h *History, v *Verdict) {
+	for _, read := range h.reads {
+		var totals []*api.Totals
+		switch {
+		case read.Caller != operator:
+		case read.Method == GetCycle && decode[api.GetCycleRequest](read.Request).Bank == nil:
+			totals = decode[api.GetCycleResponse](read.Reply).Totals
+		case read.Method == GetPositions && decode[api.GetPositionsRequest](read.Request).Bank == nil:
+			for _, bank := range decode[api.GetPositionsResponse](read.Reply).Banks {
+				for _, position := range bank.Positions {
+					totals = append(totals, position.Totals)
+				}
+			}
+		}
+		sums := map[string]*big.Int{}
+		for _, t := range totals {
+			net, isNumber := new(big.Int).SetString(t.Net, 10)
+			if !isNumber {
+				v.Break(Rules, "%v has the net figure %q", read.Call, t.Net)
+				continue
+			}
+			sums[t.Currency] = net.Add(net, cmp.Or(sums[t.Currency], new(big.Int)))
+		}
+		for currency, sum := range sums {
+			if v.Count("sums of all banks' net figures", 1); sum.Sign() != 0 {
+				v.Break(Rules, "%v has net figures in %s that sum to %v", read.Call, currency, sum)
+			}
+		}
+	}
+}

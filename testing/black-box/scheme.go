@@ -1,0 +1,274 @@
+// The model of controls, positions, settlement cycles and returns, written from docs/settlement.md and the comments
+// in ledger.proto.
+
+package main
+
+import (
+	"cmp"
+	"maps"
+	"math/big"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"blackbox/api"
+)
+
+const (
+	active    = api.BankStatus_BANK_STATUS_ACTIVE
+	releasing = api.BankStatus_BANK_STATUS_RELEASING
+
+	returnPeriod = uint64(30 * 24 * time.Hour)
+)
+
+// A Position is one bank's dealings with other banks, in one currency, in the open cycle.
+type Position struct {
+	sent, received, held     big.Int
+	sentCount, receivedCount int64
+	cap                      *uint64
+	hasAccount               bool
+}
+
+// A Bank is the expected state of one member bank.
+type Bank struct {
+	status    api.BankStatus
+	positions map[string]*Position // by currency
+}
+
+// A Payment is an accepted immediate transfer or post, which may be returned.
+type Payment struct {
+	id                                    ID
+	position, time, amount, debit, credit uint64
+}
+
+// A Scheme is the part of the model that concerns banks, cycles and returns.
+type Scheme struct {
+	banks    map[uint32]*Bank
+	cycles   []*api.GetCycleResponse // the closed ones, with every bank's totals
+	payments []Payment               // in order of position
+	returned map[uint64]uint64       // the amount returned so far, by the payment's position
+	seals    map[uint64]uint64       // what GetReturnable gave, by the payment's position; a seal cannot be computed
+}
+
+func NewScheme() Scheme {
+	return Scheme{banks: map[uint32]*Bank{}, returned: map[uint64]uint64{}, seals: map[uint64]uint64{}}
+}
+
+func (s *Scheme) bank(number uint32) *Bank {
+	if s.banks[number] == nil {
+		s.banks[number] = &Bank{status: active, positions: map[string]*Position{}}
+	}
+	return s.banks[number]
+}
+
+func (s *Scheme) position(bank uint32, currency string) *Position {
+	positions := s.bank(bank).positions
+	if positions[currency] == nil {
+		positions[currency] = new(Position)
+	}
+	return positions[currency]
+}
+
+// control applies one of the operator's controls.
+func (m *Model) control(entry *api.Entry) api.Outcome {
+	switch control := entry.GetControl().Kind.(type) {
+	case *api.Control_SetLimit:
+		m.limits.set(control.SetLimit)
+	case *api.Control_FreezeAccount:
+		return m.changeAccount(control.FreezeAccount.Account, func(state *api.AccountState) api.Outcome {
+			state.DebitsFrozen, state.CreditsFrozen = control.FreezeAccount.Debits, control.FreezeAccount.Credits
+			return accepted
+		})
+	case *api.Control_SetOverdraftLimit:
+		return m.changeAccount(control.SetOverdraftLimit.Account, func(state *api.AccountState) api.Outcome {
+			state.Account.OverdraftLimit = control.SetOverdraftLimit.OverdraftLimit
+			return accepted
+		})
+	case *api.Control_CloseAccount:
+		return m.changeAccount(control.CloseAccount.Account, func(state *api.AccountState) api.Outcome {
+			if state.Balance != 0 || state.Held != 0 {
+				return api.Outcome_OUTCOME_ACCOUNT_NOT_EMPTY
+			}
+			state.Closed = true
+			return accepted
+		})
+	case *api.Control_SetBankStatus:
+		number, status := control.SetBankStatus.Bank, control.SetBankStatus.Status
+		if m.scheme.bank(number).status == releasing && status != releasing && len(m.HoldsDebiting(number)) > 0 {
+			return api.Outcome_OUTCOME_RELEASE_IN_PROGRESS
+		}
+		m.scheme.bank(number).status = status
+	case *api.Control_SetNetDebitCap:
+		m.scheme.position(control.SetNetDebitCap.Bank, control.SetNetDebitCap.Currency).cap = control.SetNetDebitCap.Cap
+	case *api.Control_CloseCycle:
+		if asked := control.CloseCycle.Cycle; asked != 0 && asked != m.scheme.OpenCycle().Cycle {
+			return api.Outcome_OUTCOME_NOT_PERMITTED
+		}
+		m.scheme.closeCycle(entry)
+	}
+	return accepted
+}
+
+func (m *Model) changeAccount(id uint64, change func(*api.AccountState) api.Outcome) api.Outcome {
+	state := m.accounts[id]
+	if state == nil {
+		return api.Outcome_OUTCOME_ACCOUNT_NOT_FOUND
+	}
+	if state.Closed {
+		return api.Outcome_OUTCOME_ACCOUNT_CLOSED
+	}
+	return change(state)
+}
+
+// HoldsDebiting returns the open holds that debit a bank's accounts, in no order.
+func (m *Model) HoldsDebiting(bank uint32) (holds []*api.Entry) {
+	for name, hold := range m.holds {
+		if m.accounts[name.debit].Account.Bank == bank {
+			holds = append(holds, hold)
+		}
+	}
+	return holds
+}
+
+// IsReleased reports whether the holds that debit an account are due at once.
+func (m *Model) IsReleased(account uint64) bool {
+	return m.scheme.bank(m.accounts[account].Account.Bank).status == releasing
+}
+
+// blockage returns the outcome that controls give to a transfer between two accounts, or accepted if none applies.
+func (s *Scheme) blockage(sender uint32, from, to *api.AccountState) api.Outcome {
+	of := func(state *api.AccountState, isFrozen bool) (outcome api.Outcome) {
+		switch {
+		case state.Closed:
+			outcome = api.Outcome_OUTCOME_ACCOUNT_CLOSED
+		case isFrozen:
+			outcome = api.Outcome_OUTCOME_ACCOUNT_FROZEN
+		case s.bank(state.Account.Bank).status != active:
+			outcome = api.Outcome_OUTCOME_BANK_SUSPENDED
+		default:
+			return accepted
+		}
+		if sender != operator && sender != state.Account.Bank {
+			return api.Outcome_OUTCOME_COUNTERPARTY_UNAVAILABLE
+		}
+		return outcome
+	}
+	payer, payee := of(from, from.DebitsFrozen), of(to, to.CreditsFrozen)
+	if payer == accepted || payee != accepted && payee < payer {
+		return payee
+	}
+	return payer
+}
+
+// exceedsCap reports whether a new payment or hold would take the payer's bank above its net debit cap.
+func (s *Scheme) exceedsCap(from, to *api.Account, amount uint64) bool {
+	p := s.position(from.Bank, from.Currency)
+	if from.Bank == to.Bank || p.cap == nil {
+		return false
+	}
+	debit := new(big.Int).SetUint64(amount)
+	debit.Add(debit, &p.sent).Sub(debit, &p.received).Add(debit, &p.held)
+	return debit.Cmp(new(big.Int).SetUint64(*p.cap)) > 0
+}
+
+// countPayment adds a payment to both banks' positions, or with a sign of -1 takes it away again.
+func (s *Scheme) countPayment(from, to *api.Account, amount uint64, sign int64) {
+	if from.Bank == to.Bank {
+		return
+	}
+	payer, payee, change := s.position(from.Bank, from.Currency), s.position(to.Bank, to.Currency), big.NewInt(sign*int64(amount))
+	payer.sent.Add(&payer.sent, change)
+	payee.received.Add(&payee.received, change)
+	payer.sentCount += sign
+	payee.receivedCount += sign
+}
+
+// countHold is like countPayment, for a hold.
+func (s *Scheme) countHold(from, to *api.Account, amount uint64, sign int64) {
+	if payer := s.position(from.Bank, from.Currency); from.Bank != to.Bank {
+		payer.held.Add(&payer.held, big.NewInt(sign*int64(amount)))
+	}
+}
+
+func (p *Position) totals(bank uint32, currency string) *api.Totals {
+	return &api.Totals{
+		Bank: bank, Currency: currency, Sent: p.sent.String(), Received: p.received.String(),
+		Net: new(big.Int).Sub(&p.received, &p.sent).String(), SentCount: uint64(p.sentCount), ReceivedCount: uint64(p.receivedCount),
+	}
+}
+
+// OpenCycle returns the number and the beginning of the cycle that has not been closed.
+func (s *Scheme) OpenCycle() *api.GetCycleResponse {
+	if len(s.cycles) == 0 {
+		return &api.GetCycleResponse{Cycle: 1, FirstPosition: 1}
+	}
+	last := s.cycles[len(s.cycles)-1]
+	return &api.GetCycleResponse{Cycle: last.Cycle + 1, FirstPosition: last.LastPosition + 1, OpenedAt: last.ClosedAt}
+}
+
+func (s *Scheme) closeCycle(entry *api.Entry) {
+	cycle := s.OpenCycle()
+	cycle.LastPosition, cycle.ClosedAt = entry.Position, entry.Time
+	for _, number := range slices.Sorted(maps.Keys(s.banks)) {
+		positions := s.banks[number].positions
+		for _, currency := range slices.Sorted(maps.Keys(positions)) {
+			p := positions[currency]
+			if p.sentCount+p.receivedCount > 0 {
+				cycle.Totals = append(cycle.Totals, p.totals(number, currency))
+			}
+			p.sent, p.received, p.sentCount, p.receivedCount = big.Int{}, big.Int{}, 0, 0
+		}
+	}
+	s.cycles = append(s.cycles, cycle)
+}
+
+// PaymentAt returns the payment at a position, or nil if that entry is anything else.
+func (s *Scheme) PaymentAt(position uint64) *Payment {
+	i, found := slices.BinarySearchFunc(s.payments, position, func(p Payment, position uint64) int { return cmp.Compare(p.position, position) })
+	if !found {
+		return nil
+	}
+	return &s.payments[i]
+}
+
+// judgeReturn applies the rules that only returns have, apart from the limit on their number.
+func (s *Scheme) judgeReturn(entry *api.Entry) api.Outcome {
+	t := entry.GetTransfer()
+	original := t.Original
+	if entry.Time > original.Time && entry.Time-original.Time > returnPeriod {
+		return api.Outcome_OUTCOME_RETURN_TOO_LATE
+	}
+	claimed := Payment{idOf(original.Id), original.Position, original.Time, original.Amount, t.CreditAccount, t.DebitAccount}
+	payment := s.PaymentAt(original.Position)
+	if seal, isKnown := s.seals[original.Position]; payment == nil || *payment != claimed || isKnown && seal != original.Seal {
+		return api.Outcome_OUTCOME_ORIGINAL_NOT_FOUND
+	}
+	if t.Amount > payment.amount-s.returned[payment.position] {
+		return api.Outcome_OUTCOME_RETURN_EXCEEDS_ORIGINAL
+	}
+	return accepted
+}
+
+// open applies an entry that opens an account.
+func (m *Model) open(entry *api.Entry) api.Outcome {
+	account, sender := entry.GetAccount(), entry.SenderBank
+	if m.accounts[account.Id] != nil {
+		return duplicate
+	}
+	if sender != operator {
+		switch {
+		case account.Bank != sender || account.OverdraftLimit != 0 || !m.scheme.position(sender, account.Currency).hasAccount:
+			return api.Outcome_OUTCOME_NOT_PERMITTED
+		case m.scheme.bank(sender).status != active:
+			return api.Outcome_OUTCOME_BANK_SUSPENDED
+		case m.limits.ownAccounts[sender] >= m.limits.Value(sender, api.Limit_LIMIT_OWN_ACCOUNTS):
+			return api.Outcome_OUTCOME_TOO_MANY_ACCOUNTS
+		}
+		m.limits.ownAccounts[sender]++
+	}
+	m.accounts[account.Id] = &api.AccountState{Account: proto.CloneOf(account)}
+	m.opened = append(m.opened, m.accounts[account.Id])
+	m.scheme.position(account.Bank, account.Currency).hasAccount = true
+	return accepted
+}
