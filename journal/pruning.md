@@ -33,19 +33,24 @@ The design had four rules for deleting, and one floor that obeyed them all. Two 
 
 ## What the soak test found
 
-It compares the last five of 25 ID windows with the second five, and failed three times.
+It compares the last five of 25 ID windows with the second five, and has failed on resident memory in every run so far.
 
 | Run | Disk, MiB | Resident, MiB | Cause |
 |---|---|---|---|
 | glibc's allocator | 55.4 to 57.2 | 138.6 to 180.2 | Each pause of the primary ends in a burst, and memory stepped up at each. `malloc_stats` showed the live heap steady at 79 to 82 MB |
 | With the heap trimmed once a minute | 50.5 to 58.3 | 145.2 to 160.1 | The pool of recycled files stayed as large as the worst backlog had made it |
 | With unused recycled files given back, and mimalloc in place of trimming | 48.5 to 49.6 | 171.8 to 235.6 | The same steps, of 20 MiB each |
+| With idle threads ended too, which is the present code | 48.4 to 52.4 | 147.4 to 185.3 | Smaller steps |
+| With a cache for old reads alone, which was not kept | 48.5 to 50.7 | 162.4 to 190.1 | The same |
 
 My first thought was to soak with five times the accounts and the rate, which would only have hidden the steps. My second was that a paused
 replica took a peer's checkpoint and leaked the old state machine, but its log showed none. The steps went with the number of threads: a burst starts more of
 each pool's threads, the newest idle thread always gets the next job, and an allocator keeps a thread's pages until that thread allocates again.
 With three replicas and a pause every 8 s, anonymous memory after twelve pauses was 211 to 222 MiB. Making mimalloc collect more often gave 167 to 175, and ending
-threads that have been idle for 5 s gave 137 to 162. The last needs no tuning of any allocator, so that was kept.
+threads that have been idle for 5 s gave 137 to 162. The last needs no tuning of any allocator, so that was kept. It is not enough, and the test still fails.
+
+The separate cache made the story `lost_archived_entries_stop_writes_until_they_are_put_back` fail, with one bucket left unfilled. I did not find out why,
+so the shared cache may be hiding a bug.
 
 ## Old statements
 
