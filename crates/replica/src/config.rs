@@ -223,7 +223,7 @@ impl Tuning {
             "positive",
         )?;
         require(self.stride_blocks > 0, "stride_blocks", "positive")?;
-        require(self.clock_accuracy > 0, "steadiness", "positive")
+        require(self.clock_accuracy > 0, "clock_accuracy", "positive")
     }
 
     /// The settings of the protocol in `mendlog_vsr`.

@@ -135,7 +135,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
     found.walk(&store, last_block(hints.commit), unfetched);
     found.missing_blocks += unfetched - base.blocks;
 
-    let checkpoint_missing = critical.gap.is_some_and(|gap| gap.checkpoint);
+    let checkpoint_missing = critical.gap.is_some_and(|gap| gap.lacks_checkpoint_tables);
     match critical
         .checkpoint
         .map(|checkpoint| Manifest::read(&store, checkpoint))

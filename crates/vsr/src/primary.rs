@@ -7,8 +7,8 @@
 //! The primary is not always the first to learn of a commit. When the backups are far away, the
 //! primary and the backups broadcast their acks, and each backup commits by counting them (see
 //! `ack_tracker`). A backup can then answer a write that the primary does not yet know to be
-//! committed. A read index must cover such writes too, which is the purpose of `Primary::shared`
-//! and `Primary::backup_may_be_ahead`.
+//! committed. A read index must cover such writes too, which is the purpose of
+//! `Primary::last_broadcast_ack` and `Primary::backup_may_be_ahead`.
 
 use std::collections::VecDeque;
 
@@ -34,7 +34,7 @@ pub(crate) struct Primary {
     pub quorum_rtt: QuorumRtt,
     /// The last ack that the primary broadcast to distant backups. A backup that counts acks itself
     /// may have committed this far before the primary knows.
-    shared: Head,
+    last_broadcast_ack: Head,
     /// The number of the last heartbeat. Backups echo it, which shows when they were last in this
     /// view.
     round: u64,
@@ -73,8 +73,8 @@ struct WaitingRead {
     read: ReadId,
     /// The first round of heartbeats that began after the request arrived.
     round: u64,
-    /// The length in blocks of [`Primary::shared`] when the request arrived. A backup may already
-    /// have committed that much.
+    /// The length in blocks of [`Primary::last_broadcast_ack`] when the request arrived. A backup
+    /// may already have committed that much.
     blocks: u64,
 }
 
@@ -112,7 +112,7 @@ impl Primary {
             peers: [peer; ReplicaId::LIMIT as usize],
             ack_tracker: AckTracker::default(),
             quorum_rtt: QuorumRtt::new(common),
-            shared: Head::GENESIS,
+            last_broadcast_ack: Head::GENESIS,
             round: 0,
             round_began: common.now,
             isolated: false,
@@ -165,7 +165,7 @@ impl Primary {
             asker,
             read,
             round: self.round + 1,
-            blocks: self.shared.blocks,
+            blocks: self.last_broadcast_ack.blocks,
         });
     }
 
@@ -314,12 +314,13 @@ impl Primary {
         self.quorum_rtt.observe(common, |round| {
             confirmations(round) + 1 >= common.quorums.majority()
         });
-        let is_new = |own: &Head| own.blocks > self.shared.blocks.max(self.commit.blocks);
+        let is_new =
+            |own: &Head| own.blocks > self.last_broadcast_ack.blocks.max(self.commit.blocks);
         if let Some(head) = self.ack_tracker.of(common.me).filter(is_new)
             && self.established
             && self.quorum_rtt.is_far(common)
         {
-            self.shared = head;
+            self.last_broadcast_ack = head;
             common.broadcast(
                 common.peers(),
                 Message::Ack {

@@ -282,7 +282,7 @@ impl CheckpointSet {
 
     /// Whether all the current checkpoint's own tables have been fetched.
     pub fn has_whole_checkpoint(&self) -> bool {
-        self.gap.is_none_or(|gap| !gap.checkpoint)
+        self.gap.is_none_or(|gap| !gap.lacks_checkpoint_tables)
     }
 
     /// Whether the manifests have been read and the log checked, so that a scrub can list every
@@ -328,7 +328,7 @@ impl CheckpointSet {
             Address::Table(name, _) if name.kind == TableKind::SegmentIndex => {
                 (gap.from..gap.until).contains(&name.first)
             }
-            Address::Table(..) => gap.checkpoint,
+            Address::Table(..) => gap.lacks_checkpoint_tables,
         };
         match address {
             _ if self.floor.covers(address) => None,

@@ -73,7 +73,7 @@ impl ReloadAction {
         let until = segments_in(self.checkpoint());
         let lacking = |from| {
             Some(Gap {
-                checkpoint: true,
+                lacks_checkpoint_tables: true,
                 from,
                 until,
                 tail: 0,
@@ -99,7 +99,7 @@ impl ReloadAction {
             Self::Recompute(_) => {
                 let end = old.current.map_or(0, |current| current.head.blocks);
                 let gap = old.gap.map(|gap| Gap {
-                    checkpoint: false,
+                    lacks_checkpoint_tables: false,
                     from: gap.from.min(until),
                     until: gap.until.min(until),
                     tail: if gap.until > until {
@@ -109,14 +109,14 @@ impl ReloadAction {
                     },
                 });
                 let mut gap = gap.unwrap_or(Gap {
-                    checkpoint: false,
+                    lacks_checkpoint_tables: false,
                     from: until,
                     until,
                     tail: 0,
                 });
                 // A checkpoint that is neither the current nor the previous one is a base
                 // checkpoint. It must be fetched from the archive, as must any pruned log after it.
-                gap.checkpoint =
+                gap.lacks_checkpoint_tables =
                     checkpoint.is_some() && checkpoint != old.current && checkpoint != old.previous;
                 let floor = old.floor.min(PruneFloor {
                     segments: until,
@@ -126,7 +126,7 @@ impl ReloadAction {
                     gap.tail = gap.tail.max(old.floor.blocks);
                 }
                 let previous = old.previous.filter(|_| checkpoint == old.current);
-                let is_open = gap.checkpoint || gap.from < gap.until || gap.tail > 0;
+                let is_open = gap.lacks_checkpoint_tables || gap.from < gap.until || gap.tail > 0;
                 CheckpointSet::unread(checkpoint, previous, is_open.then_some(gap), floor)
             }
         }

@@ -92,7 +92,7 @@ impl StateTransfer {
         if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep
                 .segment()
-                .filter(|_| !gap.checkpoint)
+                .filter(|_| !gap.lacks_checkpoint_tables)
                 .unwrap_or(gap.from);
             checkpoints.gap = Some(gap.above(checkpoints.floor));
             return;
@@ -100,10 +100,10 @@ impl StateTransfer {
         self.fetched += sweep.blocks_passed();
         self.sweep = None;
         cx.wake = cx.now;
-        if gap.checkpoint {
+        if gap.lacks_checkpoint_tables {
             self.whole.extend(self.tables.drain(self.unplanned()..));
             checkpoints.gap = Some(Gap {
-                checkpoint: !self.tables.is_empty(),
+                lacks_checkpoint_tables: !self.tables.is_empty(),
                 ..gap
             });
         } else {
@@ -137,7 +137,7 @@ impl StateTransfer {
             .copied()
             .flat_map(ScanRange::of_segment);
         let history = Sweep::over(history).waiting_for_lost_blocks();
-        if !gap.checkpoint {
+        if !gap.lacks_checkpoint_tables {
             self.sweep = Some(history);
             self.unswept = 0;
             return;

@@ -80,7 +80,10 @@ impl Pruner {
                 self.for_room(cx, checkpoints, conditions),
                 PruneReason::Room,
             ),
-            (for_peers(cx, checkpoints, peers), PruneReason::Peers),
+            (
+                epoch_pruned_by_all_peers(cx, checkpoints, peers),
+                PruneReason::Peers,
+            ),
         ];
         let mut rising = choices
             .into_iter()
@@ -139,7 +142,11 @@ fn safe_epochs(checkpoints: &CheckpointSet, verified_epochs: u32) -> &[Epoch] {
     &epochs[..safe.min(epochs.len())]
 }
 
-fn for_peers<'a>(cx: &Context, checkpoints: &'a CheckpointSet, peers: &Peers) -> Option<&'a Epoch> {
+fn epoch_pruned_by_all_peers<'a>(
+    cx: &Context,
+    checkpoints: &'a CheckpointSet,
+    peers: &Peers,
+) -> Option<&'a Epoch> {
     let first_lacking = checkpoints
         .first_lacking()
         .filter(|_| peers.detector.has_majority(cx))?;

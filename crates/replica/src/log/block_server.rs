@@ -78,7 +78,7 @@ impl BlockServer {
         floor: PruneFloor,
     ) {
         let end = match log.matched() {
-            _ if !log.may_be_copied() => 0,
+            _ if !log.is_proven_unforked() => 0,
             // The requester must get pruned history from another peer, or skip it by state
             // transfer.
             _ if from < floor.blocks => 0,

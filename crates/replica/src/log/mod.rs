@@ -359,7 +359,7 @@ impl Log {
 
     /// Whether this log has been shown not to have forked, so that peers may pull from it or fetch
     /// its checkpoint.
-    pub fn may_be_copied(&self) -> bool {
+    pub fn is_proven_unforked(&self) -> bool {
         self.was_anchored
     }
 

@@ -27,7 +27,7 @@ pub(crate) struct Gossip {
     /// log.
     pub rank: (View, u64),
     /// Whether a view has shown that the sender's committed log has not forked (rule 17).
-    pub may_be_copied: bool,
+    pub is_proven_unforked: bool,
     pub applied: Position,
     /// The complete checkpoints that the sender holds, newest first.
     pub checkpoints: [Option<Checkpoint>; 2],

@@ -234,7 +234,7 @@ impl Replica {
             diverged: self.divergence.peers(&self.cx),
             commit: self.log.commit(),
             rank: (durable.hard_state.log_view, durable.head.blocks),
-            may_be_copied: self.log.may_be_copied(),
+            is_proven_unforked: self.log.is_proven_unforked(),
             applied: self.applied().position,
             checkpoints: whole.map_or([None; 2], |_| [checkpoints.current, checkpoints.previous]),
             pruned_epochs: checkpoints.floor.epochs(self.cx.store.geometry()),

@@ -340,7 +340,7 @@ impl Replica {
                 .node
                 .active_view()
                 .map(|view| self.cx.quorums.owner(view)),
-            is_trusted: self.node.is_confirmed() && self.log.may_be_copied(),
+            is_trusted: self.node.is_confirmed() && self.log.is_proven_unforked(),
             rate: self.budget.archive_rate,
         };
         self.archiver.poll(&mut self.cx, replica_context);
@@ -382,7 +382,7 @@ impl Replica {
             let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
             let includes_ours = self.log.commit() == Head::GENESIS
                 || agreement.is_some_and(|agreement| agreement == Agreement::Includes || starved);
-            includes_ours && gossip.may_be_copied
+            includes_ours && gossip.is_proven_unforked
         };
         match ReloadActions::for_lag(&self.cx, &self.peers, view, &self.log, starved, is_ours) {
             Some(reload_action) if self.log.is_idle() => {

@@ -48,7 +48,7 @@ impl<'a> Replay<'a> {
         host: &dyn Host,
     ) -> Result<Self, RestoreError> {
         let source = &check.source;
-        let store = source.behind(scratch);
+        let store = source.as_fallback_for(scratch);
         let mut manifest = None;
         if let Some(before) = check.epochs()[..first].last() {
             store.set_floor(before.floor_after());

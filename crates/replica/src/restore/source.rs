@@ -208,7 +208,7 @@ impl Source {
     }
 
     /// A block store on `disk` that gets any block which the disk lacks from this source.
-    pub fn behind(&self, disk: Arc<dyn Disk>) -> Store {
+    pub fn as_fallback_for(&self, disk: Arc<dyn Disk>) -> Store {
         let local = Store::new(disk, self.store.ledger(), self.store.geometry(), 0);
         local.read_through(self.fetcher.clone(), CACHE_BLOCKS)
     }

@@ -83,7 +83,7 @@ pub(crate) struct Critical {
 pub(crate) struct Gap {
     /// Whether the checkpoint's own tables are incomplete: its manifest, snapshot, index runs and
     /// account tables.
-    pub checkpoint: bool,
+    pub lacks_checkpoint_tables: bool,
     /// The first segment that is missing. Segments `from..until` lack both their indexes and their
     /// log blocks.
     pub from: u32,
@@ -99,7 +99,7 @@ impl Gap {
     /// the prune floor.
     pub fn all_of(checkpoint: Checkpoint, floor: PruneFloor) -> Self {
         Self {
-            checkpoint: true,
+            lacks_checkpoint_tables: true,
             from: floor.segments,
             until: checkpoint.manifest.name.end,
             tail: 0,

@@ -71,7 +71,7 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
     }
     // Do not rely on a checkpoint that state transfer was still fetching. Its tables may be missing
     // because they never arrived.
-    let is_whole = critical.gap.is_none_or(|gap| !gap.checkpoint);
+    let is_whole = critical.gap.is_none_or(|gap| !gap.lacks_checkpoint_tables);
     if is_whole && critical.checkpoint.is_some_and(|it| is_usable(&it, floor)) {
         critical.floor = floor;
         critical

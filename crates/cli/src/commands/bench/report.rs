@@ -14,7 +14,7 @@ use super::tally::{Latencies, Step, Tally, latency_histogram};
 /// The width of the sliding window in which the worst p99 is found.
 const WINDOW: Duration = Duration::from_secs(10);
 /// The report warns if a load thread was busy for this percentage of the run.
-const TOO_BUSY: u8 = 80;
+const BUSY_WARNING_PERCENT: u8 = 80;
 
 /// The results of a run. Counts are of transfers, not of requests.
 #[derive(Serialize)]
@@ -301,7 +301,7 @@ impl fmt::Display for Report {
             "own delay      p99 {:.2} ms of the wait was this program's",
             self.own_delay_ms.p99
         )?;
-        let advice = if self.own_busy_percent >= TOO_BUSY {
+        let advice = if self.own_busy_percent >= BUSY_WARNING_PERCENT {
             ", which adds to the waits: try more --threads"
         } else {
             ""
