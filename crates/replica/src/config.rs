@@ -355,6 +355,12 @@ impl Tuning {
         self.timeout * 8
     }
 
+    /// How long a primary whose state machine is stuck must hear that a backup's is not, before it
+    /// resigns. It is long enough for the backups to report that theirs are stuck too.
+    pub(crate) fn outpaced_settle(&self) -> Duration {
+        self.gossip_period() * 2
+    }
+
     /// How long a primary that works, but slowly, keeps its view before it resigns. Under overload
     /// every replica is slow in turn, and frequent view changes would add to the load.
     pub(crate) fn slow_primary_tenure(&self) -> Duration {

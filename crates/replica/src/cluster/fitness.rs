@@ -46,6 +46,8 @@ pub(crate) struct Condition {
 pub(crate) struct Fitness {
     log: Lag,
     state_machine: Lag,
+    /// Since when the state machine has been stuck while some backup has said that it is fit.
+    outpaced_since: Option<Instant>,
     /// Since when every flush of the log has finished more than `SLOW_DISK_LATENESS` after its
     /// blocks were committed.
     late_since: Option<Instant>,
@@ -112,10 +114,15 @@ impl Fitness {
         condition: Condition,
         view_began: Instant,
     ) -> Option<Reason> {
-        let has_fit_backup = peers
-            .gossip(cx)
-            .any(|(_, gossip)| gossip.role == Role::Backup && !gossip.alarms.unfit_to_lead);
-        if !has_fit_backup || !peers.detector.has_majority(cx) {
+        if !has_fit_backup(cx, peers) || !peers.detector.has_majority(cx) {
+            return None;
+        }
+        // A batch that is slow to apply is slow everywhere, and the backups' verdicts are older than
+        // this replica's own. Resigning at once would end every view before it had answered anything.
+        let is_just_outpaced = self
+            .outpaced_since
+            .is_some_and(|since| cx.now - since < cx.tuning.outpaced_settle());
+        if is_just_outpaced && !condition.is_retiring {
             return None;
         }
         // Do not resign just after the disk fills. The backups store the same data, so they are
@@ -144,6 +151,12 @@ impl Fitness {
     /// Whether the state machine is open and still following the log, so that it can answer reads.
     pub fn has_working_state_machine(&self, cx: &Context, applied: Option<Head>) -> bool {
         applied.is_some() && !self.state_machine.has_stopped(cx)
+    }
+
+    /// How long the state machine has been working toward one commit point.
+    pub fn apply_lag(&self, cx: &Context) -> Duration {
+        let behind = self.state_machine.behind;
+        behind.map_or(Duration::ZERO, |(_, since)| cx.now - since)
     }
 
     fn is_slow(&self, cx: &Context, condition: Condition) -> bool {
@@ -175,6 +188,15 @@ impl Fitness {
             None => {}
         }
         self.commit = commit.blocks;
+    }
+
+    /// Compares the state machine with the backups'. Call it after `observe_progress`.
+    pub fn observe_backups(&mut self, cx: &Context, peers: &Peers) {
+        if self.state_machine.is_stuck(cx) && has_fit_backup(cx, peers) {
+            self.outpaced_since.get_or_insert(cx.now);
+        } else {
+            self.outpaced_since = None;
+        }
     }
 
     /// Forgets late flushes. Call it while this replica leads a saturated cluster: the fastest
@@ -230,6 +252,12 @@ impl Fitness {
             self.slow_batch_score.saturating_sub(elapsed)
         };
     }
+}
+
+fn has_fit_backup(cx: &Context, peers: &Peers) -> bool {
+    peers
+        .gossip(cx)
+        .any(|(_, gossip)| gossip.role == Role::Backup && !gossip.alarms.unfit_to_lead)
 }
 
 /// Measures how long the flushed log, or the state machine, takes to reach the commit point.

@@ -136,6 +136,7 @@ impl Replica {
         let durable = self.superblock_writer.durable().head;
         self.fitness
             .observe_progress(&self.cx, self.log.commit(), durable, self.applied());
+        self.fitness.observe_backups(&self.cx, &self.peers);
         if self
             .sequencer
             .as_ref()

@@ -692,6 +692,7 @@ impl Replica {
         }
         let window = cx.tuning.window_blocks;
         let commit = self.log.commit();
+        let apply_lag = self.fitness.apply_lag(cx);
         while self.log.head().blocks - applied.blocks < window
             && self.log.unwritten_blocks() < cx.tuning.max_lag_blocks()
             && let Some(batch) = sequencer.seal(
@@ -701,6 +702,7 @@ impl Replica {
                     start,
                     head: self.log.head(),
                     applied,
+                    apply_lag,
                     time,
                     disk: DiskActivity::of(&self.log, &self.superblock_writer),
                     control,

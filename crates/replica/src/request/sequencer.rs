@@ -64,6 +64,8 @@ pub(crate) struct PrimaryState<'a> {
     pub start: Head,
     pub head: Head,
     pub applied: Head,
+    /// How long the state machine has been working toward one commit point, in any view.
+    pub apply_lag: Duration,
     pub time: Time,
     pub disk: DiskActivity,
     /// A control entry, such as `Archived`, that the cluster should log by itself according to the
@@ -216,6 +218,8 @@ impl Sequencer {
     /// (`is_sealing`), they are rejected as overloaded. Otherwise overload is not the cause, so
     /// they are only dropped, and their frontends will send them again.
     pub fn shed(&mut self, cx: &mut Context, is_sealing: bool) {
+        // A backlog from earlier views may be the replay after a restart, which is not overload.
+        let is_sealing = is_sealing && !(self.is_draining && self.window.in_flight() == 0);
         let overdue = self.queue.shed(cx.now, cx.tuning.max_queue_delay);
         self.dismiss(
             cx,
@@ -257,7 +261,7 @@ impl Sequencer {
             self.expiries = Expiries::NotBefore(cx.now);
         }
         self.forget_skipped(cx, primary.applied);
-        self.update_draining(cx);
+        self.update_draining(cx, primary);
         if let Some(batch) = self.seal_control(cx, primary) {
             return Some(batch);
         }
@@ -474,10 +478,14 @@ impl Sequencer {
     /// again when it is empty. The window's minimum size assumes a reasonably fast machine. On a
     /// much slower one, every answer would come after its deadline, and the retries would keep the
     /// window full for ever.
-    fn update_draining(&mut self, cx: &Context) {
+    ///
+    /// The batches of earlier views count too. Otherwise each new primary would add to the backlog.
+    fn update_draining(&mut self, cx: &Context, primary: &PrimaryState) {
         let is_overdue = |batch: &InflightBatch| cx.now - batch.sealed_at > cx.tuning.call_timeout;
         self.is_draining |= self.inflight.front().is_some_and(is_overdue);
-        self.is_draining &= self.window.in_flight() > 0;
+        let has_inherited = primary.applied.blocks < primary.start.blocks;
+        self.is_draining |= has_inherited && primary.apply_lag > cx.tuning.call_timeout;
+        self.is_draining &= has_inherited || self.window.in_flight() > 0;
     }
 
     /// How much may be in flight now.

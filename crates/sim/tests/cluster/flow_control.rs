@@ -112,6 +112,24 @@ fn a_primary_whose_answers_are_overdue_seals_nothing_more_until_it_has_applied_t
 }
 
 #[test]
+fn a_new_primary_does_not_add_to_an_overdue_backlog_that_it_inherits() {
+    let mut cluster = six();
+    let overdue = send(cluster.stall(ALL, Lane::Apply), B, 1, 1_000);
+    assert!(cluster.response(overdue).is_err());
+    let primary = cluster.run_for(seconds(1)).crash([A]).primary();
+
+    let logged = cluster.status(primary).durable;
+    let waiting = send(&mut cluster, primary, 2, 1);
+    assert_eq!(cluster.run_for(seconds(1)).status(primary).durable, logged);
+    assert!(
+        cluster
+            .unstall(B..=F, Lane::Apply)
+            .response(waiting)
+            .is_ok()
+    );
+}
+
+#[test]
 fn time_without_a_primary_does_not_count_as_overload() {
     let mut cluster = six();
     cluster.crash([A, B, C]);

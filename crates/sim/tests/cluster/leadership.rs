@@ -100,6 +100,23 @@ fn a_new_primary_whose_state_machine_is_stuck_is_soon_replaced() {
 }
 
 #[test]
+fn a_primary_keeps_its_view_when_every_state_machine_is_as_slow_as_its_own() {
+    let mut cluster = six();
+    let tuning = cluster.world.setup.tuning.clone();
+    let view = cluster.run_for(seconds(5)).status(A).view;
+    let token = cluster.stall(ALL, Lane::Apply).submit(A, transfer(1, 2, 1));
+
+    // One backup happens to finish a little before the others.
+    cluster
+        .run_for(tuning.timeout * 8)
+        .unstall([B], Lane::Apply)
+        .run_for(tuning.heartbeat * 6)
+        .unstall(ALL, Lane::Apply);
+    assert!(cluster.response(token).is_ok());
+    assert_eq!(cluster.run_for(seconds(1)).status(A).view, view);
+}
+
+#[test]
 fn a_new_primary_that_has_lost_what_the_backups_need_of_its_log_resigns() {
     let mut cluster = six();
     let first = cluster
