@@ -17,6 +17,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -40,6 +41,8 @@ type Cluster struct {
 	members  map[uint32][]*grpc.ClientConn // a connection to each replica, for each bank whose certificate we have
 	recorder *Recorder
 	pending  sync.WaitGroup // attempts that are running in the background
+
+	incarnation atomic.Uint64 // the last that a stream showed; a cursor from after a restore must name it
 }
 
 // Dial connects to every replica as the operator.
@@ -186,6 +189,7 @@ func (c *Cluster) readLog(ctx context.Context, call Call, request *api.ReadLogRe
 	if err != nil {
 		return err
 	}
+	request.Incarnation = c.incarnation.Load()
 	stream.SendMsg(request)
 	stream.CloseSend()
 	for {
@@ -194,6 +198,9 @@ func (c *Cluster) readLog(ctx context.Context, call Call, request *api.ReadLogRe
 			return nil
 		} else if err != nil {
 			return err
+		}
+		if reply.Incarnation != 0 {
+			c.incarnation.Store(reply.Incarnation)
 		}
 		each(reply.Entries)
 	}
@@ -241,6 +248,7 @@ func (c *Cluster) Log(end uint64) Log {
 	return func(yield func([]*api.Entry, error) bool) {
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
+		c.readStripe(ctx, 0, &api.ReadLogRequest{Limit: 1}) // to learn the incarnation
 		var ahead []chan result
 		for after := uint64(0); after < end || len(ahead) > 0; ahead = ahead[1:] {
 			for ; after < end && len(ahead) < 3*len(c.replicas); after += stripe {

@@ -144,6 +144,18 @@ harm_stores() {
     done
 }
 
+# restore "0 2 5": cuts the power of all six, and restores the ledger from the archive and those replicas' disks.
+restore() {
+    local replica incarnation salvage=()
+    each "$all" cut_power
+    for replica in $all; do mv "$home/disk-$replica"/{data,lost}; done
+    for replica in $1; do salvage+=("$home/disk-$replica/lost"); done
+    restore_one() { "$MENDLOG" restore --replica "$1" --replicas 6 --data "$home/disk-$1/data" --salvage "${salvage[@]}" "${@:2}" </dev/null; }
+    incarnation=$(restore_one 0 2>&1 | tee -a "$home/restores" | awk '/New incarnation/ { print $3 }')
+    { restore_one 0 --confirm "$incarnation" && each "1 2 3 4 5" restore_one --confirm "$incarnation"; } >>"$home/restores" 2>&1 &&
+        rm -rf "$home"/disk-?/lost && each "$all" act start && sleep 1 && "$MENDLOG" open --addresses "$addresses" --deadline 60s
+}
+
 primary() {
     "$MENDLOG" status --addresses "$addresses" --deadline 300ms --json 2>/dev/null |
         awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1; exit }'
@@ -156,7 +168,7 @@ fault() {
     case $kind in
     wipe) who=$((seed % 6)) ;;
     old) who=$(((seed + 3) % 6)) ;;
-    damage) who=$all ;;
+    damage | restore) who=$all ;;
     mislead) who=$misled ;;
     shun | strand) who=$(shuf -n 2 -e $(all_but "$misled") | xargs) ;;
     esac
@@ -182,6 +194,7 @@ fault() {
     skew) each "$who" skew $((time * 5)) ;;
     mislead) mislead $who ;;
     strand) strand "$who" "$time" ;;
+    restore) restore "$(shuf -n 3 -e $all)" ;;
     fill) each "$who" act fill && sleep "$time" && each "$who" act make-room ;;
     wipe) act "$who" wipe && act "$who" start ;;
     old) act "$who" copy && sleep "$time" && act "$who" put-back && act "$who" start ;;
@@ -244,7 +257,7 @@ if [ -n "${ARCHIVE:-}" ]; then
     stores=(a b) && lossy_store=${stores[seed % 2]} sound_store=${stores[1 - seed % 2]}
     each "a b" build_store || exit 2
     export MENDLOG_ARCHIVE=file://$home/disk-a/store,file://$home/disk-b/store
-    export MENDLOG_KEEP=0s MENDLOG_GEOMETRY=tiny MENDLOG_ID_WINDOW=10s,1000
+    export MENDLOG_KEEP=0s MENDLOG_GEOMETRY=${GEOMETRY:-tiny} MENDLOG_ID_WINDOW=10s,1000
 fi
 as_banks=()
 if [ -n "${TLS:-}" ]; then

@@ -223,7 +223,10 @@ func (r *Replay) checkPaidOnce(entry *api.Entry) {
 // noteControl checks that a control names its certificate, and makes the holds that it releases due.
 func (r *Replay) noteControl(entry *api.Entry, outcome api.Outcome) {
 	r.Count("log: controls, "+outcome.String(), 1)
-	if len(r.members) > 0 && entry.CertificateSerial == "" {
+	if entry.GetControl().GetRestored() != nil {
+		// `mendlog restore` writes this one straight to the disks.
+		r.Count("log: restores", 1)
+	} else if len(r.members) > 0 && entry.CertificateSerial == "" {
 		r.Break(Rules, "a control that was sent over TLS names no certificate: %v", entry)
 	}
 	if entry.GetControl().GetCloseCycle() != nil && outcome == accepted {
