@@ -8,7 +8,8 @@ use std::time::Duration;
 use mendlog_base::{Position, ReplicaId};
 use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection};
 use mendlog_sim::{
-    Cluster, Corruption, Paid, Setup, is_superblock, millis, replicas, seconds, transfer,
+    BlockLocation, Cluster, Corruption, Paid, Setup, is_superblock, millis, replicas, seconds,
+    transfer,
 };
 use mendlog_store::{FileName, TableKind, TableName};
 
@@ -488,4 +489,65 @@ fn writes_are_refused_cleanly_before_positions_run_out() {
         (cluster.write(&request), cluster.balance(2)),
         (receipt, 100)
     );
+}
+
+/// Every block of the tables that payments need, on one replica's disk.
+fn blocks_that_payments_need(cluster: &Cluster, replica: u8) -> Vec<BlockLocation> {
+    let is_needed = |file: &FileName| {
+        matches!(file, FileName::Table(name)
+            if !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch))
+    };
+    let drive = cluster.world.drive(ReplicaId(replica));
+    let blocks_of = |file| {
+        let locations = (0..).map(move |index| (file, index));
+        locations.take_while(|&location| drive.medium.intended(location).is_some())
+    };
+    let files = drive.medium.list().into_iter().filter(is_needed);
+    files.flat_map(blocks_of).collect()
+}
+
+// Random runs heal the buckets as soon as a replica says that it needs them. In the next three
+// tests the buckets hang to the end, so a replica that waits for them needlessly fails the test.
+
+#[test]
+fn tables_that_one_peer_still_has_are_repaired_without_the_archive() {
+    let (mut cluster, _) = six_pruned();
+    cut_off_from_archive(&mut cluster, ALL).crash(ALL);
+    for replica in [A, B, C, D, E] {
+        for location in blocks_that_payments_need(&cluster, replica) {
+            cluster.damage_block([replica], location, Corruption::Zero);
+        }
+    }
+
+    cluster.start(ALL).assert_serves().assert_repairs();
+    assert!(!cluster.has_event(|event| matches!(event, Event::AwaitingArchive(_))));
+}
+
+#[test]
+fn a_wait_for_the_archive_ends_when_a_peer_returns_with_the_table() {
+    let (mut cluster, _) = six_pruned();
+    cut_off_from_archive(&mut cluster, ALL).crash(ALL);
+    for replica in [A, B, C, D, E] {
+        for location in blocks_that_payments_need(&cluster, replica) {
+            cluster.damage_block([replica], location, Corruption::Zero);
+        }
+    }
+    cluster.start([A, B, C, D, E]).run_for(seconds(20));
+    assert!(cluster.has_event(|event| matches!(event, Event::AwaitingArchive(_))));
+
+    cluster.start([F]).assert_serves().assert_repairs();
+}
+
+#[test]
+fn a_newest_snapshot_that_is_lost_everywhere_is_recomputed_without_the_archive() {
+    let (mut cluster, _) = six_pruned();
+    cut_off_from_archive(&mut cluster, ALL).crash(ALL);
+    let is_snapshot =
+        |file: &FileName| matches!(file, FileName::Table(name) if name.kind == TableKind::Snapshot);
+    let snapshots = cluster.files(A).into_iter().filter(is_snapshot);
+    let newest = snapshots.max().unwrap();
+
+    cluster.damage_block(ALL, (newest, 0), Corruption::Zero);
+    cluster.start(ALL).assert_serves().assert_repairs();
+    assert!(cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
 }
