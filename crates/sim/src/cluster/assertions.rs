@@ -192,6 +192,11 @@ impl Cluster {
             );
         }
         self.assert_converges();
+        // A replica's own prune floor exempts blocks from the check below, so check the floor first.
+        for replica in running.iter() {
+            let epochs = self.status(replica.0).pruned_epochs;
+            self.world.check_floor(replica, epochs);
+        }
         let floors: Vec<_> = running
             .iter()
             .map(|it| (it, self.status(it.0).pruned))
