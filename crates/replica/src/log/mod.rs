@@ -502,7 +502,13 @@ impl Log {
         }
         let mut hashes = Vec::new();
         let mut blocks = Vec::new();
-        for Recent { batch, .. } in self.recent.range(self.written..) {
+        let first_extends = self.recent[self.written].extends;
+        for Recent { batch, extends, .. } in self.recent.range(self.written..) {
+            // New blocks never share a write with a repair. If that were interrupted, they would be
+            // in the repair file alone, and the log would seem to have lost them.
+            if *extends != first_extends {
+                break;
+            }
             if (1..LARGE_BATCH_BLOCKS).contains(&blocks.len())
                 && batch.blocks().len() >= LARGE_BATCH_BLOCKS
             {

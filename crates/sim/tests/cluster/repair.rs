@@ -5,8 +5,8 @@ use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Event, Lane};
 use mendlog_sim::{
-    ArmedFault, Cluster, Corruption, CrashKind, Fault, Files, Messages, Setup, millis, seconds,
-    transfer,
+    ArmedFault, Cluster, Corruption, CrashKind, Fault, Files, Messages, Outage, Setup, millis,
+    seconds, transfer,
 };
 use mendlog_store::{BLOCK_SIZE, FileName};
 
@@ -240,4 +240,30 @@ fn a_peer_that_meets_damage_in_its_own_log_repairs_it() {
         .start([F])
         .assert_converges()
         .assert_verifies(A);
+}
+
+#[test]
+fn an_interrupted_repair_of_an_uncommitted_block_leaves_no_new_damage_after_it() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6));
+    let position = cluster
+        .write_uncommitted(A, [F], transfer(1, 2, 7))
+        .position;
+    cluster.crash([F]).heal().commit_blocks(4);
+    let pulled = || Messages::of("pulled").to([F]);
+    cluster
+        .damage([F], position)
+        .hold(pulled())
+        .start([F])
+        .run_until_held(pulled());
+
+    // One response brings the damaged block and the later ones, but the log cannot be written.
+    cluster
+        .outage([F], Some(Outage::Open(Files::Log)))
+        .release(pulled())
+        .run_for(seconds(1))
+        .crash([F])
+        .outage([F], None);
+    let damage = cluster.verify(F).damage;
+    assert_eq!(damage.len(), 1, "{damage:?}");
+    cluster.assert_converges().assert_repairs();
 }
