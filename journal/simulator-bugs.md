@@ -284,3 +284,18 @@ The test is `peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_canno
 One seed in 300,000 reported a commit that only three flushed records covered. The fourth replica had flushed such a record before it was
 confirmed. A later flush failed and dropped a write, and the simulated disk then reported that slot's old contents as the last flushed record.
 The disk now reports only slots that were written since the last flush or failure. That change has no regression test of its own.
+
+## New blocks that were only in a repair file
+
+Seed 1003089378009166, at e9eb9f7. A backup rewrote two uncommitted blocks that it could not read, and appended 65 new ones in the same write. The log file could not be opened, so all 67 were
+saved in a repair file and went no further. After a power cut, `verify` took the head from that file and reported the new blocks as missing. Nothing was lost, and a start would have put them in place.
+A write now either repairs or appends. The test is `an_interrupted_repair_of_an_uncommitted_block_leaves_no_new_damage_after_it`.
+
+## State transfer with hundreds of epochs
+
+Seeds 1532369505001261 and 234561197009804, at e9eb9f7. Each epoch adds to the manifest and leaves an index run. State transfer fetched the manifest one block to a round trip, and the runs one after another.
+One replica needed 32 s for its checkpoint. Two others never finished: a lag of 13 blocks started a new transfer, although the manifest alone cost about as much to fetch again.
+The manifest's blocks are now requested together, small tables are fetched in groups, and the manifest counts in the cost of a transfer. With 200 epochs, a checkpoint takes 117 round trips instead of 441.
+The tests are `a_long_manifest_and_many_small_runs_do_not_cost_a_round_trip_each` and `a_lag_that_is_shorter_than_the_manifest_does_not_restart_a_state_transfer`.
+
+Seed 1003089378002944, in which `inspect` could not find an entry, was a prune floor that had been inferred from missing files and not reported. It passes now that such a floor is logged as `Pruned`.

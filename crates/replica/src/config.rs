@@ -847,6 +847,9 @@ pub(crate) const RECENT_REPAIRS: usize = 256;
 pub(crate) const MAX_SEARCHES_FOR_PEERS: usize = 16;
 /// How many steps of a state transfer run at once. It is enough to keep every peer busy.
 pub(crate) const MAX_STATE_TRANSFER_JOBS: usize = 6;
+/// State transfer fetches small tables in groups of up to this many blocks, so that each does not
+/// cost round trips of its own. A transfer that restarts checks its unfinished group again.
+pub(crate) const MAX_GROUPED_TABLE_BLOCKS: u64 = 256;
 /// How many steps of a requested scrub run at once.
 pub(crate) const MAX_SCRUB_JOBS: usize = 4;
 /// The most blocks that wait to be checked because they are near a damaged one. Any more are left

@@ -75,17 +75,22 @@ impl Manifests {
         })
     }
 
-    /// Collects every damaged block in a checkpoint's epoch tables, starting with `first`, the one
-    /// that stopped the read. After a state transfer all these blocks are missing, and would
-    /// otherwise be fetched one at a time.
+    /// Collects every damaged block in a checkpoint's manifest or, if that is intact, in its epoch
+    /// tables. It starts with `first`, the one that stopped the read. After a state transfer all
+    /// these blocks are missing, and would otherwise be fetched one at a time.
     fn all_damage(store: &Store, checkpoint: Option<Checkpoint>, first: Damage) -> Box<Unread> {
         let mut found = vec![first];
         let listing = checkpoint.and_then(|it| Manifest::read_listing(store, it).ok());
+        let mut check = |table: Table| {
+            let checked = ScanRange::Table(table).check(store, 0..table.blocks());
+            found.extend(checked.unwrap_or_else(|damage| vec![damage]));
+        };
         if let Some(manifest) = &listing {
             for epoch in manifest.local_epochs(store) {
-                let checked = ScanRange::Table(epoch.table).check(store, 0..epoch.table.blocks());
-                found.extend(checked.unwrap_or_else(|damage| vec![damage]));
+                check(epoch.table);
             }
+        } else if let Some(checkpoint) = checkpoint {
+            check(checkpoint.manifest);
         }
         Box::new(Unread {
             damage: found,

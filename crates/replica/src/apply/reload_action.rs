@@ -184,15 +184,17 @@ impl ReloadActions {
         let offers = sources
             .filter(|(_, gossip)| gossip.view <= view)
             .filter_map(|(_, gossip)| {
+                let offer = gossip.checkpoints[0]?;
+                // The manifest grows with the number of epochs, and every transfer fetches it anew.
+                // As with account tables, its last leaf is not counted.
+                let manifest_blocks = u64::from(offer.manifest.leaves.saturating_sub(1));
+                let cost = gossip.load_blocks.saturating_add(manifest_blocks);
                 let worth = if starved {
                     0
                 } else {
-                    cx.tuning
-                        .window_blocks
-                        .max(gossip.load_blocks.saturating_mul(2))
+                    cx.tuning.window_blocks.max(cost.saturating_mul(2))
                 };
-                gossip.checkpoints[0]
-                    .filter(|offer| offer.head.blocks > log.head().blocks.saturating_add(worth))
+                (offer.head.blocks > log.head().blocks.saturating_add(worth)).then_some(offer)
             });
         offers
             .max_by_key(|offer| offer.head.blocks)

@@ -15,7 +15,7 @@ use mendlog_store::{PruneFloor, Table, TableKind};
 
 use super::{CheckpointSet, ScanRange, Sweep, Swept, tables_of};
 use crate::budget::RateLimit;
-use crate::config::MAX_STATE_TRANSFER_JOBS;
+use crate::config::{MAX_GROUPED_TABLE_BLOCKS, MAX_STATE_TRANSFER_JOBS};
 use crate::context::Context;
 use crate::repair::{Repairer, StepId};
 use crate::superblock::Gap;
@@ -127,8 +127,8 @@ impl StateTransfer {
         }
     }
 
-    /// Starts the next sweep. There is one for each large table of the checkpoint, then one for all
-    /// its small tables, and then one for all the history.
+    /// Starts the next sweep. There is one for each large table or group of small ones, then one
+    /// for the remaining account and epoch tables, and then one for all the history.
     fn plan(&mut self, gap: Gap, manifest: &Manifest, floor: PruneFloor) {
         let history = manifest
             .segments
@@ -156,15 +156,21 @@ impl StateTransfer {
     }
 
     /// How many of `self.tables` are left out of the current sweep. Account and epoch tables are
-    /// swept together, since one alone is too small to keep the peers busy.
+    /// swept together, since one alone is too small to keep the peers busy. So are other small
+    /// tables, of which there may be one for every epoch.
     fn unplanned(&self) -> usize {
-        let is_next_alone = self.tables.last().is_some_and(|next| {
-            !matches!(next.name.kind, TableKind::AccountTable | TableKind::Epoch)
+        let is_last_sweep = self.tables.last().is_none_or(|next| {
+            matches!(next.name.kind, TableKind::AccountTable | TableKind::Epoch)
         });
-        if is_next_alone {
-            self.tables.len() - 1
-        } else {
-            0
+        if is_last_sweep {
+            return 0;
         }
+        let mut blocks = 0;
+        let fits = |table: &&Table| {
+            blocks += table.blocks();
+            blocks <= MAX_GROUPED_TABLE_BLOCKS
+        };
+        let grouped = self.tables.iter().rev().take_while(fits).count();
+        self.tables.len() - grouped.max(1)
     }
 }

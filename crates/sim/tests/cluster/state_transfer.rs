@@ -497,3 +497,59 @@ fn a_rebuild_goes_on_across_new_checkpoints_and_a_restart() {
             .any(|event| matches!(event, Event::CaughtUp(_)))
     );
 }
+
+/// The time that a message takes to or from the distant replica.
+const FAR: std::time::Duration = millis(25);
+
+/// Starts six replicas with 200 epochs of history, so that the manifest has many blocks and lists
+/// many small runs. F is stopped, wiped, and far from the others.
+fn six_with_many_epochs() -> Cluster {
+    let mut setup = Setup::of(6).tiny();
+    setup.geometry.epoch_tiers = 1;
+    setup.geometry.segment_blocks = 1;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.crash([F]).wipe([F]).commit_blocks(400);
+    cluster
+        .run_for(seconds(1))
+        .delay([F], [A, B, C, D, E], FAR)
+        .delay([A, B, C, D, E], [F], FAR);
+    cluster
+}
+
+#[test]
+fn a_long_manifest_and_many_small_runs_do_not_cost_a_round_trip_each() {
+    let mut cluster = six_with_many_epochs();
+    cluster.start([F]);
+    cluster.run_until_event(F, "takes a checkpoint", |event| {
+        matches!(event, Event::StateTransferStarted(_))
+    });
+    let began = cluster.world.now();
+    let round_trips = |cluster: &Cluster| (cluster.world.now() - began).div_duration_f64(FAR * 2);
+
+    cluster.run_until("it has read the manifest", |cluster| {
+        cluster.status(F).missing_blocks > 1
+    });
+    let for_manifest = round_trips(&cluster);
+    let for_checkpoint = round_trips(cluster.run_until_confirmed(F));
+    assert!(for_manifest < 12.0, "{for_manifest} round trips");
+    assert!(for_checkpoint < 150.0, "{for_checkpoint} round trips");
+}
+
+#[test]
+fn a_lag_that_is_shorter_than_the_manifest_does_not_restart_a_state_transfer() {
+    let mut cluster = six_with_many_epochs();
+    cluster.begin_rebuild(F).run_for(millis(500));
+    let transfers = |cluster: &Cluster| {
+        cluster
+            .replica_events(F)
+            .filter(|event| matches!(event, Event::StateTransferStarted(_)))
+            .count()
+    };
+    let before = transfers(&cluster);
+    cluster
+        .lose(Messages::of("prepare").to([F]))
+        .hold(Messages::of("pulled").to([F]))
+        .commit_blocks(12)
+        .run_for(millis(500));
+    assert_eq!(transfers(&cluster), before);
+}
