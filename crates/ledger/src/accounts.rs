@@ -54,7 +54,8 @@ impl Record {
         i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)
     }
 
-    /// Returns the account's public state, and the newest link of its statement.
+    /// Returns the account's attributes and balances, with a link to the newest transfer on its
+    /// statement.
     pub fn account_head(&self) -> AccountHead {
         let Balances {
             balance,
@@ -86,8 +87,8 @@ pub(crate) struct Balances {
 }
 
 impl Balances {
-    /// Appends the transfer at `position` to the account's statement, and returns its link to the
-    /// previous one.
+    /// Appends the transfer at `position` to the account's statement. Returns the transfer's place
+    /// in the statement, which links to the account's previous transfer.
     pub fn extend(&mut self, position: Position, side: Side, bank: BankId) -> StatementLink {
         let previous = self.newest.unpack();
         self.newest = PackedLink::of(Some(Link { position, side }));
@@ -101,9 +102,9 @@ impl Balances {
     }
 }
 
-/// What the operator has changed about an account since it was opened. An account table is written
-/// only once, so it keeps the account's original attributes. Each snapshot lists the amendments
-/// that apply on top of those.
+/// The operator's changes to an account's status and overdraft limit. The account tables on disk
+/// are written only once, so they keep each account's original attributes. Each snapshot lists the
+/// amendments to apply on top of the original attributes.
 #[derive(Clone, Copy)]
 pub(crate) struct Amendment {
     pub status: AccountStatus,
@@ -176,7 +177,8 @@ impl Accounts {
         account
     }
 
-    /// Returns an account's amendment. If it has none, returns one that states its original values.
+    /// Returns an account's amendment. For an account that has never been amended, the result holds
+    /// the account's original status and overdraft limit.
     pub fn amendment(&self, slot: Slot) -> Amendment {
         let overdraft_limit = self.records[slot].account.overdraft_limit;
         self.amendments.get(slot).unwrap_or(Amendment {
@@ -186,7 +188,7 @@ impl Accounts {
         })
     }
 
-    /// Puts an amendment into force.
+    /// Stores an amendment, and applies its status and overdraft limit to the account's record.
     pub fn amend(&mut self, slot: Slot, amendment: Amendment) {
         self.amendments.insert(slot, amendment);
         let record = &mut self.records[slot];
@@ -195,7 +197,8 @@ impl Accounts {
         record.is_amended = true;
     }
 
-    /// Prefetches the index bucket for `id`. This is the first of a look-up's two cache misses.
+    /// Prefetches the index bucket for `id`. Looking up an account takes two cache misses: first
+    /// this bucket, and then the account's record.
     #[inline(always)]
     pub fn prefetch_index(&self, id: AccountId, burst: &mut Burst) {
         self.index.prefetch(self.hasher.tag([id.0]), burst);

@@ -44,7 +44,8 @@ impl BankAccounts {
         self.links.bytes()
     }
 
-    /// Records that the account in the next slot belongs to `bank`.
+    /// Appends a newly opened account to `bank`'s list. Call this once for each account, in slot
+    /// order.
     #[inline]
     pub fn push(&mut self, bank: BankId) {
         let slot = self.links.push(END);

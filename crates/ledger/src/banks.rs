@@ -3,11 +3,12 @@
 //! position in the log.)
 //!
 //! Every account's record has the slot of its bank's position, so a payment updates two positions
-//! without a search. Closing a cycle hands their totals over as a [`Cycle`] and resets them. The
-//! ledger keeps nothing of a closed cycle: the state machine stores it with the log's history.
+//! without a search. Closing a cycle copies every position's totals into a [`Cycle`] and resets the
+//! totals. The ledger keeps nothing of a closed cycle: the state machine stores it with the log's
+//! history.
 //!
-//! Slots are given in order of first use, which a snapshot does not preserve. No result may depend
-//! on them.
+//! Slots are assigned in order of first use, which a snapshot does not preserve. So no result may
+//! depend on a slot's number.
 
 use std::collections::BTreeMap;
 
@@ -17,11 +18,11 @@ use mendlog_base::{Position, Timestamp, varint};
 use crate::codec::{take_array, take_u32};
 use crate::{BankId, BankStatus, Currency};
 
-/// An upper bound on any sum of amounts, since a log has fewer than 2^47 entries of less than 2^63
-/// each. Decoding checks sums against it, so that arithmetic on them cannot overflow.
+/// An upper bound on any sum of amounts, since a log has fewer than 2^47 entries and each amount is
+/// less than 2^63. Decoding rejects larger sums, so that later arithmetic cannot overflow.
 const MAX_SUM: u128 = 1 << 110;
 /// An upper bound on any count of payments, since a log has fewer than 2^47 entries. Decoding
-/// checks counts against it, so that they cannot overflow.
+/// rejects larger counts, so that later increments cannot overflow.
 const MAX_COUNT: u64 = 1 << 47;
 
 /// What one bank has paid to other banks, and been paid by them, in one currency and one cycle.
@@ -54,7 +55,7 @@ impl Totals {
         }
     }
 
-    /// What was received, less what was sent.
+    /// Returns the bank's net position: the amount received minus the amount sent.
     #[inline]
     pub fn net(&self) -> i128 {
         self.received.cast_signed() - self.sent.cast_signed()
@@ -106,13 +107,13 @@ pub struct BankPosition {
     pub totals: Totals,
     /// The total amount of the open holds from this bank's accounts to other banks' accounts.
     pub held: u128,
-    /// The bank's net debit cap, if it has one. A payment or hold is refused if it would take what
-    /// the bank has sent, less what it has received, plus `held`, above the cap.
+    /// The bank's net debit cap, if it has one. A payment or hold is refused if it would make
+    /// `totals.sent - totals.received + held` exceed the cap.
     pub cap: Option<u64>,
 }
 
 impl BankPosition {
-    /// Whether paying or holding `amount` more would take the bank past its cap.
+    /// Whether a further payment or hold of `amount` would make the bank exceed its net debit cap.
     #[inline]
     pub(crate) fn would_pass_cap(&self, amount: u64) -> bool {
         self.cap.is_some_and(|cap| {
@@ -129,8 +130,8 @@ pub struct BankState {
     pub bank: BankId,
     /// Whether the bank may pay and be paid.
     pub status: BankStatus,
-    /// How many accounts the bank has opened itself, as opposed to those that the operator opened
-    /// for it.
+    /// How many accounts the bank has opened itself. Accounts that the operator opened for the bank
+    /// are not counted.
     pub own_accounts: u64,
     /// One settlement position for each currency in which the bank has an account or a net debit
     /// cap, sorted by currency.
@@ -222,7 +223,8 @@ pub(crate) struct Standing {
 /// is checked against.
 pub(crate) struct Row {
     pub position: BankPosition,
-    /// A copy of the bank's status, which saves each payment two searches.
+    /// Whether the bank is suspended. This is copied from the bank's [`Standing`], so that a
+    /// payment need not look up the standings of its two banks.
     pub is_suspended: bool,
     pub has_account: bool,
 }
@@ -244,10 +246,11 @@ pub(crate) struct Banks {
     index: Index,
     hasher: Hasher<1>,
     ordered: BTreeMap<(BankId, Currency), Slot>,
-    /// The standing of each bank whose standing differs from the default.
+    /// Each bank's [`Standing`]. A bank that is active and has opened no accounts itself is
+    /// omitted.
     pub standings: BTreeMap<BankId, Standing>,
     pub cycle: CycleStart,
-    /// The cycles that have been closed, and that the state machine has yet to take.
+    /// Closed settlement cycles that the state machine has not yet collected for storage.
     pub closed: Vec<Cycle>,
 }
 
@@ -300,8 +303,8 @@ impl Banks {
         slot
     }
 
-    /// Returns a bank's settlement position in a currency for changing, adding the position if it
-    /// is new.
+    /// Returns a mutable reference to a bank's settlement position in a currency, adding the
+    /// position if it is new.
     pub fn position_mut(&mut self, bank: BankId, currency: Currency) -> &mut BankPosition {
         let slot = self.slot_of(bank, currency);
         &mut self.rows[slot as usize].position
@@ -318,12 +321,12 @@ impl Banks {
         self.ordered.values().map(|&slot| &self.row(slot).position)
     }
 
-    /// Returns a bank's status and its count of accounts that it opened itself.
+    /// Returns a bank's status, and how many accounts the bank has opened itself.
     pub fn standing(&self, bank: BankId) -> Standing {
         self.standings.get(&bank).copied().unwrap_or_default()
     }
 
-    /// Sets a bank's status and its count of accounts that it opened itself.
+    /// Sets a bank's [`Standing`], and updates `is_suspended` in each of the bank's rows.
     pub fn set_standing(&mut self, bank: BankId, standing: Standing) {
         if standing == Standing::default() {
             self.standings.remove(&bank);

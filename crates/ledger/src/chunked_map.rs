@@ -1,7 +1,8 @@
-//! An ordered map whose copies share their contents, so that a snapshot can keep a version of it.
+//! A copy-on-write ordered map, so that a snapshot can cheaply keep an unchanging version of the
+//! map.
 //!
-//! The keys are grouped into chunks. A copy costs one pointer for each chunk, and a later change
-//! copies only the chunk that it touches.
+//! The keys are grouped into chunks. Cloning the map copies one pointer for each chunk, and a later
+//! change copies only the chunk that it touches.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -66,7 +67,8 @@ impl<K: ChunkedKey, V: Copy> ChunkedMap<K, V> {
         chunk.first_key_value().map(|(&key, _)| key)
     }
 
-    /// Iterates in order over the keys above `key`, or with `None` over all.
+    /// Iterates in key order over the entries whose keys are above `key`, or over all entries if
+    /// `key` is `None`.
     pub fn after(&self, key: Option<K>) -> impl Iterator<Item = (K, V)> {
         let start = key.map_or(Bound::Unbounded, Bound::Excluded);
         self.chunks

@@ -23,7 +23,7 @@ pub(crate) fn require(condition: bool, otherwise: &'static str) -> Result<(), Ba
     }
 }
 
-/// The size of the longest record in any snapshot.
+/// An upper bound on the size of one snapshot record, in bytes.
 const MAX_RECORD_SIZE: usize = 128;
 
 /// Buffers the end of each chunk until more arrives, so that the reader never sees a partial
@@ -56,6 +56,8 @@ impl ChunkBuffer {
         self.drain(0, read)
     }
 
+    /// Calls `read` until at most `leave` bytes remain buffered. After `read` fails once, every
+    /// call returns the same error.
     fn drain(
         &mut self,
         leave: usize,

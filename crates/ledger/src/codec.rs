@@ -1,9 +1,9 @@
 //! The encoding of operations in the log.
 //!
-//! The bytes for each transfer limit the cluster's throughput, both on disk and on the network. So
-//! each kind of operation has only the fields that it needs, and the reference has no length
-//! prefix: it runs to the end. Each operation has exactly one encoding, because a retry is told
-//! from a different request with the same ID by comparing bytes.
+//! The encoded size of a transfer limits the cluster's throughput, both on disk and on the network.
+//! So each kind of operation has only the fields that it needs, and a transfer's reference text has
+//! no length prefix: the text runs to the end of the entry. Each operation has exactly one
+//! encoding, because a retry is told from a different request with the same ID by comparing bytes.
 
 use mendlog_base::{Hash, Position, Timestamp, varint};
 
@@ -145,8 +145,8 @@ impl Operation {
     }
 
     /// Whether the bytes name a kind of operation, control or limit that this version does not
-    /// have. A newer version may give such an entry a meaning, so a replica that skipped it would
-    /// silently diverge.
+    /// know. A newer version may apply such an entry, so a replica that skipped the entry would
+    /// silently diverge from newer replicas.
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
         match *bytes {
             [] | [ACCOUNT, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,
@@ -220,7 +220,7 @@ impl SetLimit {
         put_optional(out, self.value);
     }
 
-    /// Decodes a change from the front of `bytes`.
+    /// Decodes a [`SetLimit`] from the front of `bytes`.
     pub(crate) fn take(bytes: &mut &[u8]) -> Option<Self> {
         Some(Self {
             limit: Limit::from_number(*bytes.split_off_first()?)?,
@@ -427,7 +427,7 @@ pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
         .map(|[flag]| flag == 1)
 }
 
-/// Appends a byte that says whether there is a number, and then the number.
+/// Appends a presence byte (0 or 1), followed by the number as a varint if there is a number.
 pub(crate) fn put_optional(out: &mut Vec<u8>, number: Option<u64>) {
     out.push(number.is_some().into());
     if let Some(number) = number {

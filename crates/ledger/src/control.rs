@@ -14,8 +14,8 @@ use crate::{AccountId, BankId, Currency, Horizon, IdWindow, SetLimit};
 pub enum Control {
     /// Changes one limit.
     SetLimit(SetLimit),
-    /// Begins a new incarnation of the log, which is closed to writes. Only `mendlog restore` logs
-    /// it.
+    /// Marks a restore from the archive, which begins a new incarnation of the log. The ledger then
+    /// refuses writes until [`Self::Open`]. Only `mendlog restore` logs this control.
     Restored(Restored),
     /// Lets a restored ledger accept writes and expire holds again. It is refused unless
     /// `incarnation` is the log's current incarnation.
@@ -23,8 +23,9 @@ pub enum Control {
         /// The incarnation that the operator means to open.
         incarnation: u64,
     },
-    /// Records that the first `epochs` epochs, and a base checkpoint that covers them, have been
-    /// uploaded to every bucket of the archive and read back. Only the primary logs it.
+    /// Records that the first `epochs` epochs, and a base checkpoint (a full copy of the state to
+    /// restore from) that covers them, have been uploaded to every bucket of the archive and read
+    /// back. The primary logs this control; clients cannot submit it.
     Archived {
         /// How many epochs are archived, counted from the start of the log.
         epochs: u32,
@@ -35,10 +36,12 @@ pub enum Control {
         /// How many epochs may have lost entries, counted from the start of the log.
         epochs: u32,
     },
-    /// Sets the size of the ID window, or later widens it. Only the cluster logs this.
+    /// Sets the size of the ID window, within which duplicate transfer IDs are detected. After the
+    /// log's first entry, the window can only be widened. The primary logs this control; clients
+    /// cannot submit it.
     SetIdWindow(IdWindow),
-    /// Moves the start of the ID window forward, so that older entries no longer own their transfer
-    /// IDs. Only the cluster logs this.
+    /// Advances the start of the ID window, so that the transfer IDs of older entries can be
+    /// reused. The primary logs this control; clients cannot submit it.
     MoveHorizon(Horizon),
     /// Freezes or unfreezes each side of an account.
     FreezeAccount {
@@ -59,7 +62,7 @@ pub enum Control {
         /// The new limit.
         limit: u64,
     },
-    /// Suspends or resumes a bank, or releases its holds.
+    /// Suspends a bank, resumes it, or suspends it and expires all holds on its accounts.
     SetBankStatus {
         /// The bank.
         bank: BankId,
@@ -93,8 +96,8 @@ impl Control {
         }
     }
 
-    /// Whether the cluster logs this control by itself, outside any request. No request may contain
-    /// such a control.
+    /// Whether the primary logs this control on its own initiative. A client's request may not
+    /// contain such a control.
     pub fn is_cluster_written(&self) -> bool {
         matches!(
             self,
@@ -103,14 +106,15 @@ impl Control {
     }
 }
 
-/// The entry that a restore logs directly after the last entry that it kept.
+/// The log entry that `mendlog restore` appends directly after the last entry that it restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Restored {
-    /// The incarnation that begins here. Not 0.
+    /// The identifier of the log's new incarnation, which begins at this entry. Never 0.
     pub incarnation: u64,
     /// The incarnation whose log was restored.
     pub parent: u64,
-    /// The hash of the block in the parent's log that holds the last entry that was kept.
+    /// The hash of the block, in the parent incarnation's log, that contains the last restored
+    /// entry.
     pub parent_hash: Hash,
 }
 

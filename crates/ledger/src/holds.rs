@@ -27,8 +27,8 @@ pub(crate) struct Hold {
 /// All open holds.
 pub(crate) struct Holds {
     records: Slab<Hold>,
-    /// The head of the list of free slots. Each free slot stores the next in its `debit` field, and
-    /// the last stores itself.
+    /// The head of the linked list of free slots. Each free slot stores the number of the next free
+    /// slot in its `debit` field. The last free slot stores its own number.
     vacant: Option<Slot>,
     index: Index,
     hasher: Hasher<3>,
@@ -126,8 +126,8 @@ impl Holds {
     }
 
     /// Whether any open hold was placed by the same kind of sender as `sender`: a bank, or the
-    /// operator. Nearly all of a ledger's holds are from one kind, so this test avoids half of all
-    /// look-ups.
+    /// operator. A hold is normally looked up under both possible senders, but most ledgers have
+    /// holds from only one kind, so this test avoids half of the look-ups.
     #[inline]
     pub fn may_have_any_from(&self, sender: Caller) -> bool {
         match sender {

@@ -16,12 +16,14 @@ pub struct BankId(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Currency(pub [u8; 3]);
 
-/// A UUID, read as a big-endian number. Each [`Caller`] has its own transfer IDs.
+/// A transfer's ID: a UUID, read as a big-endian number. Each [`Caller`] has its own namespace of
+/// transfer IDs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TransferId(pub u128);
 
 impl TransferId {
-    /// The nil ID. Only expiries have it, since no client sends them.
+    /// The nil ID. Only expiries use it, because the primary creates them and no client supplies an
+    /// ID.
     pub const NIL: Self = Self(0);
 }
 

@@ -1,15 +1,15 @@
-//! How much of the cluster each bank may use.
+//! Limits on how much of the cluster each bank may use.
 //!
-//! The operator changes limits with [`SetLimit`] entries, so they are part of the replicated state,
-//! of snapshots and of the state hash. Most are rules of the ledger (`rules.rs`, `scheme.rs`).
-//! The two rates are only stored here: the primary enforces them before a request is logged. The
-//! operator has no limits.
+//! The operator changes limits with [`SetLimit`] entries, so the limits are part of the replicated
+//! state, of snapshots and of the state hash. The ledger enforces most limits as it applies entries
+//! (`rules.rs`, `scheme.rs`). The two rate limits are only stored here: the primary enforces them
+//! before a request is logged. No limit applies to the operator.
 
 use std::collections::BTreeMap;
 
 use crate::BankId;
 
-/// A change to one limit of one bank, or to its default.
+/// A change to one limit, either for one bank or for the cluster-wide default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SetLimit {
     /// The bank whose limit changes. `None` changes the default, which applies to every bank that
@@ -17,8 +17,8 @@ pub struct SetLimit {
     pub bank: Option<BankId>,
     /// Which limit.
     pub limit: Limit,
-    /// The new value. `None` removes the setting: a bank returns to the default, and the default to
-    /// its built-in value.
+    /// The new value. `None` removes the setting. A bank with no setting inherits the cluster-wide
+    /// default, and an unset default uses the built-in value.
     pub value: Option<u64>,
 }
 
@@ -30,12 +30,12 @@ pub enum Limit {
     OpenHolds = 1,
     /// How many holds a bank may have open even when [`Self::TotalOpenHolds`] has been reached.
     ReservedHolds = 2,
-    /// The most holds that all banks together may have open, apart from their reserves. It has only
-    /// a default.
+    /// The most holds that all banks together may have open, although each bank may still use its
+    /// [`Self::ReservedHolds`]. This limit is cluster-wide, and cannot be set for one bank.
     TotalOpenHolds = 3,
-    /// Transfers of every kind that a bank may send in a second.
+    /// How many transfers, of any kind, a bank may send in a second.
     TransfersPerSecond = 4,
-    /// Client IDs that a bank may use for the first time in an hour.
+    /// How many new client IDs a bank may start to use in an hour.
     NewClientsPerHour = 5,
     /// How many accounts a bank may open for itself.
     OwnAccounts = 6,
@@ -63,8 +63,9 @@ impl Limit {
 
     /// The limit's value until the operator sets another.
     ///
-    /// Every limit except the two rates decides outcomes. So changing its built-in value changes
-    /// what an existing log means, and needs a new format version.
+    /// Every limit except the two rate limits affects the outcomes of log entries. Changing such a
+    /// limit's built-in value would make an existing log replay differently, so it needs a new
+    /// format version.
     pub const fn built_in(self) -> u64 {
         match self {
             // A bank that opens 48,000 holds a second can keep each for 40 s. This many holds take
@@ -72,13 +73,14 @@ impl Limit {
             Self::OpenHolds => 2_000_000,
             // If 900 banks all use their reserves, those holds take about 1.1 GB of memory.
             Self::ReservedHolds => 10_000,
-            // Enough for ten banks at their own limits. This many holds take about 2.5 GB of
-            // memory.
+            // Enough for ten banks that have each reached `OpenHolds`. This many holds take about
+            // 2.5 GB of memory.
             Self::TotalOpenHolds => 20_000_000,
             // Leaves room for a bulk upload on top of the busiest bank's 120,000 transfers a
             // second.
             Self::TransfersPerSecond => 1_000_000,
-            // Each run of the command line is a new client. This allows one every 36 ms, all day.
+            // Each run of the command-line tool is a new client. This limit allows one run every 36
+            // ms, sustained.
             Self::NewClientsPerHour => 100_000,
             // If 900 banks all reach this limit, their accounts take about 750 MB of memory.
             Self::OwnAccounts => 10_000,
@@ -94,7 +96,7 @@ impl Limit {
 pub struct Limits(BTreeMap<(Option<BankId>, Limit), u64>);
 
 impl Limits {
-    /// The limit that applies to a bank, or with `None` the default.
+    /// Returns the limit that applies to `bank`, or the cluster-wide default if `bank` is `None`.
     #[inline]
     pub fn get(&self, bank: Option<BankId>, limit: Limit) -> u64 {
         self.setting(bank, limit)
@@ -102,13 +104,15 @@ impl Limits {
             .unwrap_or(limit.built_in())
     }
 
-    /// The value that was set for exactly this bank, or with `None` for the default.
+    /// Returns the value that the operator set for `bank`, or for the default if `bank` is `None`.
+    /// Unlike [`Self::get`], this does not fall back to another value.
     #[inline]
     pub fn setting(&self, bank: Option<BankId>, limit: Limit) -> Option<u64> {
         self.0.get(&(bank, limit)).copied()
     }
 
-    /// Every setting, as the entry that would make it: the defaults first, and then by bank.
+    /// Iterates over the settings, each as the [`SetLimit`] that would recreate it. The defaults
+    /// come first, and then each bank's settings in order of bank.
     pub fn settings(&self) -> impl ExactSizeIterator<Item = SetLimit> {
         self.0.iter().map(|(&(bank, limit), &value)| SetLimit {
             bank,

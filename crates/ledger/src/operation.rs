@@ -59,7 +59,8 @@ impl AccountStatus {
     }
 }
 
-/// The description that a return carries of the payment that it pays back.
+/// The details of an earlier payment, as quoted in a return (a transfer that pays that payment
+/// back).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Original {
     /// The payment's ID.
@@ -131,8 +132,8 @@ pub enum TransferKind {
         /// Why the payment is returned.
         reason: Reason,
     },
-    /// Like `Void`, but logged by the primary when the hold's deadline has passed, or the operator
-    /// has released it.
+    /// Like `Void`, but logged by the primary when the hold's deadline has passed, or when the
+    /// operator has released all holds of the debit account's bank.
     Expire {
         /// The ID of the hold.
         hold: TransferId,
@@ -225,14 +226,14 @@ pub struct Transfer {
     pub credit: AccountId,
     /// The amount, in the currency's smallest unit.
     pub amount: u64,
-    /// Whether it forms a chain with the next transfer in its request. A chain succeeds or fails as
-    /// a whole.
+    /// Whether this transfer forms a chain with the next transfer in its request. A chain succeeds
+    /// or fails as a whole.
     pub linked: bool,
     /// The sender's free text.
     pub reference: Reference,
-    /// When the sender first created the transfer, if the sender says. A transfer with this date is
-    /// refused once it is older than the ID window, because it can then no longer be checked for
-    /// being a duplicate.
+    /// When the sender first created the transfer, if the sender supplies a date. A dated transfer
+    /// is refused if its date is before the ID window, because the ledger can no longer tell
+    /// whether the transfer is a duplicate.
     pub created_at: Option<Timestamp>,
 }
 
@@ -259,8 +260,9 @@ impl Operation {
 
 /// Whether an operation was accepted, or why it was refused. The values are numbered as in the API.
 ///
-/// Where several refusals apply, the lowest number is given, with two exceptions: `TooOld` comes
-/// directly after `DuplicateId`, and 16 to 22 come before `InsufficientFunds`.
+/// Where several refusals apply, the one with the lowest number is reported, with two exceptions:
+/// `TooOld` is checked directly after `DuplicateId`, and the refusals numbered 16 to 22 are checked
+/// before `InsufficientFunds`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
@@ -304,26 +306,27 @@ pub enum Outcome {
     CounterpartyUnavailable = 19,
     /// The payment is too old to return.
     ReturnTooLate = 20,
-    /// The return does not describe a real payment: its seal does not match its [`Original`] and
-    /// its two accounts.
+    /// The return does not describe a real payment: its authentication code, [`Original::seal`],
+    /// does not match the quoted details and the two accounts.
     OriginalNotFound = 21,
     /// The returns of the payment would come to more than its amount.
     ReturnExceedsOriginal = 22,
-    /// The debit account's bank would pass its net debit cap.
+    /// The debit account's bank would exceed its net debit cap.
     NetDebitCapExceeded = 23,
     /// The bank has reached its limit of returned payments.
     TooManyReturns = 24,
-    /// The bank has reached its limit of accounts that it opens itself.
+    /// The bank has reached its limit on how many accounts it may open for itself.
     TooManyAccounts = 25,
     /// The account to close has a balance or an open hold.
     AccountNotEmpty = 26,
-    /// The bank's status cannot change yet, because some of its released holds have still to
-    /// expire.
+    /// The bank's status cannot change yet. The operator has released the bank's holds, and some of
+    /// the holds have not expired yet.
     ReleaseInProgress = 27,
 }
 
 impl Outcome {
-    /// The outcome as it is shown to a bank that did not send the entry.
+    /// Returns the outcome to show to a bank that did not send the entry. Refusals that would
+    /// reveal the sender's private state become `CounterpartyUnavailable`.
     pub fn for_counterparty(self) -> Self {
         match self {
             Self::AccountClosed

@@ -69,7 +69,7 @@ pub struct StatementLink {
     pub previous: Option<Link>,
     /// How many accepted transfers have named the account, this one included.
     pub ordinal: u64,
-    /// The bank that owns the account, whose feed gets the transfer.
+    /// The bank that owns the account. The transfer appears in this bank's feed.
     pub bank: BankId,
     /// The account's balance after the transfer.
     pub balance: i64,

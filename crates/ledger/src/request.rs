@@ -30,8 +30,8 @@ pub struct RequestId {
     pub number: u64,
 }
 
-/// The serial number of the certificate that a request of controls was sent with: big-endian, and
-/// padded with zeros to the 20 bytes that X.509 allows.
+/// The serial number of the TLS certificate with which the operator sent a request of controls. It
+/// is big-endian, and padded with zeros to the 20 bytes that X.509 allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertificateSerial(pub [u8; 20]);
 
@@ -72,9 +72,9 @@ impl Request {
         })
     }
 
-    /// Records the certificate that a request of controls was sent with. The certificate is logged,
-    /// but is not compared when a retry is matched with its original, so a retry may use another
-    /// certificate.
+    /// Records the sender's certificate, if the request consists of controls. The certificate is
+    /// logged, but is not compared when a retry is matched with its original, so a retry may use
+    /// another certificate.
     pub fn with_certificate(self, certificate: Option<CertificateSerial>) -> Self {
         Self {
             certificate: certificate.filter(|_| self.has_controls()).map(Box::new),

@@ -1,10 +1,10 @@
-//! The restores that the ledger has been through, and whether it is still closed after the last
-//! one.
+//! The history of restores from the archive, and whether the ledger is still closed to writes after
+//! the last restore.
 //!
-//! `mendlog restore` ends the log that it keeps with a [`Restored`] entry. Positions after that
-//! entry may have been used before, by the cluster that was replaced. So each restore begins a new
-//! *incarnation* of the log, and a feed's cursor names the incarnation that it was read from. This
-//! is part of the replicated state and of snapshots.
+//! `mendlog restore` appends a [`Restored`] entry to the restored log. The cluster that was
+//! replaced may have had different entries at the positions from that entry on. So each restore
+//! begins a new *incarnation* of the log, and a feed cursor names the incarnation that it was read
+//! from. The history of restores is part of the replicated state and of snapshots.
 
 use mendlog_base::{Position, varint};
 
@@ -13,7 +13,8 @@ use crate::{Outcome, Restored};
 /// One restore, as the ledger remembers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Fork {
-    /// The position of the [`Restored`] entry. Everything before it was kept.
+    /// The position of the [`Restored`] entry. All earlier entries were restored from the parent
+    /// incarnation.
     pub position: Position,
     pub incarnation: u64,
     pub parent: u64,
@@ -54,14 +55,14 @@ impl Restores {
         self.forks.last().map(|fork| fork.position)
     }
 
-    /// Whether the operator has yet to open the ledger after a restore. The primary then logs only
-    /// controls.
+    /// Whether the ledger has been restored and the operator has not opened it yet. While the
+    /// ledger is closed, the primary logs only controls.
     pub fn is_closed(&self) -> bool {
         self.closed
     }
 
-    /// Checks that a consumer who has read `incarnation` through `after` has seen only entries of
-    /// this log.
+    /// Checks that a feed consumer who has read incarnation `incarnation` through position `after`
+    /// has seen no entry that a restore has since discarded.
     pub fn check_cursor(&self, incarnation: u64, after: Position) -> Result<(), StaleCursor> {
         let current = self.incarnation();
         if incarnation == current {
@@ -83,8 +84,8 @@ impl Restores {
     fn shared_with(&self, incarnation: u64) -> Position {
         let mut previous = 0;
         for fork in &self.forks {
-            // The parent is not `previous` if the restore went back to before the parent's own
-            // `Restored` entry.
+            // `fork.parent` differs from `previous` if the restore rewound the log to before the
+            // parent's own `Restored` entry. The parent is then missing from `forks`.
             if incarnation == previous || incarnation == fork.parent {
                 return Position(fork.position.0 - 1);
             }
@@ -114,7 +115,7 @@ impl Restores {
     }
 
     /// Appends the last part of a snapshot: the number of restores with the `closed` flag in the
-    /// low bit, and then each one. A ledger that has never been restored has no such part.
+    /// low bit, and then each restore. Appends nothing if the ledger has never been restored.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         if self.forks.is_empty() {
             return;

@@ -1,11 +1,13 @@
-//! Returns: transfers that pay back an earlier payment, and together cannot exceed it.
+//! Returns: transfers that pay back an earlier payment. A payment's returns together cannot exceed
+//! its amount.
 //!
-//! Applying an entry must not read history, which a replica may have pruned. So a return restates
-//! its [`Original`], with a *seal*: a message authentication code that the ledger gives to whoever
-//! may read that payment. Ordinary payments therefore cost nothing more to store or to apply.
+//! Applying an entry must not read history, which a replica may have pruned. So a return quotes the
+//! payment's details (its [`Original`]) with a *seal*: a message authentication code that the
+//! ledger gives to whoever may read that payment. Ordinary payments therefore cost nothing more to
+//! store or to apply.
 //!
 //! The total returned is kept in memory, only for payments that have had a return, and only until
-//! they are too old for another. A limit for each bank bounds the number of such payments.
+//! they are too old to be returned again. A limit for each bank bounds the number of such payments.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +17,8 @@ use mendlog_base::{Position, Timestamp};
 use crate::chunked_map::{ChunkedKey, ChunkedMap};
 use crate::{AccountId, BankId, Caller, Original, RequestId};
 
-/// For how long a payment can be returned. Changing it changes what an existing log means.
+/// How long after a payment it can still be returned. Changing this value would make an existing
+/// log replay differently.
 pub const RETURN_PERIOD: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// The totals of returned payments are grouped by the payment's time into copy-on-write chunks of
@@ -33,14 +36,14 @@ impl Original {
     }
 }
 
-/// The secret key with which payments are sealed, so that a return can prove its original. It is
-/// replicated state that no bank can read.
+/// The secret key for seals: the message authentication codes by which a return proves that the
+/// payment it quotes is real. The key is replicated state that no bank can read.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct SealKey(pub(crate) [u8; 32]);
 
 impl SealKey {
-    /// Derives the key from the operator's first request. Its client ID is random, and is never
-    /// shown to a bank.
+    /// Derives the key from the operator's first request. The key is secret because that request's
+    /// client ID is random and is never shown to a bank.
     pub fn derive(first: RequestId, time: Timestamp) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("mendlog seals of returnable payments");
         hasher.update(&first.client.0.to_le_bytes());
@@ -107,11 +110,12 @@ impl Refund {
     }
 }
 
-/// The amount returned so far of each payment that has had a return and is recent enough to have
-/// another.
+/// The amount returned so far of each payment. Only payments that have had a return, and are recent
+/// enough to be returned again, are included.
 #[derive(Default)]
 pub(crate) struct Returns {
-    /// The key for sealing payments. `None` until the operator's first request.
+    /// The key that authenticates the payments that returns quote. `None` until the operator's
+    /// first request.
     pub key: Option<SealKey>,
     pub totals: ChunkedMap<PaymentKey, Returned>,
     counts: BTreeMap<Caller, u64>,
@@ -150,7 +154,7 @@ impl Returns {
         }
     }
 
-    /// Records the total of a payment that has none.
+    /// Records the amount returned of a payment that is not in `totals` yet.
     pub fn insert(&mut self, payment: PaymentKey, returned: Returned) {
         self.totals.insert(payment, returned);
         *self.counts.entry(returned.sender).or_default() += 1;

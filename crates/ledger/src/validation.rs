@@ -14,9 +14,10 @@ pub const MAX_AMOUNT: u64 = i64::MAX as u64;
 /// The most that a bank may move or hold in one transfer or chain, and the furthest that it may
 /// overdraw an account.
 ///
-/// Whether a payment overflows depends on the payee's balance. So a bank that could offer amounts
-/// near [`MAX_AMOUNT`] could read any balance, and at no cost if it did so in a chain that fails.
-/// This limit is 1/128 of [`MAX_AMOUNT`], and still 720 trillion in a currency with two decimals.
+/// The limit keeps balances private. Whether a payment overflows depends on the payee's balance, so
+/// a bank that could send amounts near [`MAX_AMOUNT`] could discover any balance by trial. The
+/// trials would cost nothing if sent in chains that fail. This limit is 1/128 of [`MAX_AMOUNT`],
+/// which is still 720 trillion in a currency with two decimals.
 pub const MAX_BANK_AMOUNT: u64 = 1 << 56;
 
 /// The longest that a hold may stay open: 30 days.

@@ -1,14 +1,14 @@
-//! The ID window: how long a transfer ID stays owned, and which dated transfers are too old to
-//! check.
+//! The ID window: the recent part of the log within which duplicate transfer IDs are detected.
 //!
-//! The *horizon* is a position in the log. Entries up to it no longer own their transfer IDs, so
-//! the index of those IDs need not be kept. It moves only by a
-//! [`Control::MoveHorizon`](crate::Control) entry, which the primary logs once that history is
-//! archived, so every outcome can still be recomputed from the log alone.
+//! The *horizon* is the log position at which the window starts. The transfer IDs of entries at or
+//! before the horizon can be reused, so the index of those IDs need not be kept. The horizon moves
+//! only by a [`Control::MoveHorizon`](crate::Control) entry, so every outcome can still be
+//! recomputed from the log alone. The primary logs that entry once the history before the new
+//! horizon is archived.
 //!
 //! A transfer that carries `created_at` is never paid twice, because the horizon also has a time.
-//! That time is no earlier than the date of any transfer behind the horizon, and a transfer dated
-//! at or before it is refused.
+//! The horizon's time is no earlier than the date of any transfer that has left the window, and a
+//! transfer dated at or before the horizon's time is refused.
 
 use std::fmt;
 use std::time::Duration;
@@ -33,8 +33,8 @@ pub struct IdWindow {
 }
 
 impl IdWindow {
-    /// The window of a ledger whose log has no `SetIdWindow` entry. Changing it changes what an
-    /// existing log means.
+    /// The window of a ledger whose log has no `SetIdWindow` entry. Changing this value would make
+    /// an existing log replay differently.
     pub const DEFAULT: Self = Self {
         seconds: 24 * 3600,
         entries: 4_000_000_000,
@@ -60,8 +60,8 @@ impl Default for IdWindow {
     }
 }
 
-/// The start of the ID window. Entries up to it no longer own their transfer IDs. The default is
-/// the start of the log.
+/// The start of the ID window. The transfer IDs of entries at or before this point can be reused.
+/// The default is the start of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Horizon {
     /// How many epochs have left the ID window.
@@ -85,16 +85,16 @@ pub struct WindowState {
 }
 
 impl WindowState {
-    /// Whether an entry at `position` may set this policy. Only the first entry of the log may
-    /// narrow the window, so a replica that was formatted by mistake with a small one can do no
-    /// harm later.
+    /// Whether an entry at `position` may set the window's minimum size to `new`. Only the first
+    /// entry of the log may narrow the window. So a replica that was mistakenly formatted with a
+    /// small window cannot shrink the cluster's window when it later becomes primary.
     pub fn allows_policy(&self, new: IdWindow, position: Position) -> bool {
         let widens = new.seconds >= self.policy.seconds && new.entries >= self.policy.entries;
         widens || position == Position(1)
     }
 
-    /// Returns the horizon just after the entry at `position`. That entry was logged at `time`, and
-    /// is the last entry of the first `epochs` epochs.
+    /// Returns the horizon (start of the ID window) that excludes the first `epochs` epochs from
+    /// the window. `position` and `time` describe the last entry of those epochs.
     pub fn horizon_after(&self, epochs: u32, position: Position, time: Timestamp) -> Horizon {
         Horizon {
             epochs,
@@ -103,8 +103,8 @@ impl WindowState {
         }
     }
 
-    /// Whether an entry at `position` and `time` may move the horizon to `to`. The horizon must
-    /// move forward, and must leave a window of at least the policy's size.
+    /// Whether an entry at `position` and `time` may move the start of the ID window to `to`. The
+    /// start must move forward, and the remaining window must be at least as large as `policy`.
     pub fn allows(&self, to: Horizon, position: Position, time: Timestamp) -> bool {
         let policy = self.policy;
         let from = self.horizon;
@@ -126,8 +126,9 @@ impl WindowState {
         created_at <= self.horizon.time || created_at - time > MAX_DATE_LEAD
     }
 
-    /// Records how far a transfer's date is ahead of its entry's time. A later horizon's time is
-    /// then at or after the date of every transfer that has left the window.
+    /// Updates `date_lead` with how far a transfer's date is ahead of its entry's time.
+    /// [`Self::horizon_after`] adds `date_lead` to each new horizon's time, so that any transfer
+    /// that has left the window is refused as too old if it is sent again.
     #[inline]
     pub(crate) fn note_date(&mut self, created_at: Timestamp, time: Timestamp) {
         let lead = created_at - time;

@@ -1,12 +1,16 @@
-//! Annotations: facts about a few of a segment's entries, which the fixed-size outcome records have
-//! no room for.
+//! Annotations: extra facts about a few of a segment's entries, for which the fixed-size outcome
+//! records have no room.
 //!
-//! There are two kinds. A transfer that has a skip key is annotated with that account's balance,
-//! from which a statement computes its running balance. A hold that closes within its own segment,
-//! as most do, is annotated with the position of the entry that closed it. That takes about four
-//! bytes, where a key in the index takes twenty and is rewritten by every compaction.
+//! There are two kinds:
 //!
-//! They are stored in the segment's table, sorted by key and delta-encoded.
+//! - A transfer that has a skip key (an index entry from which a [statement](crate::statement) can
+//!   start) is annotated with the account's balance. Statements compute their running balances from
+//!   these annotations.
+//! - A hold that closes within its own segment, as most do, is annotated with the position of the
+//!   entry that closed it. The annotation takes about four bytes, whereas an index key would take
+//!   twenty and be rewritten by every compaction.
+//!
+//! Annotations are stored in the segment's table, sorted by key and delta-encoded.
 
 use std::ops::Range;
 
@@ -16,11 +20,12 @@ use mendlog_store::{BODY_SIZE, Damage, Store, Table};
 
 use crate::work::malformed;
 
-/// The most interpolation steps in a search for a key's leaf. If that many miss, the keys are not
-/// spread evenly, and the search switches to bisection.
+/// The most interpolation steps in a search for a key's leaf. If all of these steps miss, the keys
+/// are not spread evenly, and the search switches to bisection.
 const GUESSES: usize = 3;
 
-/// What an annotation is about: an entry's position, and in the two low bits the kind of fact.
+/// Identifies an annotation. The high bits are an entry's position. The two low bits give the kind:
+/// 0 for the debit account's balance, 1 for the credit account's, and 2 for the closing of a hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct AnnotationKey(u64);
 
@@ -45,7 +50,7 @@ pub(crate) struct Closing {
 }
 
 /// The annotations of a batch, or of a segment that is in memory. Both lists are in the order in
-/// which they were applied.
+/// which their entries were applied.
 #[derive(Default)]
 pub(crate) struct Annotations {
     pub balances: Vec<(AnnotationKey, i64)>,
@@ -107,7 +112,8 @@ impl StoredAnnotations {
         self.find(store, AnnotationKey::balance(link))
     }
 
-    /// Returns the position of the entry that closed a hold, if that is in the same segment.
+    /// Returns the position of the entry that closed a hold, if that entry is in the same segment
+    /// as the hold.
     pub fn closed_by(&self, store: &Store, hold: Position) -> Result<Option<Position>, Damage> {
         let Some(distance) = self.find(store, AnnotationKey::closing(hold))? else {
             return Ok(None);
@@ -117,8 +123,8 @@ impl StoredAnnotations {
         closed_by.map(Some).ok_or_else(|| malformed(self.table))
     }
 
-    /// Finds an annotation's value by interpolation search, which reads one or two leaves if the
-    /// traffic was steady.
+    /// Finds an annotation's value by interpolation search. The search reads one or two leaves if
+    /// the annotations are spread evenly over the segment.
     fn find(
         &self,
         store: &Store,

@@ -1,8 +1,8 @@
-//! What the log says about the archive.
+//! The archive's progress, as recorded by `Archived` and `AcceptArchiveLoss` entries in the log.
 //!
 //! Applying these entries never touches the archive: they only record what the primary or the
-//! operator found. They are kept in each checkpoint's manifest and not in its snapshot, so that a
-//! replica can tell what it may delete without loading the ledger.
+//! operator found. The recorded values are kept in each checkpoint's manifest, not in its snapshot,
+//! so that a replica can tell which history it may delete without loading the ledger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_ledger::{Control, Operation};
@@ -11,8 +11,8 @@ use mendlog_ledger::{Control, Operation};
 /// Neither number ever decreases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveMarks {
-    /// How many epochs, counted from the start of the log, are in every bucket together with a base
-    /// checkpoint that covers them.
+    /// How many epochs, counted from the start of the log, have been uploaded to every bucket of
+    /// the archive, together with the checkpoint at the end of the last of those epochs.
     pub archived_epochs: u32,
     /// How many epochs, counted from the start of the log, the operator has accepted losses in.
     /// Entries of those epochs may be missing from the archive without stopping writes.
@@ -20,14 +20,14 @@ pub struct ArchiveMarks {
 }
 
 impl ArchiveMarks {
-    /// Applies an operation of the operator or the cluster.
+    /// Updates the marks if `operation` is an `Archived` or `AcceptArchiveLoss` control.
     pub(crate) fn apply(&mut self, operation: &Operation) {
         match *operation {
             Operation::Control(Control::Archived { epochs }) => {
                 self.archived_epochs = self.archived_epochs.max(epochs);
             }
-            // Cap the count at the epochs already archived, so that one large number does not
-            // accept all future losses too.
+            // Cap the count at the epochs already archived. Otherwise an operator who gave a large
+            // number would also accept all future losses.
             Operation::Control(Control::AcceptArchiveLoss { epochs }) => {
                 self.loss_accepted_epochs = self
                     .loss_accepted_epochs

@@ -1,9 +1,9 @@
-//! The bank index: for each bank, the entries of one segment that are in its feed.
+//! The bank index: for each bank, the entries of one segment that are in the bank's feed.
 //!
-//! It is stored as part of the segment's table, so it is verified, scrubbed and repaired
-//! with the rest. It is one sorted, delta-encoded list of [`BankKey`]s, at about two bytes each. A
-//! directory of each leaf's first key precedes the list, so a look-up reads one directory leaf and
-//! then only the bank's own leaves.
+//! The index is stored as part of the segment's table, so it is verified, scrubbed and repaired
+//! with the rest of the table. It is one sorted, delta-encoded list of [`BankKey`]s, at about two
+//! bytes each. A directory of each leaf's first key precedes the list, so a look-up reads one
+//! directory leaf and then only the bank's own leaves.
 
 use std::num::NonZeroU32;
 use std::ops::{ControlFlow, Range};
@@ -17,11 +17,11 @@ use crate::work::malformed;
 /// How many leaves of keys one directory leaf describes.
 const DIRECTORY_WIDTH: usize = BODY_SIZE / size_of::<u64>();
 
-/// The banks whose feeds hold an entry: those that owned the accounts it names, when it was
-/// applied.
+/// The banks whose feeds include an entry. They are the banks that owned the entry's accounts when
+/// the entry was applied.
 ///
-/// A refused transfer may name an account that is opened later. It does not join that bank's feed
-/// then, because a feed must be the same whenever it is read.
+/// A refused transfer may name an account that is opened later. The transfer is not added to the
+/// new owner's feed at that point, because a feed must be the same whenever it is read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Recipients([Option<NonZeroU32>; 2]);
 
@@ -72,8 +72,8 @@ impl BankKey {
     pub const MAX_OFFSET: u64 = (1 << 31) - 1;
 
     /// Creates a key. `offset` counts entries from the start of the segment or chunk. The key also
-    /// says whether the entry was `accepted`, as nearly all are, which saves reading its outcome
-    /// from another block.
+    /// records whether the entry was `accepted`. Nearly all entries are accepted, so a reader
+    /// seldom has to fetch the outcome from another block.
     pub fn new(bank: BankId, offset: u64, accepted: bool) -> Self {
         assert!(offset <= Self::MAX_OFFSET);
         Self(u64::from(bank.0) << 32 | offset << 1 | u64::from(accepted))
@@ -129,8 +129,8 @@ pub(crate) fn encode(mut keys: Vec<BankKey>) -> Vec<Vec<u8>> {
         .collect()
 }
 
-/// Calls `visit` for each key in `wanted`, in order, until it returns `Break`. The index occupies
-/// these `leaves` of `table`.
+/// Calls `visit` for each key in `wanted`, in order, until `visit` returns `Break`. `leaves` is the
+/// part of `table` that holds the bank index.
 pub(crate) fn scan<B>(
     store: &Store,
     table: Table,
@@ -145,8 +145,8 @@ pub(crate) fn scan<B>(
         .div_ceil(DIRECTORY_WIDTH as u64 + 1);
     let first_key_leaf = first_leaf + directory_leaves;
 
-    // The range begins in the last leaf whose first key is at or below its start, or else in the
-    // first leaf.
+    // Use the directory to find where to start: the last leaf whose first key is at or below
+    // `wanted.start`, or the first leaf if there is no such leaf.
     let mut leaves_at_or_below = 0;
     for leaf in first_leaf..first_key_leaf {
         let block = table.block(store, leaf)?;

@@ -1,7 +1,7 @@
 //! The catalog: the current set of segments and index runs, like a "version" in LevelDB.
 //!
-//! A catalog is immutable, and is replaced as a whole. A reader that holds one can keep using it
-//! while segments are written and runs are compacted, with no lock held across I/O.
+//! A catalog is immutable, and is replaced as a whole. A reader can keep using its catalog while
+//! segments are written and runs are compacted, so no lock is held across I/O.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,9 +21,11 @@ pub(crate) struct Catalog {
     /// How many epochs have left the ID window.
     pub horizon: u32,
     pub clients: ClientTables,
-    /// The epochs whose base checkpoints have been written, in order from epoch 0.
+    /// The epochs that have ended and whose final (base) checkpoints have been written, in order
+    /// from epoch 0.
     pub epochs: Arc<[Epoch]>,
-    /// The newest written segments, without gaps. Earlier ones are found through `epochs`.
+    /// The newest written segments, without gaps. Earlier segments are found through the tables of
+    /// `epochs`.
     pub segments: Arc<[SegmentIndex]>,
     /// The index runs, oldest first. Together they cover every written segment in the ID window.
     /// Runs from before the window stay here until their epoch has been compacted into a single
@@ -36,16 +38,17 @@ pub(crate) struct Catalog {
 /// The part of the ID index that covers some consecutive epochs, with its runs and segments oldest
 /// first.
 pub(crate) struct IndexPart<'a> {
-    /// The runs that have left the ID window. They are only in the archive, and their filters are
-    /// not in memory.
+    /// The runs of epochs that have left the ID window. These runs are stored only in the archive,
+    /// and their filters are not in memory.
     pub unloaded: Vec<Table>,
     pub runs: &'a [Run],
     pub open_segments: &'a [Arc<OpenSegment>],
 }
 
 impl IndexPart<'_> {
-    /// The in-memory segments that are full and waiting to be written. Use it only on a part that
-    /// reaches the end of the log.
+    /// The in-memory segments that are full and waiting to be written. This assumes that the last
+    /// of `open_segments` is still being appended to, so the `IndexPart` must extend to the end of
+    /// the log.
     fn finished(&self) -> &[Arc<OpenSegment>] {
         &self.open_segments[..self.open_segments.len() - 1]
     }
@@ -57,7 +60,7 @@ impl Catalog {
         self.open_segments[0].number
     }
 
-    /// Returns the part of [`segments`](Self::segments) with these numbers.
+    /// Returns the segments in [`segments`](Self::segments) whose numbers are in `numbers`.
     pub fn segments_in(&self, numbers: Range<u32>) -> &[SegmentIndex] {
         let place = |number| {
             self.segments
@@ -66,7 +69,8 @@ impl Catalog {
         &self.segments[place(numbers.start)..place(numbers.end)]
     }
 
-    /// Records in each epoch the single run that covers it, once compaction has produced that run.
+    /// Sets [`Epoch::run`] for each epoch whose index runs have now been compacted into a single
+    /// run.
     pub fn note_merged_epochs(&mut self) {
         for run in self.runs.iter().rev() {
             let number = self
@@ -82,8 +86,8 @@ impl Catalog {
         }
     }
 
-    /// Drops the runs that have left the ID window, once each is recorded in its [`Epoch`] so that
-    /// it can be found in the archive.
+    /// Drops the runs of epochs that have left the ID window. A run is dropped only after
+    /// [`Epoch::run`] refers to it, so that the run can still be found in the archive.
     pub fn drop_forgotten_runs(&mut self) {
         let is_forgotten = |run: &&Run| {
             let number = run.segments().start / self.geometry.epoch_segments();
@@ -114,8 +118,9 @@ impl Catalog {
         written.map(|it| it.end).or(open.map(|it| it.start))
     }
 
-    /// The latest segment or epoch boundary whose time is at or before `time`, among those that the
-    /// catalog lists. It needs no I/O.
+    /// Returns the head of the log at the latest segment or epoch boundary whose time is at or
+    /// before `time`. Only the boundaries that the catalog lists are considered, so no I/O is
+    /// needed.
     pub fn last_boundary_at(&self, time: Timestamp) -> Head {
         let open = self.open_segments.iter().rfind(|it| it.start.time <= time);
         let written = &self.segments[..self.segments.partition_point(|it| it.start.time <= time)];

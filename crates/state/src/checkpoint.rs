@@ -1,5 +1,5 @@
 //! The reference to a checkpoint that replicas store in their superblocks and send to each other.
-//! [`Manifest`](crate::Manifest) describes what it leads to.
+//! The checkpoint's contents are listed in its [`Manifest`](crate::Manifest).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::Head;
@@ -11,6 +11,7 @@ use mendlog_store::Table;
 pub struct Checkpoint {
     /// The head of the log that the checkpoint covers.
     pub head: Head,
-    /// The table that holds the manifest. The `end` of its name is the number of segments.
+    /// The table that holds the checkpoint's manifest. `manifest.name.end` is the number of
+    /// segments that the checkpoint covers.
     pub manifest: Table,
 }

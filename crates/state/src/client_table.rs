@@ -1,16 +1,18 @@
 //! Client tables: each client's lowest and highest request number in each epoch, on the local disk.
 //!
-//! They are all that a replica keeps of a request once its epoch has left the ID window. A client's
-//! highest number in those epochs is its *request floor*. No request at or below the request floor
-//! runs, so no outcome needs the archive. The same rows tell a late retry which epochs of the
-//! archive to search.
+//! Once an epoch has left the ID window, these rows are a replica's only local record of the
+//! epoch's requests. A client's highest number in such epochs is its *request floor*. A request at
+//! or below the request floor is never run, so deciding whether a request is new never needs the
+//! archive. The rows also show which archived epochs to search for the original of a late retry.
 //!
-//! Each [flush](mendlog_ledger::Clients::flush) of the clients in memory becomes a table. It is at
-//! once compacted (merged) with the newest tables that cover fewer than twice as many segments. So
-//! the tables are a function of the log, and their number grows with its logarithm.
+//! Each [flush](mendlog_ledger::Clients::flush) of the in-memory client table is written as a new
+//! table. As it is written, the flush is compacted (merged) with the newest existing tables, for as
+//! long as the next table covers fewer than twice as many segments as the output so far. So the
+//! tables depend only on the log, and their number grows with the logarithm of the log's length.
 //!
 //! A table is a B-tree that is built from the bottom up: leaves of rows in order, and then each
-//! level of the index, with the root last. Nothing of it stays in memory but cached blocks.
+//! level of the index, with the root last. No part of a table is kept in memory, except in the
+//! block cache.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -127,8 +129,9 @@ impl ClientHistory {
         self.request_floor(u32::MAX)
     }
 
-    /// The client's highest request number in the first `epochs` epochs, or 0. If those are the
-    /// epochs that have left the ID window, this is its request floor.
+    /// The client's highest request number in the first `epochs` epochs, or 0. When `epochs` is the
+    /// number of epochs that have left the ID window, the result is the client's request floor: no
+    /// request at or below it may run.
     pub fn request_floor(&self, epochs: u32) -> u64 {
         let old = self.0.iter().filter(|row| row.epoch < epochs);
         old.map(|row| row.highest).max().unwrap_or(0)
@@ -158,7 +161,8 @@ impl ClientTables {
         }
     }
 
-    /// Reads what is known of a request's client.
+    /// Reads all the rows for the client that sent request `id`, from the tables on disk and from
+    /// the pending flushes.
     pub fn history(&self, store: &Store, id: RequestId) -> Result<ClientHistory, Damage> {
         let client = ClientKey::new(id.caller, id.client);
         let mut rows = Vec::new();
@@ -171,7 +175,8 @@ impl ClientTables {
         Ok(ClientHistory(rows))
     }
 
-    /// The work of writing the oldest pending flush. Give its result to [`Self::install`].
+    /// Returns the work that writes the oldest pending flush as a table, compacting it with the
+    /// newest tables. Pass the resulting table to [`Self::install`].
     pub fn write_next(&self, store: &Store) -> Option<BoxedWork<Table>> {
         let flush = self.pending.front()?;
         let mut name = TableName {
@@ -236,7 +241,8 @@ fn find(
         number = child.leaf;
         leaf = Leaf::read(store, table, number)?;
     }
-    // A client that has been active in many epochs has rows in several leaves.
+    // Read on through the following leaves, because the rows of a client that has been active in
+    // many epochs may span several leaves.
     while let Leaf::Rows(rows) = &leaf {
         found.extend(rows_of(rows, client));
         number += 1;
@@ -268,8 +274,8 @@ struct Source {
     unread: Option<Input>,
 }
 
-/// An input of a compaction: a flush with the index of its next row, or a table with the number of
-/// its next leaf.
+/// An input of a compaction, and how far it has been read: either a flush with the index of its
+/// next row, or a table with the number of its next leaf.
 enum Input {
     Memory(Arc<Flush>, usize),
     Disk(Table, u64),
@@ -330,6 +336,8 @@ impl Work for Merge {
 }
 
 impl Merge {
+    /// Merges the buffered rows in order, until an input needs more rows to be read or all inputs
+    /// have ended.
     fn merge_what_is_read(&mut self) {
         while !self.sources.iter().any(Source::is_starved) {
             let ready = self.sources.iter_mut().filter(|it| !it.rows.is_empty());
@@ -362,6 +370,8 @@ impl Merge {
         Leaf::Rows(std::mem::take(&mut self.leaf)).push_to(&mut self.writer);
     }
 
+    /// Writes the last leaf of rows, and then each level of the B-tree's index, ending with the
+    /// root.
     fn add_index(&mut self) {
         self.end_leaf();
         while self.children.len() > 1 {
@@ -399,8 +409,8 @@ mod tests {
         }
     }
 
-    /// Client 0 is active throughout. Every other is seen once, and enough of them for an index of
-    /// two levels. There are two flushes in each epoch.
+    /// Client 0 is active throughout. Every other client appears in only one flush, and there are
+    /// enough such clients to need an index of two levels. Each epoch has two flushes.
     #[test]
     fn every_row_is_found_in_a_few_reads_however_many_flushes_there_have_been() {
         const FLUSHES: u32 = 600;

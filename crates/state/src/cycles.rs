@@ -1,9 +1,10 @@
-//! Closed settlement cycles, as they are stored: in the last leaves of the table of the segment in
-//! which each was closed.
+//! The storage of closed settlement cycles. Each cycle is stored in the last leaves of the table of
+//! the segment in which the cycle was closed.
 //!
-//! So they are verified, repaired, archived and pruned with the rest of history, and take no memory
-//! once their segment is written. The leaves hold one stream of bytes: the offset at which each
-//! cycle ends, and then the cycles. Reading one takes a leaf of offsets and its own few leaves.
+//! Cycles are therefore verified, repaired, archived and pruned with the rest of history, and take
+//! no memory once their segment is written. The leaves hold one stream of bytes: the offset at
+//! which each cycle ends, and then the cycles. Reading one cycle takes a leaf of offsets and the
+//! few leaves that hold the cycle.
 
 use std::ops::Range;
 
@@ -75,8 +76,9 @@ impl CycleSpan {
     }
 }
 
-/// The settlement cycles that were closed in a segment that is still in memory. A cycle has totals
-/// only for banks that made or received a payment in it, which bounds their memory.
+/// The settlement cycles that were closed in a segment that is still in memory. Their memory is
+/// bounded by the segment's size, because a cycle has totals only for banks that made or received a
+/// payment during the cycle.
 pub(crate) struct ClosedCycles {
     first: u64,
     encoded: Vec<Vec<u8>>,

@@ -1,10 +1,12 @@
 //! Epochs: the units in which history is archived and deleted.
 //!
-//! An epoch is a fixed number of segments ([`Geometry::epoch_segments`]), as many as the longest
-//! index run covers. It ends in a *base checkpoint*, which no replica skips, so that a restore or a
-//! replay can begin at any epoch. Its segments are then listed in a table of its own. A manifest
-//! names only that table, so it grows by one small item for each epoch, and a replica keeps nothing
-//! else in memory for the epochs that it has pruned.
+//! An epoch is a fixed number of segments ([`Geometry::epoch_segments`]), which equals the length
+//! of the longest index run. Each epoch ends with a checkpoint, called its *base checkpoint*. No
+//! replica skips a base checkpoint, so a restore or a replay can begin at any epoch.
+//!
+//! When an epoch ends, its segments are listed in a separate table, and later manifests refer only
+//! to that table. So a manifest grows by one small row for each epoch, and that row is all that a
+//! replica keeps in memory for a pruned epoch.
 
 use std::ops::Range;
 
@@ -28,7 +30,7 @@ pub struct Epoch {
     pub table: Table,
     /// The base checkpoint, which is the checkpoint at the end of the epoch.
     pub base: Checkpoint,
-    /// The single index run that covers the epoch. `None` until its smaller runs have been
+    /// The single index run that covers the epoch. `None` until the epoch's smaller runs have been
     /// compacted into one.
     pub run: Option<Table>,
 }
@@ -49,7 +51,8 @@ impl Epoch {
         self.table.name.first..self.table.name.end
     }
 
-    /// The prune floor of a replica that has pruned this epoch and no later one.
+    /// The boundary of deleted history (the prune floor) on a replica that has pruned all epochs
+    /// through this one.
     pub fn floor_after(&self) -> PruneFloor {
         PruneFloor {
             segments: self.table.name.end,
@@ -109,8 +112,8 @@ pub(crate) struct SegmentRow {
 }
 
 impl SegmentRow {
-    /// The size of an encoded row in bytes. Its head takes three `u64`s and a hash, and its table
-    /// takes a kind, three `u32`s and a hash.
+    /// The size of an encoded row in bytes. The `end` field takes three `u64`s and a hash, and the
+    /// `table` field takes a kind, three `u32`s and a hash.
     const SIZE: usize = (3 * 8 + Hash::SIZE) + (1 + 3 * 4 + Hash::SIZE) + 4 + CycleSpan::SIZE;
 
     /// Returns the row for a segment.

@@ -1,5 +1,5 @@
-//! Pages of a feed, read from the log. A bank's page is found through the bank index, so it costs
-//! the blocks that hold that bank's entries and no others.
+//! Reads pages of a feed from the log. A bank's page is found through the bank index, so only the
+//! log blocks that hold that bank's entries are read.
 
 use std::ops::ControlFlow;
 
@@ -24,16 +24,16 @@ pub struct Page {
 /// nothing for the bank.
 const MAX_SEGMENTS: usize = 16;
 
-/// A bank's page ends at a multiple of this many positions, whose log blocks take about a sixth of
-/// the cache.
+/// The log is divided into aligned windows of this many positions, and a page of a bank's feed
+/// normally stops at the end of a window. One window's log blocks take about a sixth of the cache.
 ///
-/// Banks that catch up together then read the same window at the same time, and a block that is
-/// read for one is still cached for the others. Otherwise each block would be read once for every
-/// bank that has an entry in it.
+/// Banks that are catching up together therefore read the same window at the same time, and a block
+/// that is read for one bank is still cached for the others. Otherwise each block would be read
+/// from disk once for every bank that has an entry in the block.
 pub const WINDOW_POSITIONS: u64 = 1 << 16;
 
-/// A page that has fewer entries than this at a multiple of [`WINDOW_POSITIONS`] continues past it,
-/// so that a bank with few entries needs few round trips.
+/// A bank's page continues into the next window (see [`WINDOW_POSITIONS`]) if it has fewer entries
+/// than this, so that a bank with few entries needs few round trips.
 const MIN_ENTRIES: usize = 32;
 
 /// Reads up to `limit` entries of the whole log, all from one segment.

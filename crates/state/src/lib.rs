@@ -1,16 +1,16 @@
 //! The replicated state machine: everything that is computed from the log, namely balances,
 //! outcomes, the ID index and checkpoints.
 //!
-//! All of it is a deterministic function of the log. Files are cut at log positions and never by
-//! time, so replicas hold identical blocks and can repair each other's. Calls block, and are made
-//! from jobs on many threads at once. A call that finds damage changes nothing and returns the
-//! block's name; the replica repairs the block and calls again.
+//! All of this state is a deterministic function of the log. Files are cut at log positions and
+//! never by time, so replicas hold identical blocks and can repair each other's. Calls block, and
+//! are made from jobs on many threads at once. A call that finds damage changes nothing and returns
+//! the block's name; the replica repairs the block and calls again.
 //!
-//! Requests are [`seal`]ed into a batch. The batch is [resolved](StateMachine::resolve), which
-//! looks its IDs up on disk, and then [applied](StateMachine::apply) in memory. The outcomes go
-//! into the open segment, which becomes a [`SegmentIndex`] when it is full. Background
-//! [`MaintenanceTask`]s flush finished segments and account tables, compact the index's runs, and
-//! write [`Checkpoint`]s.
+//! [`seal`] encodes requests into a batch of log blocks. The batch is
+//! [resolved](StateMachine::resolve), which looks its IDs up on disk, and then
+//! [applied](StateMachine::apply) in memory. The outcomes go into the open segment, which becomes a
+//! [`SegmentIndex`] when it is full. Background [`MaintenanceTask`]s flush finished segments and
+//! account tables, compact the index's runs, and write [`Checkpoint`]s.
 
 #![warn(missing_docs)]
 

@@ -19,12 +19,12 @@ pub struct Manifest {
     pub checkpoint: Checkpoint,
     /// All the epochs that have ended, in order from epoch 0.
     pub epochs: Vec<Epoch>,
-    /// The newest segments, without a gap. They are the segments since the last epoch ended, and
-    /// those of every epoch that had not been pruned when the manifest was read.
+    /// The newest segments, without a gap: the segments of every epoch that had not been pruned
+    /// when the manifest was read, and then the segments since the last epoch ended.
     pub segments: Vec<SegmentIndex>,
     /// The index runs that cover the ID window, oldest first.
     pub runs: Vec<Table>,
-    /// Every account table, from the first.
+    /// All the account tables, oldest first.
     pub account_tables: Vec<Table>,
     /// The client tables, oldest first.
     pub client_tables: Vec<Table>,
@@ -53,14 +53,14 @@ pub(crate) struct Listing {
 pub(crate) struct EpochRow {
     pub end: Head,
     pub table: Table,
-    /// The manifest of the epoch's base checkpoint. It is `None` in that manifest itself, which
-    /// cannot contain its own hash.
+    /// The manifest of the checkpoint at the end of the epoch (its base checkpoint). In the base
+    /// checkpoint's own manifest this is `None`, because a manifest cannot contain its own hash.
     pub base: Option<Table>,
     pub run: Option<Table>,
 }
 
 impl Manifest {
-    /// Reads a manifest, and the segment lists of those of its epochs that this replica has not
+    /// Reads a manifest, along with the segment list of each epoch that this replica has not
     /// pruned.
     pub fn read(store: &Store, checkpoint: Checkpoint) -> Result<Self, Damage> {
         let mut manifest = Self::read_listing(store, checkpoint)?;
@@ -90,8 +90,9 @@ impl Manifest {
             .ok_or_else(|| malformed(table))
     }
 
-    /// Reconstructs a checkpoint from its manifest's file, if that is intact. This is for a disk
-    /// whose superblock is lost, so only the file's own hashes verify it.
+    /// Reconstructs a checkpoint from its manifest's file, if the file is intact. This is used when
+    /// the superblock is lost. There is then no expected hash to compare with, so the file is
+    /// checked only against its own internal hashes.
     pub fn find(store: &Store, name: TableName) -> Option<Checkpoint> {
         let blocks =
             (0..).map_while(|index| store.survey(Address::Table(name, index), 1).remove(0).ok());
@@ -113,7 +114,7 @@ impl Manifest {
             .map(|manifest| manifest.checkpoint)
     }
 
-    /// The epochs that this replica has not pruned, which are those above the store's prune floor.
+    /// The epochs that this replica has not pruned from its local disk.
     pub fn local_epochs(&self, store: &Store) -> &[Epoch] {
         self.epochs
             .get(store.floor().epochs(store.geometry()) as usize..)
@@ -127,7 +128,7 @@ impl Manifest {
     }
 
     /// The tables that are needed to load the checkpoint, which excludes segment indexes and epoch
-    /// tables. They are ordered by how soon replicas delete them, starting with the manifest
+    /// tables. The tables that replicas delete soonest come first, starting with the manifest
     /// itself.
     pub fn tables(&self) -> impl Iterator<Item = Table> {
         let older = self.runs.iter().rev().chain(&self.account_tables).copied();

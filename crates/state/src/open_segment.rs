@@ -1,8 +1,8 @@
-//! A segment that is still in memory: either the open one, or a finished one that is waiting to be
-//! flushed.
+//! A segment that is still in memory: either the segment that is being appended to, or a finished
+//! segment that is waiting to be flushed.
 //!
-//! It is append-only. A reader that asks about positions that it knows have been applied gets the
-//! same answer at any time, so it needs the locks only briefly.
+//! An in-memory segment is append-only, so the data for an applied position never changes. A reader
+//! can therefore release and retake the segment's locks during a long read.
 
 use std::ops::{ControlFlow, Range};
 use std::sync::{Arc, OnceLock};
@@ -32,8 +32,8 @@ pub(crate) struct OpenSegment {
     pub number: u32,
     pub start: Head,
     contents: RwLock<Contents>,
-    /// The segment's memtable. The `Arc` is shared only after the segment is finished, with the
-    /// task that writes its run.
+    /// The segment's memtable. Once the segment is finished, the `Arc` is shared with the task that
+    /// writes the segment's run. Until then it is unshared, so keys can be inserted.
     keys: RwLock<Arc<Memtable>>,
 }
 
@@ -122,8 +122,8 @@ impl OpenSegment {
         self.contents.read().cycles.get(number)
     }
 
-    /// Inserts each key with its position. If a key is already present, `lost` is called with the
-    /// position that failed to claim it.
+    /// Inserts each key with its position. If a key is already present, the earlier position is
+    /// kept, and `lost` is called with the new position.
     pub fn claim(&self, claims: &[(Key, Position)], mut lost: impl FnMut(Position)) {
         let mut keys = self.keys.write();
         let keys = Arc::get_mut(&mut keys).expect("only the open segment takes keys");
@@ -137,7 +137,8 @@ impl OpenSegment {
         }
     }
 
-    /// Fills in the positions of those keys that are in this segment.
+    /// For each key in `wanted` that this segment has, sets the matching item of `found` to the
+    /// key's position. Items that are already set are not changed.
     pub fn look_up(&self, wanted: &[Key], found: &mut [Option<Position>]) {
         for (wanted, found) in wanted
             .chunks(KEYS_PER_TURN)
@@ -216,8 +217,8 @@ impl OpenSegment {
         ControlFlow::Continue(())
     }
 
-    /// Returns a key for each recipient of each entry in `positions`, in log order, with offsets
-    /// relative to the first.
+    /// Returns a bank index key for each entry in `positions` and each bank whose feed has that
+    /// entry, in log order. The keys' offsets are relative to `positions.start`.
     pub fn bank_keys(&self, positions: Range<Position>) -> Vec<BankKey> {
         let skipped = (positions.start - (self.start.position + 1)) as usize;
         let count = (positions.end - positions.start) as usize;
@@ -237,7 +238,8 @@ impl OpenSegment {
         let end = self.end();
         let name = SegmentIndex::table_name(self.number);
         let cycles = self.contents.read().cycles.span();
-        // Encoding takes milliseconds, so it is left to the first step, which runs in a job.
+        // Encoding takes milliseconds, so defer it to the work's first step, which runs on a job's
+        // thread and not on the caller's.
         let encoded = Arc::new(OnceLock::new());
         let table = work::write_table(store, name, {
             let encoded = encoded.clone();
@@ -297,7 +299,8 @@ impl Contents {
             == Some(Outcome::Accepted)
     }
 
-    /// Adds the table's next leaves, and says whether they were the last.
+    /// Adds the table's next leaves to `writer`, and returns true if the table is complete.
+    /// `last_leaves` are the already encoded leaves that follow the outcome records.
     fn fill(&self, writer: &mut TableWriter, last_leaves: &[Vec<u8>]) -> bool {
         let table_end = self.rows.len().div_ceil(ROWS_PER_LEAF);
         let records_end = table_end + self.records.len();

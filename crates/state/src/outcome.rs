@@ -1,13 +1,13 @@
 //! The stored result of one entry: its outcome and its statement links, in twelve bytes.
 //!
-//! Records have a fixed size, so a position gives a record's place directly. An accepted transfer's
-//! record links to the previous transfer on each of its accounts, so a statement's positions are
-//! found without reading the log.
+//! Records have a fixed size, so a record's offset can be computed from its log position. An
+//! accepted transfer's record links to the previous transfer on each of its accounts, so a
+//! statement's positions are found without reading the log.
 
 use mendlog_ledger::{Link, Outcome, PackedLink, Posting, Side, StatementLink};
 
 /// How many low bits of a record hold its tag, which says what the other bits hold. The tag is 0
-/// for a placeholder.
+/// for a placeholder: an entry with no effect, such as one from a repeated request.
 const TAG_BITS: u32 = 4;
 /// The tag of an accepted entry. The rest of its record holds its two statement links.
 const ACCEPTED: u8 = 1;

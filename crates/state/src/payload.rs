@@ -1,8 +1,8 @@
 //! The payload of a log entry: a tag byte, sometimes the ID of its request, and an operation.
 //!
-//! A request ID is half the size of a transfer, so it is written only where it cannot be inferred:
-//! on the request's first entry, and on the first entry of each block, so that any block can be
-//! decoded by itself.
+//! A request ID is half the size of a transfer, so it is written only on the request's first entry
+//! and on the first entry of each block. Other entries inherit the ID from the previous entry. Any
+//! block can therefore be decoded by itself.
 
 use mendlog_base::{Head, Position, Timestamp, View, varint};
 use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId, Transfer};
@@ -20,8 +20,8 @@ const CERTIFIED: u8 = 3;
 /// The most bytes that a certificate's serial number and a [`Label`] take together.
 const CERTIFIED_SIZE: usize = 20 + 5 + 16 + 10 + 2 + 2;
 
-/// The highest total [`weight`] that is certain to fit in `MAX_BATCH_BLOCKS`, along with
-/// `MAX_EXPIRIES` expiries. Any single request weighs less.
+/// The highest total [`weight`] of requests that is certain to fit in a batch of `MAX_BATCH_BLOCKS`
+/// blocks, along with `MAX_EXPIRIES` expiries. Any single request weighs less than this.
 pub const MAX_BATCH_WEIGHT: usize = 1_500_000;
 /// The most expiries in one batch.
 pub const MAX_EXPIRIES: usize = 2_000;
@@ -94,8 +94,8 @@ pub fn seal_control(
 /// inside that batch.
 ///
 /// `blocks` are the first blocks of the existing batch, and follow `parent`. `through` must be
-/// before that batch's end. The result has each request that ends at or before `through`, with the
-/// same positions and time. It is `None` if there is no such request.
+/// before that batch's end. The new batch has each request that ends at or before `through`, with
+/// the same positions and time. Returns `None` if there is no such request.
 pub fn seal_prefix(parent: Head, blocks: &[LogBlock], through: Position) -> Option<Batch> {
     let ends_request = |payload: &Payload| payload.label.and_then(Label::next).is_none();
     let reached = blocks
@@ -165,7 +165,8 @@ impl Label {
 pub(crate) struct Payload<'a> {
     pub position: Position,
     pub time: Timestamp,
-    /// The entry's place in its request. `None` if the cluster wrote it itself.
+    /// The entry's request, and the entry's index in that request. `None` for an entry that the
+    /// primary logged on its own initiative, such as an expiry.
     pub label: Option<Label>,
     /// The encoded operation. It is empty only if the payload is malformed.
     pub operation: &'a [u8],

@@ -17,8 +17,8 @@ use crate::Entry;
 pub enum Query {
     /// The current state of these accounts.
     Accounts(Vec<AccountId>),
-    /// Looks up transfers by ID. Each ID gives the caller's own entry or, if there is none, other
-    /// senders' entries that the caller may see.
+    /// Looks up transfers by ID. For each ID, returns the caller's own entry. If the caller has not
+    /// used the ID, returns other senders' entries that the caller may see.
     Transfers(Vec<TransferId>),
     /// Looks up transfers by ID, among those of one given sender.
     TransfersFrom(Caller, Vec<TransferId>),
@@ -61,15 +61,15 @@ pub enum Query {
     OpenHolds {
         /// The bank.
         bank: BankId,
-        /// The page starts above this deadline and position.
+        /// The page starts after the hold with this deadline and log position.
         after: (Timestamp, Position),
         /// The most holds to return.
         limit: usize,
     },
     /// One page of accounts, in the order of opening.
     AccountList {
-        /// The bank whose accounts are listed. With `None` a bank gets its own, and the operator
-        /// gets all. A bank that names another gets none.
+        /// The bank whose accounts are listed. With `None`, a bank gets its own accounts, and the
+        /// operator gets all accounts. A bank that names another bank gets an empty list.
         bank: Option<BankId>,
         /// The last account of the previous page, or `None` for the first page.
         after: Option<AccountId>,
@@ -86,8 +86,8 @@ pub enum Query {
         /// The most entries to return.
         limit: usize,
     },
-    /// One bank's limits and usage. With `None` a bank gets its own, and the operator gets the
-    /// defaults and every bank that has a limit of its own or an open hold.
+    /// One bank's limits and usage. With `None`, a bank gets its own limits. The operator gets the
+    /// defaults, and the limits of every bank that has a setting of its own or an open hold.
     Limits(Option<BankId>),
     /// One bank's status and settlement positions. With `None` a bank gets its own, and the
     /// operator gets every bank's.
@@ -102,13 +102,14 @@ pub enum Query {
     },
     /// The details that a bank needs in order to return the payment at this log position.
     Returnable(Position),
-    /// The restores that the log has been through, against which a feed's cursor is checked.
+    /// The history of restores from the archive. It is used to check that a feed's cursor is still
+    /// valid.
     Restores,
 }
 
 impl Query {
-    /// Returns the most items that the answer can hold, unless several senders have used an ID that
-    /// is looked up.
+    /// Returns an upper bound on the items in the answer. The exception is a look-up of an ID that
+    /// several senders have used, which may return an item for each sender.
     pub fn items(&self) -> usize {
         match self {
             Self::Accounts(ids) => ids.len(),
@@ -131,9 +132,9 @@ impl Query {
 /// The result of a [`Query`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
-    /// The position at which the ledger was read. It is always on a request boundary.
+    /// The log position at which the ledger was read. It is never in the middle of a request.
     pub position: Position,
-    /// What was found there.
+    /// The query's result, as of `position`.
     pub found: Found,
 }
 
@@ -143,9 +144,10 @@ pub enum Found {
     /// The requested accounts that exist and that the caller may see.
     Accounts(Vec<AccountState>),
     /// The entries that were found, and the start of the ID window at the answer's position. An ID
-    /// that a search of the window did not find may still have been used before the window.
+    /// that was not found may still have been used before the start of the window.
     Transfers(Vec<Entry>, Horizon),
-    /// The account's state, one page of its transfers, and its balance after each of them.
+    /// The account's state, one page of its transfers, and the account's balance after each of
+    /// those transfers.
     Statement(AccountState, Vec<Entry>, Vec<i64>),
     /// The query names an account that does not exist, or that the caller may not see.
     NoAccount,
@@ -153,7 +155,8 @@ pub enum Found {
     Holds(Vec<HoldStatus>),
     /// The answer to [`Query::OpenHolds`].
     OpenHolds(Vec<PlacedHold>),
-    /// The answer to [`Query::PositionAt`]. It is 0 if nothing had been logged by then.
+    /// The answer to [`Query::PositionAt`]. It is 0 if nothing had been logged by the requested
+    /// time.
     Position(Position),
     /// One page of a feed. A bank sees only entries that name its accounts, so there may be fewer
     /// entries than positions.
@@ -190,7 +193,7 @@ pub struct HoldStatus {
 /// A payment, with all that is needed to return it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Returnable {
-    /// The sealed description of the payment, which a return must carry.
+    /// The payment's details and their authentication code, which a return must quote.
     pub original: Original,
     /// The account that a return debits.
     pub debit: AccountId,
@@ -207,7 +210,7 @@ pub struct BankLimits {
     pub bank: Option<BankId>,
     /// The value of each limit, in the order of [`Limit::ALL`].
     pub limits: [LimitValue; Limit::ALL.len()],
-    /// How many holds the bank has open. For the defaults, how many all banks have.
+    /// How many holds the bank has open. If `bank` is `None`, this is the total for all banks.
     pub open_holds: u64,
 }
 
@@ -218,7 +221,7 @@ pub struct LimitValue {
     pub limit: Limit,
     /// The value that is in force.
     pub value: u64,
-    /// Whether the operator set this value explicitly. If not, it is inherited: a bank's from the
-    /// default, and the default from the built-in value.
+    /// Whether the operator set this value explicitly. If not, a bank inherits the cluster-wide
+    /// default, and an unset default uses the built-in value.
     pub is_set: bool,
 }

@@ -26,7 +26,8 @@ pub struct Entry {
     pub position: Position,
     /// The time of the entry's batch.
     pub time: Timestamp,
-    /// The request that the entry belongs to. `None` if the cluster wrote the entry itself.
+    /// The request that the entry belongs to. `None` if the primary logged the entry on its own
+    /// initiative, as it does for an expiry.
     pub request: Option<RequestId>,
     /// The entry's operation and outcome. `None` for a placeholder, such as an entry of a repeated
     /// request.
@@ -53,10 +54,10 @@ impl Entry {
         self.request.map(|request| request.caller)
     }
 
-    /// Clears the fields that `viewer` may not see. Every entry must pass through this on its way
-    /// to a caller. A bank is not shown another sender's client ID and request number, which would
-    /// reveal how much traffic that sender has. Nor is it shown that the sender is frozen,
-    /// suspended or at its net debit cap.
+    /// Clears the fields that `viewer` may not see. Call this on every entry before returning it to
+    /// a caller. A bank is not shown another sender's client ID and request number, which would
+    /// reveal how much traffic that sender has. A bank is also not told that another sender is
+    /// frozen, suspended or at its net debit cap.
     pub fn redact_for(&mut self, viewer: Caller) {
         if let Some(request) = &mut self.request
             && viewer != Caller::Operator
@@ -82,24 +83,24 @@ pub(crate) struct LogReader<'a> {
     pub position: Position,
     last_table: LastLeaf,
     last_records: LastLeaf,
-    /// The segment list of the pruned epoch that was read most recently, kept to avoid fetching it
-    /// again.
+    /// The segment list of the pruned epoch that was read most recently. It is kept to avoid
+    /// fetching the list from the archive again.
     last_epoch: RefCell<Vec<SegmentIndex>>,
 }
 
 /// A range of more blocks than this is read sequentially, bypassing every cache.
 const SHORT_STRETCH_BLOCKS: usize = 8;
 
-/// How many entries' index leaves are fetched from the archive at once. All of those leaves must
-/// fit in the cache.
+/// How many entries to prefetch at a time when reading from the archive. The segment table leaves
+/// that are fetched for these entries must all fit in the cache.
 const PREFETCH_POSITIONS: usize = 64;
 
 /// How to cache log blocks that are read from the disk.
 #[derive(Clone, Copy)]
 pub(crate) enum Caching {
-    /// In the store's cache, because other readers are likely to want them soon.
+    /// Keep the blocks in the store's cache, because other readers are likely to want them soon.
     Keep,
-    /// Only in the operating system's cache.
+    /// Keep the blocks only in the operating system's page cache.
     PageCache,
     Skip,
 }
@@ -195,8 +196,8 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    /// Returns the range of up to `count` positions from `first` on, ending no later than its
-    /// segment does.
+    /// Returns the range of up to `count` positions that starts at `first`. The range is cut short
+    /// at the end of `first`'s segment, and at the reader's position.
     pub fn stretch(&self, first: Position, count: u64) -> Result<Range<Position>, Damage> {
         let end = match self.source(first)? {
             Source::Disk(segment) => segment.end,
@@ -231,8 +232,9 @@ impl<'a> LogReader<'a> {
         )
     }
 
-    /// Calls `visit` with the position of each entry in `stretch` that is in a bank's feed, and
-    /// with whether it was accepted, until it returns `Break`.
+    /// Calls `visit` for each entry in `stretch` that is in `bank`'s feed, until `visit` returns
+    /// `Break`. The arguments to `visit` are the entry's position, and whether the entry was
+    /// accepted.
     pub fn scan_bank<B>(
         &self,
         bank: BankId,
@@ -245,7 +247,8 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    /// Returns an account's balance after one of its transfers, if that transfer has a skip key.
+    /// Returns an account's balance after one of its transfers, if the balance was recorded. It is
+    /// recorded only for transfers that have a [skip key](crate::statement).
     pub fn balance_after(&self, link: Link) -> Result<Option<i64>, Damage> {
         match self.source(link.position)? {
             Source::Disk(segment) => segment.annotations().balance(self.store, link),
@@ -261,9 +264,9 @@ impl<'a> LogReader<'a> {
         }
     }
 
-    /// Returns the last position that was logged at or before `time`, or 0. Times never decrease,
-    /// so this is a binary search: of the epochs, of one epoch's segments, and of one segment's
-    /// blocks.
+    /// Returns the last position that was logged at or before `time`, or 0. Times never decrease
+    /// along the log, so this uses binary search: first over the epochs, then over one epoch's
+    /// segments, and then over one segment's blocks.
     pub fn position_at(&self, time: Timestamp) -> Result<Position, Damage> {
         let mut start = self.catalog.last_boundary_at(time);
         if let Some(epoch) = self.pruned_epoch(start.position + 1) {
@@ -326,7 +329,8 @@ impl<'a> LogReader<'a> {
                     Source::Memory(open) => Ok(open.cycle(number)),
                 };
             }
-            // Rule out the segments that are listed in memory before reading an epoch's table.
+            // Probe the oldest segment that is listed in memory before any pruned segment, because
+            // finding a pruned segment means reading its epoch's table from the archive.
             let first_listed = self.first_listed() + 1;
             probe = if positions.contains(&first_listed) && positions.start < first_listed {
                 first_listed
@@ -404,9 +408,9 @@ impl<'a> LogReader<'a> {
         Ok(())
     }
 
-    /// Calls `read` for each position. When reading from the archive, it first fetches the leaves
-    /// that several of those calls will need, all at once, since each call would otherwise cost
-    /// round trips of its own.
+    /// Calls `read` for each position. When history may come from the archive, this first fetches
+    /// the leaves for a group of positions in parallel. Each call of `read` would otherwise wait
+    /// for its own round trips to the archive.
     fn map_prefetched<T>(
         &self,
         positions: &[Position],
@@ -456,7 +460,8 @@ impl<'a> LogReader<'a> {
         epoch.filter(|_| position <= self.first_listed())
     }
 
-    /// The position after which the catalog lists every segment.
+    /// The position just before the oldest segment that the catalog lists. Earlier segments have
+    /// been pruned, and are found through their epochs' tables.
     fn first_listed(&self) -> Position {
         let Catalog {
             segments,
@@ -476,6 +481,7 @@ impl<'a> LogReader<'a> {
         }
     }
 
+    /// Finds the segment that holds a position. For a pruned segment, this reads its epoch's table.
     fn source(&self, position: Position) -> Result<Source<'_>, Damage> {
         if let Some(open_segment) = self.open_segment(position) {
             return Ok(Source::Memory(open_segment));

@@ -61,8 +61,8 @@ impl Row {
     }
 }
 
-/// The leaf that one reader used last. Neighboring entries share a leaf, so a page reads each leaf
-/// once however little the store's cache holds.
+/// Caches the leaf that one reader used last. Neighboring entries share a leaf, so a query reads
+/// each leaf only once, even if the store's cache is too small to keep the leaf.
 #[derive(Default)]
 pub(crate) struct LastLeaf(Cell<Option<Block>>);
 
@@ -181,9 +181,9 @@ impl SegmentIndex {
         best.ok_or_else(|| malformed(self.table))
     }
 
-    /// Returns the outcome record of one entry. The caller is likely to read the entry too, so if
-    /// this part of the segment is not cached, the leaf with the entry's row is prefetched at the
-    /// same time.
+    /// Returns the outcome record of one entry. The caller is likely to read the entry itself next.
+    /// So if this part of the segment is not cached, the leaf that locates the entry's log block is
+    /// fetched at the same time.
     pub(crate) fn record(
         &self,
         store: &Store,

@@ -1,15 +1,17 @@
 //! Account statements, read by following the links in the outcome records backward.
 //!
-//! An account knows its newest transfer, and each transfer knows the one before. So that a page can
-//! start anywhere without walking all the way there, one in every `skip_key_gap` of an account's
-//! transfers has a *skip key*, which the index finds by account and ordinal. Their positions rise
-//! with their ordinals, so they can be searched by bisection.
+//! An account links to its newest transfer, and each transfer links to the account's previous
+//! transfer. To let a page start anywhere without walking the whole list, one in every
+//! `skip_key_gap` of an account's transfers has a *skip key*: an index entry keyed by the account
+//! and the transfer's ordinal. A higher ordinal always has a higher log position, so the skip keys
+//! can be searched by bisection.
 //!
 //! A transfer with a skip key is also [annotated](crate::annotations) with the account's balance.
-//! So the running balance of any page follows from fewer than `skip_key_gap` transfers beyond it.
+//! So computing a page's running balances needs fewer than `skip_key_gap` transfers from outside
+//! the page.
 //!
-//! In the archive each link costs a round trip. There the walk starts from all of a page's skip
-//! keys at once.
+//! When history is read from the archive, following each link costs a network round trip. To save
+//! time, the reader then walks from all of the page's skip keys in parallel.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -144,7 +146,7 @@ pub(crate) fn page(
 
 /// Returns a range of positions that holds every entry within the bounds. The range's end is exact.
 /// Its start is rounded down to the start of a segment or an epoch, because finding the exact start
-/// could need the archive even when no transfer on the page does.
+/// could require reading the archive even when the page's transfers are all on the local disk.
 fn positions_within(reader: &LogReader, bounds: &Bounds) -> Result<Range<Position>, Damage> {
     let until = *bounds.times.end();
     let mut end = bounds.before.unwrap_or(Position(u64::MAX));
@@ -191,8 +193,9 @@ fn change_in_balance(entry: &Entry, side: Side) -> i64 {
     }
 }
 
-/// The transfer before this one on the same account. A link that does not lead to an earlier
-/// position is ignored, so that every walk ends.
+/// Returns the account's previous transfer, as given by the outcome `record` of the transfer at
+/// `link`. A link that does not lead to an earlier position is ignored, so that a malformed record
+/// cannot cause an endless loop.
 fn previous_of(link: Link, record: OutcomeRecord) -> Option<Link> {
     record
         .previous(link.side)
@@ -208,8 +211,9 @@ struct Walk<'a> {
 }
 
 impl Walk<'_> {
-    /// Finds the first of `links`, from the `nth` on, whose balance is annotated. If none is, it
-    /// extends them to the next skip key, or to the account's first transfer.
+    /// Finds the first transfer in `links[nth..]` whose balance is recorded in an annotation. If
+    /// there is none, appends older transfers to `links` until it reaches an annotated transfer, or
+    /// the account's opening balance of 0.
     fn anchor_from(&self, mut nth: usize, links: &mut Vec<Link>) -> Result<Anchor, Damage> {
         while let Some(&link) = links.get(nth) {
             if let Some(balance) = self.reader.balance_after(link)? {
@@ -248,9 +252,10 @@ impl Walk<'_> {
         Ok(Page { entries, balances })
     }
 
-    /// The account's transfer at a position before the ID window, if it has one there. The next
-    /// page of a statement begins at the last line of the one before, so this usually saves a
-    /// search of the archived index.
+    /// Returns a link to the entry at `position`, if that entry has left the ID window and is one
+    /// of this account's transfers. A request for a statement's next page gives the position of the
+    /// previous page's last transfer, so this usually avoids searching the archived index for a
+    /// skip key.
     fn forgotten_line_at(&self, position: Position) -> Result<Option<Link>, Damage> {
         if position == Position(0) || !self.is_forgotten(position) {
             return Ok(None);
@@ -297,12 +302,13 @@ impl Walk<'_> {
         Ok(self.lines_at(best.as_slice())?.pop())
     }
 
-    /// Finds a skip key in the archived index runs of `epochs`. It may return `None` for a key that
-    /// is before epoch `from`.
+    /// Finds a skip key in the archived index runs of `epochs`. May return `None` if the key is in
+    /// an epoch before `from`.
     ///
-    /// The key is the middle one of the caller's candidates, so for an account with steady traffic
-    /// it is near the middle epoch. For other accounts, searching forward from `from` may end
-    /// sooner. So the search alternates between the two.
+    /// The caller is bisecting the account's skip keys, so for an account with steady traffic the
+    /// key is near the middle epoch. For other accounts, a forward scan from `from` may find the
+    /// key sooner. So the search alternates between moving outward from the middle and moving
+    /// forward from `from`.
     fn look_up_forgotten(
         &self,
         key: Key,
@@ -337,9 +343,9 @@ impl Walk<'_> {
         epochs.partition_point(|epoch| epoch.end.position < position) as u32
     }
 
-    /// Follows about `count` links back from `start`, and returns where each one leads. It starts a
-    /// separate walk at each skip key on the way, and advances all the walks together, so that they
-    /// share round trips to the archive.
+    /// Follows about `count` links back from `start`, and returns a map from each transfer's
+    /// position to the account's previous transfer. A separate walk starts at each skip key on the
+    /// way, and all the walks advance together, so that they share round trips to the archive.
     fn links_in_parallel(
         &self,
         start: Line,
@@ -378,8 +384,9 @@ impl Walk<'_> {
         Ok(known)
     }
 
-    /// Reads the transfers that some skip keys lead to, to learn which side of each the account is
-    /// on. Each key is given by its position and its ordinal, and they must be rising.
+    /// Reads the transfers that some skip keys lead to, to learn whether the account is on the
+    /// debit or the credit side of each transfer. `keys` gives each transfer's position and
+    /// ordinal, in ascending order.
     fn lines_at(&self, keys: &[(Position, u64)]) -> Result<Vec<Line>, Damage> {
         let wanted: Vec<_> = keys
             .iter()
@@ -400,7 +407,7 @@ impl Walk<'_> {
             .collect())
     }
 
-    /// The link to an entry, if that is a line of the account's statement.
+    /// Returns a link to `entry`, if it is an accepted transfer to or from this account.
     fn link_to(&self, entry: Entry) -> Option<Link> {
         let (Operation::Transfer(transfer), Outcome::Accepted) = entry.result? else {
             return None;

@@ -96,8 +96,8 @@ pub(crate) fn write_table(
     let mut writer = TableWriter::new(store, name);
     let mut filled = false;
     steps(move || {
-        // Buffered leaves remain only after a failed write. Add no more until they are written, or
-        // a full disk would fill the memory too.
+        // Buffered leaves remain only after a failed write. Add no more leaves until they are
+        // written. Otherwise, while the disk is full, each retry would use more memory.
         if !filled && writer.buffered() == 0 {
             filled = fill(&mut writer);
         }

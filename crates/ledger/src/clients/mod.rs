@@ -1,17 +1,18 @@
 //! The client table: which request numbers each client has used, so that a new request can be told
 //! from a retry without reading the disk.
 //!
-//! A client numbers its requests upward, so all that it has ever sent is usually one range of
-//! numbers. There are no sessions to evict, and yet memory is bounded, in three ways:
+//! A client numbers its requests upward, so its requests usually form one range of numbers. The
+//! table never evicts a client's session. It bounds its memory in three ways instead:
 //!
 //! - A request that would take the table past a limit is *spilled*: the caller stores its request
-//!   ID in the ID index instead.
-//! - Each [flush](Clients::flush) hands over every client's lowest and highest number since the
+//!   ID in the ID index on disk instead.
+//! - Each [flush](Clients::flush) returns every client's lowest and highest number since the
 //!   previous flush, which the caller stores in the client tables on disk. A client's *request
 //!   floor* is its highest number in the epochs that have left the ID window. No request at or
-//!   below the request floor can run, so nothing else need be known about those epochs.
-//! - At a flush, a client leaves memory if the disk has all that matters about it: either all of
-//!   its requests in the window were spilled, or it has none.
+//!   below the request floor can run, so the individual numbers used in those epochs can be
+//!   forgotten.
+//! - A flush drops a client from memory if the disk alone can answer for the client: either all of
+//!   its requests in the ID window were spilled, or it has no requests in the window.
 //!
 //! Clients are stored in small reference-counted groups that are copied on write, so a snapshot
 //! only has to clone the references.
@@ -57,15 +58,16 @@ impl Default for ClientLimits {
     }
 }
 
-/// Sets when the table is flushed early: once the number of visitors (clients that did not fit in
-/// it) exceeds [`ClientLimits::clients`] divided by this. That keeps visitors a small part of the
-/// memory, and the work of a flush in proportion to the requests since the previous flush.
+/// The table is flushed early once the number of visitors (clients that did not fit in the table)
+/// exceeds [`ClientLimits::clients`] divided by this constant. A larger divisor would limit the
+/// visitors' memory further, but would flush more often, and each flush visits every client.
 const PLACES_PER_VISITOR: usize = 4;
 
 /// What the in-memory client table knows about whether a request has already run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Seen {
-    /// The request has run, or may no longer run because of its client's request floor.
+    /// The request has already run, or its number is at or below its client's request floor (see
+    /// [`Self::AskTables`]). Either way, it must not run now.
     Used,
     /// The request has not run.
     New,
@@ -73,8 +75,9 @@ pub enum Seen {
     /// ID.
     AskIndex,
     /// The client tables on disk must be read. The request cannot run if its number is at or below
-    /// its client's request floor, and it is new if its number is above the client's highest in
-    /// those tables. In between, the ID index decides, as for [`Self::AskIndex`].
+    /// its client's request floor, which is the client's highest number in the epochs that have
+    /// left the ID window. The request is new if its number is above the client's highest number in
+    /// the tables. For a number in between, the ID index decides, as for [`Self::AskIndex`].
     AskTables,
 }
 
@@ -93,9 +96,10 @@ pub struct Activity {
 /// Where the fact that a request has run is recorded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrackedBy {
-    /// In the client table.
+    /// The request is recorded in the in-memory client table.
     Kept,
-    /// The table had no room, so the caller must record it in the index on disk.
+    /// The client table had no room, so the caller must record the request's ID in the ID index on
+    /// disk.
     Spilled,
 }
 
@@ -152,8 +156,8 @@ impl Clients {
     }
 
     /// Calls [`check`](Self::check) for many requests. A look-up takes three dependent cache
-    /// misses: the index, the client and its ranges. Here each step is prefetched for a whole
-    /// window of requests at once.
+    /// misses: the index, the client and its ranges. This function prefetches each step for a few
+    /// dozen requests at once, so that their misses overlap.
     pub fn check_all(&self, ids: &[RequestId]) -> Vec<Seen> {
         let mut seen = Vec::with_capacity(ids.len());
         for ids in ids.chunks(WINDOW) {
@@ -164,7 +168,8 @@ impl Clients {
                     self.index.prefetch(*tag, burst);
                 }
             });
-            // Prefetch the first client with each tag, which is nearly always the right one.
+            // Prefetch the first client that matches each tag (short hash). Tags rarely collide, so
+            // this is nearly always the wanted client.
             let mut places = [None; WINDOW];
             Burst::of(|burst| {
                 for (&tag, place) in tags[..ids.len()].iter().zip(&mut places) {
@@ -243,8 +248,8 @@ impl Clients {
     /// Returns the request numbers that each client has used since the last flush, and drops the
     /// clients that no longer need to be in memory.
     ///
-    /// All requests since the last flush must be in `epoch`. `horizon` is how many epochs have left
-    /// the ID window.
+    /// All requests since the last flush must be in `epoch`. `horizon` is the number of epochs that
+    /// have left the ID window.
     pub fn flush(&mut self, epoch: u32, horizon: u32) -> Vec<Activity> {
         let groups = std::mem::take(&mut self.groups);
         self.index = Index::new(Pages::Small);

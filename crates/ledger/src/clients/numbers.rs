@@ -31,22 +31,24 @@ impl Span {
     }
 }
 
-/// A lower bound on a client's future request floor: once `epoch` has left the ID window, the
-/// request floor is at least `number`.
+/// A lower bound on a client's future request floor (the number at or below which its requests are
+/// refused). Once `epoch` has left the ID window, the request floor is at least `number`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct NextRequestFloor {
     pub epoch: u32,
     pub number: u64,
 }
 
+/// What the client table remembers about one client's request numbers.
 #[derive(Clone, Default)]
 pub(super) struct Numbers {
-    /// The request numbers that have been used, or that the client's request floor has passed. The
-    /// ranges are sorted, with a gap between each and the next. A client whose requests are all
-    /// spilled (a visitor) has none.
+    /// The request numbers that can no longer run: numbers that have been used, and numbers at or
+    /// below the client's request floor. The ranges are sorted, and no two are adjacent. The list
+    /// is empty for a client whose requests are all spilled to the ID index (a visitor).
     pub ranges: Vec<Span>,
-    /// The range from the lowest spilled number to the highest. A client that counts upward is
-    /// always above it, so its new requests need no disk read even if every one of them spills.
+    /// The range from the lowest to the highest request number that was spilled to the ID index
+    /// since the last flush. A client that counts upward always sends numbers above this range, so
+    /// its new requests need no disk read even if they all spill.
     pub spilled: Option<Span>,
     /// The range from the lowest to the highest request number used since the last flush.
     pub recent: Option<Span>,
@@ -54,8 +56,9 @@ pub(super) struct Numbers {
     pub flushed: u64,
     /// The last epoch in which the client sent a request, as of the last flush.
     pub last_epoch: u32,
-    /// A value that the client's request floor will reach. It lets the gaps in `ranges` below the
-    /// request floor be closed without reading the disk. No outcome depends on it.
+    /// A future value of the client's request floor. Once the request floor has reached this value,
+    /// the ranges below it are merged to save memory, without reading the disk. No request's
+    /// outcome depends on this field.
     pub next_request_floor: NextRequestFloor,
 }
 
@@ -65,7 +68,7 @@ impl Numbers {
         self.ranges.is_empty()
     }
 
-    /// Returns whether the number has been used.
+    /// Returns whether the request with this number has run, or where on disk to find out.
     pub fn check(&self, number: u64) -> Seen {
         if self
             .ranges

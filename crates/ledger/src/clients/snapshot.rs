@@ -65,7 +65,7 @@ impl ClientsScan {
 /// Loads a client table from the bytes that [`ClientsScan::scan`] wrote. They may arrive in chunks
 /// of any size.
 pub struct ClientsLoader {
-    feed: ChunkBuffer,
+    chunks: ChunkBuffer,
     reader: Reader,
 }
 
@@ -78,7 +78,7 @@ impl ClientsLoader {
             unfinished: None,
         };
         Self {
-            feed: ChunkBuffer::default(),
+            chunks: ChunkBuffer::default(),
             reader,
         }
     }
@@ -86,12 +86,12 @@ impl ClientsLoader {
     /// Consumes the next chunk. An error in it may be reported only by a later call, and is then
     /// reported by every call after that.
     pub fn feed(&mut self, bytes: &[u8]) -> Result<(), BadSnapshot> {
-        self.feed.push(bytes, |bytes| self.reader.read(bytes))
+        self.chunks.push(bytes, |bytes| self.reader.read(bytes))
     }
 
     /// Returns the table, or an error if the bytes were malformed or incomplete.
     pub fn finish(mut self) -> Result<Clients, BadSnapshot> {
-        self.feed.finish(|bytes| self.reader.read(bytes))?;
+        self.chunks.finish(|bytes| self.reader.read(bytes))?;
         if self.reader.left == Some(0) {
             Ok(self.reader.clients)
         } else {
@@ -104,7 +104,7 @@ struct Reader {
     clients: Clients,
     /// How many clients are still to be read. `None` until the count has been read.
     left: Option<u32>,
-    /// A client whose ranges are being read, and how many it has in all.
+    /// The client whose ranges are being read, and the total number of ranges that the client has.
     unfinished: Option<(Client, usize)>,
 }
 
@@ -214,8 +214,8 @@ fn take_client(bytes: &mut &[u8]) -> Option<(Client, usize)> {
     ))
 }
 
-/// Encodes a range relative to `lowest_start`, the lowest number at which it could start. No input
-/// can then decode to ranges that are out of order.
+/// Encodes a range relative to `lowest_start`, the lowest number at which the range could start.
+/// With this encoding, even corrupt input cannot decode to ranges that are out of order.
 fn put_span(out: &mut Vec<u8>, span: Span, lowest_start: u64) {
     varint::put(out, span.first - lowest_start);
     varint::put(out, span.last - span.first);

@@ -1,12 +1,12 @@
 //! The order in which open holds expire.
 //!
-//! Each bank has a queue of its own, ordered by deadline, and overdue queues take turns. With a
-//! single queue, a bank whose holds fell due by the million would delay everyone else's expiries
-//! until all of its own had been logged. The length of a bank's queue is also what its limit on
-//! open holds is compared with.
+//! Each bank has a queue of its own, ordered by deadline, and queues with overdue holds are served
+//! in turn. With a single queue, one bank with millions of overdue holds would delay every other
+//! bank's expiries. The length of a bank's queue also serves as its count of open holds, for the
+//! limit on open holds.
 //!
-//! When the operator releases a bank's holds, its queues count as overdue whatever their deadlines.
-//! The holds then expire like any others, in bounded batches.
+//! When the operator releases a bank's holds, every hold on the bank's accounts is treated as
+//! overdue, whatever its deadline. The holds then expire like any others, in bounded batches.
 
 mod queue;
 mod tournament;
@@ -20,14 +20,15 @@ use crate::{BankId, Caller};
 use queue::{Key, Queue};
 use tournament::Tournament;
 
-/// Identifies an expiry queue. Holds that the operator opens on a bank's accounts have a separate
-/// queue from the bank's own, so that they neither count toward its limit nor delay its expiries.
+/// Identifies an expiry queue. Each bank has up to two queues: one for the holds that the bank
+/// opens, and one for the holds that the operator opens on the bank's accounts. The operator's
+/// holds therefore neither count toward the bank's limit nor delay the bank's expiries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct QueueId(u64);
 
 impl QueueId {
-    /// The bit, above the bank's number, that marks the operator's queue. One word is quicker to
-    /// compare than two fields.
+    /// The bit that marks the operator's queue. It is packed above the bank's 32-bit number,
+    /// because one word is quicker to compare than two fields.
     const OPERATORS: u64 = 1 << 32;
 
     /// The queue for a hold that `sender` opens on an account of `bank`.
@@ -75,7 +76,7 @@ pub(crate) struct ExpiryQueues {
     /// A hash index from queue ID to queue number, used whenever a hold opens or closes.
     index: Index,
     hasher: Hasher<1>,
-    /// The same mapping in sorted order, for iterating over the queues.
+    /// The mapping from queue ID to queue number in sorted order, for iterating over the queues.
     ordered: BTreeMap<QueueId, usize>,
     earliest: Tournament,
     /// The banks whose holds the operator has released. Every hold that debits one of their
@@ -157,7 +158,8 @@ impl ExpiryQueues {
         self.opened_by_banks -= usize::from(!expiry_key.queue.is_operators());
     }
 
-    /// Makes every hold on a bank's accounts due at once, or stops doing so.
+    /// If `is_released`, makes every hold on a bank's accounts due immediately. Otherwise restores
+    /// the holds' normal deadlines.
     pub fn set_released(&mut self, bank: BankId, is_released: bool) {
         if is_released {
             self.released.insert(bank);
@@ -209,8 +211,8 @@ impl ExpiryQueues {
     }
 
     /// Returns the slots of up to `limit` holds that are due at `now`, in order of deadline. If
-    /// more are due, every overdue queue gets an equal share of `limit`, and any share that a queue
-    /// does not need goes to the others.
+    /// more than `limit` holds are due, every overdue queue gets an equal share of `limit`, and any
+    /// share that a queue does not need goes to the other queues.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Slot> {
         let mut overdue = self.earliest.overdue(now);
         overdue.sort_unstable_by_key(|&(deadline, number)| (deadline, self.queues[number].0));

@@ -1,9 +1,9 @@
 //! One queue of holds in order of deadline, kept as sorted chunks.
 //!
-//! A sender's holds mostly have one timeout, so they arrive in order, and most are closed while
-//! they are still among the newest. The last chunk is therefore kept outside the tree that finds
-//! the others, and in the usual case opening or closing a hold touches only that. Any other order
-//! costs a search of the tree, as it would without chunks.
+//! A sender usually gives all its holds the same timeout, so holds arrive in order of deadline, and
+//! most are closed soon after they are opened. The last chunk is therefore kept outside the B-tree
+//! of earlier chunks, and opening or closing a hold usually touches only the last chunk. A hold in
+//! an earlier chunk costs a search of the B-tree.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -18,17 +18,17 @@ type Chunk = VecDeque<(Key, Slot)>;
 
 /// The most holds in a chunk. Inserting or removing a hold shifts at most half this many in memory.
 const CHUNK_HOLDS: usize = 32;
-/// How many holds the last chunk always keeps capacity for, so that a queue which is often empty
-/// does not allocate each time.
+/// The minimum capacity of the last chunk, in holds, so that a queue which is often empty does not
+/// allocate for each new hold.
 const SPARE_HOLDS: usize = 8;
 
 /// An ordered map from [`Key`] to [`Slot`].
 #[derive(Default)]
 pub(super) struct Queue {
-    /// All chunks but the last. None is empty. Each is stored under a map key that is at or above
-    /// all its own keys, and below those of the next chunk.
+    /// All chunks but the last. No chunk is empty. Each chunk's map key is at or above every key in
+    /// that chunk, and below every key in the next chunk.
     earlier: BTreeMap<Key, Chunk>,
-    /// Every key in `earlier` is at or below this, and every key in `last` is above it.
+    /// Every key in `earlier` is at or below this key, and every key in `last` is above this key.
     boundary: Key,
     last: Chunk,
     len: usize,
@@ -120,8 +120,8 @@ impl Queue {
 }
 
 /// Removes `key` from a chunk, and shrinks the chunk if it is mostly empty, keeping room for
-/// `spare` holds. Otherwise a bank could pin a whole chunk's memory for each hold that its limit
-/// allows.
+/// `spare` holds. Without shrinking, a bank could leave one hold open in each chunk, and so use a
+/// full chunk's memory for each open hold.
 #[inline]
 fn remove_from(chunk: &mut Chunk, key: Key, spare: usize) {
     if chunk.pop_front_if(|(first, _)| *first == key).is_none() {

@@ -1,14 +1,16 @@
-//! Each queue's earliest deadline, arranged so that finding what is due does not visit every bank.
+//! Each queue's earliest deadline, arranged so that finding the overdue queues does not visit every
+//! bank.
 //!
-//! It is a tournament tree in one array. The earliest deadline of a short queue changes with almost
-//! every hold, and here that usually costs a step or two, with no search and no allocation.
+//! The structure is a tournament tree in one array. A short queue's earliest deadline changes with
+//! almost every hold, so updates must be cheap: an update usually touches one or two nodes, with no
+//! search and no allocation.
 
 use mendlog_base::Timestamp;
 
 /// The deadline that represents an empty queue. No real deadline is this late.
 const NEVER: Timestamp = Timestamp(u64::MAX);
 
-/// A deadline, or none, for each queue number from 0.
+/// The earliest deadline of each expiry queue, indexed by queue number.
 pub(super) struct Tournament {
     /// The tree. The second half holds the queues' deadlines. In the first half, node `n` is the
     /// earlier of nodes `2n` and `2n + 1`.
@@ -24,7 +26,7 @@ impl Default for Tournament {
 }
 
 impl Tournament {
-    /// The earliest deadline of all.
+    /// Returns the earliest deadline of any queue.
     pub fn earliest(&self) -> Option<Timestamp> {
         Some(self.nodes[1]).filter(|&deadline| deadline != NEVER)
     }

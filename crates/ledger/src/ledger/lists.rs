@@ -1,5 +1,5 @@
-//! Pages of a bank's accounts and of its open holds. A page costs time in proportion to its own
-//! length, however large the ledger is.
+//! Paginated listings of a bank's accounts and of its open holds. A page takes time in proportion
+//! to its length, however large the ledger is.
 
 use mendlog_base::{Position, Timestamp};
 
@@ -27,9 +27,9 @@ pub struct PlacedHold {
 }
 
 impl Ledger {
-    /// Returns up to `limit` accounts of one bank, or of all banks, in the order of opening. The
-    /// page starts with the account that follows `after`. Returns `None` if `after` is not in that
-    /// list.
+    /// Returns up to `limit` accounts of `bank`, or of all banks if `bank` is `None`, in the order
+    /// of opening. The page starts with the account that follows `after`. Returns `None` if the
+    /// account `after` does not exist or belongs to a different bank.
     pub fn list_accounts(
         &self,
         bank: Option<BankId>,

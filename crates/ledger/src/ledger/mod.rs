@@ -27,21 +27,22 @@ use crate::{
 /// enough to stay in cache.
 const WINDOW: usize = 32;
 
-/// The in-memory state that transfers act on: the accounts, the open holds, the totals returned,
-/// and the banks' positions and limits.
+/// The in-memory state that transfers act on: the accounts, the open holds, the amount returned of
+/// each payment, and the banks' settlement positions and limits.
 pub struct Ledger {
     pub(crate) accounts: Accounts,
     pub(crate) holds: Holds,
     pub(crate) banks: Banks,
     pub(crate) returns: Returns,
     /// The limits that the operator has set. They are copied on write, so that a snapshot scan or
-    /// the primary's admission can keep a version.
+    /// the primary's admission control can keep an unchanging copy.
     pub(crate) limits: Arc<Limits>,
     /// The history of restores. It is copied on write, so that a snapshot scan can keep a version.
     pub(crate) restores: Arc<Restores>,
     pub(crate) window: WindowState,
     pub(crate) scans: Scans,
-    /// The position of the last entry that may have changed anything.
+    /// The position of the last entry that may have changed the ledger. After loading a snapshot,
+    /// this is the position of the newest transfer on any account.
     pub(crate) applied: Position,
 }
 
@@ -62,18 +63,21 @@ impl Ledger {
         }
     }
 
-    /// Returns the position of the last entry that may have changed anything.
+    /// Returns the position of the last entry that may have changed the ledger.
     pub fn applied(&self) -> Position {
         self.applied
     }
 
-    /// Runs one request or one group of expiries, logged from `first` on, and appends a posting for
-    /// each operation.
+    /// Applies one request or one group of expiries, whose entries start at position `first`, and
+    /// appends a posting for each operation to `out`.
     ///
-    /// The operations must be well-formed, as those of a [`Request`](crate::Request) and decoded
-    /// ones are. `taken` says for each whether an earlier entry from the same caller, in this
-    /// request or another, owns its transfer ID. For a move of the horizon, it says that the
-    /// history before that horizon must not be forgotten yet. It is ignored for everything else.
+    /// The operations must be well-formed. Operations that come from a [`Request`](crate::Request)
+    /// or from [`Operation::decode`] always are.
+    ///
+    /// `taken` has one flag for each operation. For a transfer, true means that an earlier entry
+    /// from the same caller, in this request or another, already uses the transfer's ID. For
+    /// [`Control::MoveHorizon`], true means that the older history is still needed, so the control
+    /// is refused. Other operations ignore the flag.
     pub fn apply(
         &mut self,
         caller: Caller,
@@ -129,9 +133,9 @@ impl Ledger {
         self.applied = Position(first.0 - 1) + done as u64;
     }
 
-    /// Prefetches the records that these operations will need. `apply` does this within one
-    /// request. For small requests, call this on the operations of a few dozen before applying
-    /// them.
+    /// Prefetches the records that these operations will need. `apply` prefetches only within one
+    /// request. So when requests are small, call this on the operations of a few dozen requests
+    /// before applying them.
     pub fn prefetch<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) {
         let mut operations = operations.into_iter().peekable();
         while let Some(&filler) = operations.peek() {
@@ -176,8 +180,8 @@ impl Ledger {
         self.accounts.prefetch_record(transfer.credit, burst);
     }
 
-    /// Prefetches the holds that these transfers name. A hold's sender may be the debit account's
-    /// bank, so the accounts must have been prefetched first.
+    /// Prefetches the holds that these transfers name. Finding a hold requires the debit account's
+    /// bank, so prefetch the accounts first.
     #[inline]
     fn prefetch_holds<'a>(&self, transfers: impl Iterator<Item = &'a Transfer>) {
         let mut transfers = transfers.peekable();
@@ -233,13 +237,14 @@ impl Ledger {
         self.holds.len()
     }
 
-    /// How many open holds this bank has opened. Those that the operator opened on its accounts do
-    /// not count.
+    /// How many open holds this bank has opened. Holds that the operator opened on the bank's
+    /// accounts are not counted.
     pub fn holds_opened_by(&self, bank: BankId) -> usize {
         self.holds.queues().opened_by(bank)
     }
 
-    /// [`Self::holds_opened_by`] for each bank that has any, in order of bank.
+    /// Iterates, in order of bank, over the banks that have open holds and their counts from
+    /// [`Self::holds_opened_by`].
     pub fn hold_counts_by_bank(&self) -> impl Iterator<Item = (BankId, usize)> {
         self.holds.queues().counts_by_bank()
     }
@@ -255,20 +260,21 @@ impl Ledger {
         self.holds.bytes()
     }
 
-    /// The ID window's policy and horizon.
+    /// Returns the ID window's minimum size and its current start.
     pub fn window(&self) -> WindowState {
         self.window
     }
 
-    /// The log position of the open hold that `sender` placed under this ID. An open hold keeps its
-    /// ID in use even after it has left the ID window.
+    /// The log position of the open hold that `sender` placed under this ID. An open hold's ID
+    /// cannot be reused, even after the hold's entry has left the ID window.
     pub fn open_hold(&self, sender: Caller, id: TransferId) -> Option<Position> {
         self.holds
             .get(sender, id)
             .map(|hold| hold.expiry_key.position)
     }
 
-    /// Brings what [`Self::open_hold`] will need for a few dozen IDs into the cache.
+    /// Prefetches the index buckets that [`Self::open_hold`] will read for these IDs. Pass a few
+    /// dozen IDs at a time.
     pub fn prefetch_open_holds(&self, ids: impl Iterator<Item = (Caller, TransferId)>) {
         let ids = ids.filter(|&(sender, _)| self.holds.may_have_any_from(sender));
         Burst::of(|burst| {
@@ -286,11 +292,11 @@ impl Ledger {
         &self.restores
     }
 
-    /// Expiries for up to `limit` holds whose time is up, longest overdue first. Log them at `now`
-    /// or later.
+    /// Returns expiry transfers for up to `limit` holds that are due at `now`, longest overdue
+    /// first. Log the expiries with a time of `now` or later.
     ///
-    /// If more are due, each bank gets an equal share of `limit`, so that one bank's backlog delays
-    /// no other.
+    /// If more than `limit` holds are due, each bank gets an equal share of `limit`, so that one
+    /// bank's backlog does not delay other banks' expiries.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Transfer> {
         let expiries = self.holds.due(now, limit).map(|hold| Transfer {
             id: TransferId::NIL,

@@ -31,9 +31,9 @@ pub(crate) struct EntryContext {
 
 /// The effect of an accepted transfer, with enough of the previous state to undo it.
 pub(crate) struct Change {
-    /// The debit account's slot, and its balances before the change. `credit` is the same for the
-    /// other account.
+    /// The debit account's slot, and its balances before the change.
     pub debit: (Slot, Balances),
+    /// The credit account's slot, and its balances before the change.
     pub credit: (Slot, Balances),
     moved: u64,
     opened: Option<Hold>,
@@ -294,8 +294,9 @@ impl Ledger {
         })
     }
 
-    /// Refuses a transfer that is, or may be, a repeat of an earlier one. These checks come first,
-    /// because any other refusal tells the sender that no money has ever moved under this ID.
+    /// Refuses a transfer whose ID is a duplicate, or whose date is outside the ID window so that
+    /// it may be a duplicate. These checks come first, because any other refusal tells the sender
+    /// that no money has ever moved under this ID.
     #[inline(always)]
     fn check_is_new(
         &self,
@@ -312,8 +313,9 @@ impl Ledger {
         )
     }
 
-    /// The open hold with this ID between these accounts. Only the debit account's bank and the
-    /// operator can have placed it, and [`Outcome::HoldIdInUse`] keeps them from both having one.
+    /// Returns the open hold with this ID between these accounts. Only the debit account's bank or
+    /// the operator can have placed the hold. There is at most one match, because a second such
+    /// hold is refused with [`Outcome::HoldIdInUse`].
     #[inline]
     pub(crate) fn hold_between(&self, id: TransferId, debit: Slot, credit: Slot) -> Option<&Hold> {
         let bank = Caller::Bank(self.accounts.records[debit].account.bank);
@@ -335,15 +337,16 @@ impl Ledger {
         let is_expiry = matches!(kind, TransferKind::Expire { .. });
         match self.hold_between(id, debit, credit) {
             Some(hold) if self.holds.queues().is_released(hold.expiry_key.queue) => Ok(hold),
-            // This is not the hold that the expiry was meant for. That hold has been closed, and
-            // the other possible sender (the operator or the account's bank) has since placed one
-            // with the same ID.
+            // The hold is not due, so the expiry was meant for an earlier hold with the same ID.
+            // The earlier hold has been closed, and the other possible sender (the operator or the
+            // account's bank) has since placed this hold.
             Some(hold) if is_expiry && hold.expiry_key.deadline > context.time => {
                 Err(Outcome::HoldNotOpen)
             }
             Some(hold) => Ok(hold),
-            // Only a hold's sender is told that the accounts are wrong. Anyone else would learn
-            // that the ID is used.
+            // The caller has a hold with this ID, but between different accounts. Report the
+            // mismatch only to the hold's sender, so that nobody else can learn that the ID is in
+            // use.
             None if !is_expiry && self.holds.get(context.caller, id).is_some() => {
                 Err(Outcome::HoldMismatch)
             }
@@ -352,8 +355,8 @@ impl Ledger {
     }
 
     /// Returns whether a bank may open another hold. The limit on all banks' holds bounds their
-    /// total memory. Each bank also has a reserve that it may use even when that total is reached,
-    /// so that other banks cannot shut it out.
+    /// total memory. Each bank may also open a reserved number of holds even when the total limit
+    /// is reached, so that other banks cannot use up all the room.
     fn has_room_for_hold(&self, bank: BankId) -> bool {
         let limit = |limit| self.limits.get(Some(bank), limit);
         let open = self.holds_opened_by(bank) as u64;
@@ -362,8 +365,9 @@ impl Ledger {
             && (open < limit(Limit::ReservedHolds) || total < limit(Limit::TotalOpenHolds))
     }
 
-    /// Carries out a change. No sum here can overflow: `balance - held` never falls below the
-    /// negative of an overdraft limit, which fits in 63 bits.
+    /// Applies a change that `check_transfer` has approved. The arithmetic cannot overflow:
+    /// `balance - held` never falls below the negative of an overdraft limit, which fits in 63
+    /// bits.
     #[inline(always)]
     fn apply_change(&mut self, change: &Change, position: Position) -> Posting {
         if let Some(flow) = self.flow_of(change) {
@@ -436,12 +440,13 @@ impl Ledger {
     }
 }
 
-/// Returns whether a bank's transfer exceeds [`MAX_BANK_AMOUNT`]. The result must not depend on the
-/// payee's balance, or it would reveal that balance.
+/// Returns whether a bank's transfer would take its chain's total, or the payer's overdraft, above
+/// [`MAX_BANK_AMOUNT`]. The result must not depend on the payee's balance, or a refusal would leak
+/// that balance to the paying bank.
 #[inline]
 fn exceeds_bank_range(transfer: &Transfer, payer: &Record, chain_total: u64) -> bool {
     let too_large = chain_total.saturating_add(moved_or_held(transfer)) > MAX_BANK_AMOUNT;
-    // The funds for a post were set aside by its hold.
+    // A post or a void draws no new funds, because its hold has already reserved them.
     let draws_funds = transfer.kind.closes().is_none();
     let left = i128::from(payer.balances.balance)
         - i128::from(payer.balances.held)
@@ -459,7 +464,8 @@ fn moved_or_held(transfer: &Transfer) -> u64 {
     }
 }
 
-/// An expiry has no ID, so it cannot be a duplicate.
+/// Whether a transfer must be refused because its ID is `taken`. An expiry has no ID, so it is
+/// never a duplicate.
 fn is_duplicate(transfer: &Transfer, taken: bool) -> bool {
     taken && !matches!(transfer.kind, TransferKind::Expire { .. })
 }

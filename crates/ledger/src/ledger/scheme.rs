@@ -35,8 +35,8 @@ impl Ledger {
         std::mem::take(&mut self.banks.closed)
     }
 
-    /// Derives the key for sealing returnable payments, if this is the operator's first request.
-    /// Call it before applying each request.
+    /// Derives the secret key that authenticates returnable payments (see [`Original::seal`]), if
+    /// this is the operator's first request. Call this before applying each request.
     #[inline]
     pub fn note_request(&mut self, id: RequestId, time: Timestamp) {
         if self.returns.key.is_none() && id.caller == Caller::Operator {
@@ -58,12 +58,13 @@ impl Ledger {
         original
     }
 
-    /// Returns how much of a payment has been returned, unless it [is too
-    /// old](Original::is_too_old).
+    /// Returns how much of a payment has been returned. The total is forgotten, and reads as 0,
+    /// once the payment [is too old](Original::is_too_old) to return.
     pub fn returned(&self, original: &Original) -> u64 {
         self.returns.returned(original)
     }
 
+    /// Computes the message authentication code that proves that the ledger accepted this payment.
     fn seal(&self, original: &Original, payer: AccountId, payee: AccountId) -> u64 {
         let incarnation = self.restores.incarnation_at(original.position);
         let key = self.returns.key.unwrap_or_default();
@@ -77,8 +78,9 @@ impl Ledger {
             Outcome::DuplicateId,
         )?;
         if let Caller::Bank(bank) = caller {
-            // A bank may open accounts only in currencies in which it already has one. It could
-            // otherwise choose a currency in which it has no net debit cap.
+            // A bank may open accounts only in currencies in which it already has an account.
+            // Otherwise the bank could evade its net debit caps by choosing a currency for which
+            // the operator has set no cap.
             let is_admitted = self.banks.has_account(bank, account.currency);
             let is_permitted = account.bank == bank && account.overdraft_limit == 0 && is_admitted;
             refuse_if(!is_permitted, Outcome::NotPermitted)?;
@@ -138,7 +140,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Closes the open cycle, if `number` is that cycle's or 0.
+    /// Closes the open settlement cycle. Refuses unless `number` is the open cycle's number, or 0
+    /// for any cycle.
     pub(super) fn close_cycle(
         &mut self,
         context: EntryContext,
@@ -185,9 +188,9 @@ impl Ledger {
         blocks.into_iter().flatten().min().map_or(Ok(()), Err)
     }
 
-    /// Refuses a return unless its original is a real payment and the amount is within what has not
-    /// been returned yet. The seal is checked before the amount, so that a bank learns nothing
-    /// about a payment that it had no part in.
+    /// Refuses a return unless it describes a real payment, and its amount is at most the part of
+    /// the payment that has not been returned yet. The seal (the payment's authentication code) is
+    /// checked before the amount, so that a bank learns nothing about other banks' payments.
     pub(super) fn check_return(
         &self,
         time: Timestamp,

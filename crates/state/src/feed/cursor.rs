@@ -16,21 +16,22 @@ use crate::{Answer, Found, Query};
 /// gRPC's 4 MiB.
 const MAX_PAGE: usize = 4096;
 
-/// The smallest page that is requested, except for a bank's first page and on a slow disk. A query
-/// is charged for a full page of memory while it waits, and hundreds of followers may connect at
-/// once, so pages start at this size and grow only if they are filled.
+/// The initial page size, in entries, and the smallest size that is normally requested. Only a
+/// bank's first page and pages from a slow disk are smaller. A waiting query reserves memory for a
+/// full page, and hundreds of feed subscribers may connect at once, so pages grow only when the
+/// previous page was well filled.
 const MIN_PAGE: usize = 256;
 
-/// The size of a bank's first page. Each of its entries may cost several reads, so on a slow disk a
-/// larger page could miss its call's deadline. The consumer would then reopen the feed again and
-/// again without making progress.
+/// The size of the first page of a bank's feed, in entries. Each entry may cost several disk reads,
+/// so on a slow disk a larger page could miss the call's deadline. The consumer would then reopen
+/// the feed again and again without making progress.
 const FIRST_BANK_PAGE: usize = 32;
 
-/// Where a consumer is in a feed, and how far it wants to go.
+/// A consumer's position in a feed, and the limits on how far to read.
 ///
-/// Until it [is finished](Self::is_finished), get each page with [`read_tail`](Self::read_tail) or,
-/// if that gives none, by making the [`query`](Self::query) and passing the answer to
-/// [`on_answer`](Self::on_answer).
+/// Until the cursor [is finished](Self::is_finished), get each page with
+/// [`read_tail`](Self::read_tail). If `read_tail` returns `None`, run [`query`](Self::query) and
+/// pass the answer to [`on_answer`](Self::on_answer).
 #[derive(Clone, Debug)]
 pub struct Cursor {
     feed: Caller,
@@ -44,8 +45,8 @@ pub struct Cursor {
     last: Position,
     /// Where the log ended when the first page was read.
     opened_at: Option<Position>,
-    /// How many log positions came after the last page when it was read. `None` before the first
-    /// page.
+    /// How many log positions the end of the last page was behind the end of the log, when that
+    /// page was read. `None` before the first page.
     behind: Option<u64>,
     page_size: usize,
     /// The size limit that applied to the last page.
@@ -76,15 +77,16 @@ impl Cursor {
         }
     }
 
-    /// Leaves out the entries that were logged before `since`. The entries up to position `earlier`
-    /// are known to be that old, so they are skipped without being read. Later entries are still
-    /// checked, because `since` may be in the future.
+    /// Makes the cursor leave out entries that were logged before `since`. The caller guarantees
+    /// that all entries through position `earlier` are older than `since`, so they are skipped
+    /// without being read. Each later entry's time is still checked, because `since` may be in the
+    /// future.
     pub fn start_at_time(&mut self, since: Timestamp, earlier: Position) {
         self.since = since;
         self.after = self.after.max(earlier);
     }
 
-    /// Makes the cursor finish at this position, if not before.
+    /// Makes the cursor finish at position `last` at the latest.
     pub fn stop_at(&mut self, last: Position) {
         self.last = self.last.min(last);
     }
@@ -101,14 +103,14 @@ impl Cursor {
             || (!self.follow && self.opened_at.is_some_and(|end| self.after >= end))
     }
 
-    /// Whether the last page reached the end of the log, so that the next should wait for new
-    /// entries.
+    /// Whether the last page reached the end of the log, so that the caller should wait for new
+    /// entries before reading again.
     pub fn is_caught_up(&self) -> bool {
         self.behind == Some(0)
     }
 
-    /// Whether the last page ended so far back that the next one's blocks are unlikely to be in the
-    /// cache.
+    /// Whether the cursor is so far behind the end of the log that the next page's blocks are
+    /// unlikely to be in the cache.
     pub fn is_far_behind(&self) -> bool {
         self.behind
             .is_some_and(|positions| positions > Tail::CAPACITY as u64)
@@ -119,10 +121,12 @@ impl Cursor {
         self.after
     }
 
-    /// The next page, if the tail can give it.
+    /// Returns the next page from the in-memory tail, or `None` if the caller must run a query
+    /// instead.
     ///
-    /// The first page never comes from the tail, which may be behind. It is a linearizable read, so
-    /// a feed that is opened after an acknowledgment includes that entry.
+    /// The first page never comes from the tail, because the tail may be stale. The first page must
+    /// be a linearizable read, so that a feed includes every entry that was acknowledged before the
+    /// feed was opened.
     pub fn read_tail(&mut self, tail: &Tail) -> Option<Page> {
         self.opened_at?;
         let page = tail.read(self.feed, self.after, self.page_size.min(self.remaining))?;
@@ -147,19 +151,21 @@ impl Cursor {
         Some(self.advance(Page { entries, through }, answer.position))
     }
 
-    /// Records how long the last query took, and limits the next page to what can be read in half
-    /// of its `deadline`. Otherwise pages would grow until one timed out, and a slow disk would
-    /// spend most of its time on pages that fail.
+    /// Limits the next page to the entries that can be read in half of `deadline`, given that the
+    /// last page's query lasted `took`. Without this limit, pages would grow until a query timed
+    /// out, and a slow disk would spend most of its time on pages that fail.
     pub fn fit_to_deadline(&mut self, took: Duration, deadline: Duration) {
         let fits = self.last_page_size as u128 * (deadline / 2).as_nanos() / took.as_nanos().max(1);
         self.page_size = fits.clamp(1, self.page_size as u128) as usize;
     }
 
-    /// Asks for the smallest page next, for a consumer that is short of memory.
+    /// Reduces the next page to the minimum size. Call this when memory for queries is short.
     pub fn shrink_pages(&mut self) {
         self.page_size = self.page_size.min(MIN_PAGE);
     }
 
+    /// Trims `page` to the entries that the consumer wants, moves the cursor past the page, and
+    /// chooses the size of the next page.
     fn advance(&mut self, mut page: Page, log_end: Position) -> Page {
         let opened_at = self.opened_at.filter(|_| !self.follow);
         let end = opened_at.map_or(self.last, |it| it.min(self.last));

@@ -1,16 +1,17 @@
-//! Feeds: the log in order, whole for the operator and filtered for a bank.
+//! Feeds: streams of the log's entries in order. The operator's feed has every entry, and a bank's
+//! feed has the entries that name its accounts.
 //!
-//! `bank_index::Recipients` decides which banks get an entry, once, when the entry is applied. Every way of
-//! reading a feed uses that one decision:
+//! `bank_index::Recipients` decides which banks get an entry, once, when the entry is applied.
+//! Every way of reading a feed uses that one decision:
 //!
-//! - `bank_index` stores it by bank in each segment's table, and `feed_pages` reads pages through that
-//!   index.
-//! - [`Tail`] holds the newest entries decoded and sorted by bank, for all of a replica's followers
-//!   to share.
-//! - [`Cursor`] is one consumer's position. It chooses between the two, and joins their pages
-//!   without a gap.
+//! - `bank_index` stores the decision by bank in each segment's table, and `feed_pages` reads pages
+//!   through that index.
+//! - [`Tail`] holds the newest entries, decoded and indexed by bank, for all of a replica's feed
+//!   subscribers to share.
+//! - [`Cursor`] is one consumer's position. It reads each page from either the tail or history,
+//!   without gaps between pages.
 //!
-//! `docs/design/feeds.md` describes the whole.
+//! `docs/design/feeds.md` describes the design.
 
 mod cursor;
 mod tail;

@@ -1,8 +1,8 @@
-//! The newest entries of the log, decoded once and shared by all of a replica's followers.
+//! The newest entries of the log, decoded once and shared by all of a replica's feed subscribers.
 //!
 //! A job reads each newly applied range of the log as a [`TailChunk`], and a [`Tail`] keeps the
-//! latest chunks. The tail is only a cache. When a follower's position is older than the tail, the
-//! follower reads history instead.
+//! latest chunks. The tail is only a cache. A subscriber whose position is older than the tail
+//! reads from history instead.
 
 use std::collections::VecDeque;
 
@@ -14,7 +14,7 @@ use crate::bank_index::BankKey;
 use crate::feed_pages::{self, Page};
 use crate::{Entry, StateMachine};
 
-/// The most entries in a chunk, which bounds one job to a few milliseconds.
+/// The most entries in a chunk. This keeps the job that reads a chunk to a few milliseconds.
 const CHUNK_ENTRIES: usize = 16_384;
 
 /// A range of consecutive applied entries, with an index by bank.
@@ -68,11 +68,11 @@ impl TailChunk {
 }
 
 impl StateMachine {
-    /// The entries that follow `after`, which must have been applied.
+    /// Reads the next chunk for the tail: the applied entries that follow position `after`.
     ///
-    /// It reads only segments that are in memory, and at most [`Tail::CAPACITY`] entries back. If
-    /// `after` is older than that, or is `None`, the chunk is an empty one at the applied position,
-    /// from which the tail starts again.
+    /// This reads only segments that are in memory, and goes at most [`Tail::CAPACITY`] entries
+    /// back. If `after` is too old for that, or is `None`, the result is an empty chunk at the
+    /// applied position, and the tail restarts from there.
     pub fn read_tail(&self, after: Option<Position>) -> Result<TailChunk, Damage> {
         let applied = self.position();
         self.read(applied, |reader| {
@@ -132,9 +132,10 @@ impl Tail {
         self.chunks.back().map(TailChunk::through)
     }
 
-    /// Appends a chunk, and drops the oldest ones to make room. If the chunk does not follow the
-    /// previous one, the tail restarts from it and this returns false. The caller must then wake
-    /// every waiting follower.
+    /// Appends a chunk, and drops the oldest chunks to make room. If the new chunk does not
+    /// directly follow the previous chunk, the tail is cleared first and this returns false. The
+    /// caller must then wake every waiting feed subscriber, so that each can read the missed
+    /// entries from history.
     pub fn push(&mut self, chunk: TailChunk) -> bool {
         let follows = self.through() == Some(chunk.after);
         if !follows {

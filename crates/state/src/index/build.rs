@@ -2,8 +2,8 @@
 //! compaction a *merge*.
 //!
 //! Both are k-way merges, since a memtable is first sorted in pieces. Each step does its I/O first
-//! (writing the previous step's output, and reading ahead), and only then advances. So a step that
-//! fails loses nothing, and can be retried.
+//! (writing the previous step's output, and reading ahead), and only then consumes its inputs. So a
+//! step that fails loses nothing, and can be retried.
 
 use std::sync::Arc;
 
@@ -16,7 +16,7 @@ use super::run::STEP_LEAVES;
 use super::{Memtable, Run};
 use crate::{BoxedWork, Work};
 
-/// How many pairs one step merges: about a megabyte.
+/// How many key-position pairs one step merges: about a megabyte.
 const STEP_PAIRS: usize = 49_152;
 /// How many steps' worth of pairs are read from an input at once. A step waits for its reads one
 /// after another, so fewer and larger reads are faster.
@@ -41,8 +41,8 @@ impl Run {
         )
     }
 
-    /// Compacts consecutive runs, given oldest first, into one. A key that is in several keeps its
-    /// earliest position.
+    /// Compacts consecutive runs, given oldest first, into one run. A key that is in several runs
+    /// keeps its earliest position.
     pub fn merge(store: &Store, runs: Vec<Self>) -> BoxedWork<Self> {
         assert!(
             runs.is_sorted_by(|a, b| a.segments().end == b.segments().start),
@@ -194,8 +194,8 @@ impl Merge {
             source.read_ahead(store, share * steps + 1)?;
         }
 
-        // Choose the key to merge up to: all lower keys are in memory, and no source has more than
-        // its share of them.
+        // Choose the key to merge up to in this step. Every lower key has already been read into
+        // memory, and no source has more than `share` lower keys.
         let limit = self
             .sources
             .iter()
@@ -292,8 +292,9 @@ impl Source {
             for nth in 0..pairs.len {
                 decoded.push(pairs.get(nth)?);
             }
-            // Check that keys are in order across leaves too. A merge step never consumes the last
-            // pair in memory, so there is always a previous pair to compare with.
+            // Check that the keys are in order, both within this leaf and after the previous leaf.
+            // A merge step never consumes a source's last buffered pair, so the previous leaf's
+            // last pair is still available to compare with.
             if !self
                 .pairs
                 .last()

@@ -1,10 +1,10 @@
-//! A run's filter, which plays the part of a Bloom filter: it says that a key is certainly absent,
-//! or possibly present.
+//! A run's filter. Like a Bloom filter, it says that a key is certainly absent, or possibly
+//! present.
 //!
 //! The run's sorted keys are divided into shards of equal size, each with its own small [`ribbon`]
 //! filter. So the filter can be built while the keys stream past, and clustered keys cannot
-//! overload any one ribbon. Each shard's hash seed is derived from its keys, so it is the same on
-//! every replica and yet an attacker cannot know it in advance.
+//! overload any one ribbon. Each shard's hash seed is derived from the shard's keys, so the seed is
+//! the same on every replica and yet an attacker cannot know it in advance.
 
 use mendlog_base::memory::{prefer_huge_pages, prefetch};
 
@@ -27,7 +27,8 @@ pub(super) struct Filter {
     keys: usize,
     planes: usize,
     pub(super) shards: Vec<Shard>,
-    /// The filter's bits, ordered by shard, and within a shard by plane.
+    /// The filter's bits, ordered by shard, and within a shard by plane. See [`ribbon`] for tiles
+    /// and planes.
     pub(super) tiles: Vec<Tile>,
 }
 
@@ -37,7 +38,8 @@ struct Probe {
     /// The key's index in the caller's slice.
     nth: usize,
     row: Row,
-    /// The first tile to read. `stride` is the distance to the same tile of the next plane.
+    /// The index in [`Filter::tiles`] of the first of the two tiles to test. Adding `stride` gives
+    /// the same tile in the next plane.
     tile: usize,
     stride: usize,
 }
@@ -68,8 +70,9 @@ impl Filter {
         )
     }
 
-    /// Allocates all the filter's memory at once, to avoid copying it as it grows. The size was
-    /// read from a disk and may be absurd, so a failure to allocate is ignored.
+    /// Allocates all the filter's memory at once, to avoid copying it as it grows. A failure to
+    /// allocate is ignored, because the size may come from a malformed run on disk. Loading such a
+    /// run then reports damage instead of aborting the process.
     pub(super) fn reserve(&mut self) {
         let (shards, tiles) = self.size();
         if self
@@ -207,6 +210,7 @@ impl FilterBuilder {
         self.filter
     }
 
+    /// Builds the ribbon filter for the buffered keys, and appends it as the next shard.
     fn close_shard(&mut self) {
         let Some(&first) = self.shard.first() else {
             return;

@@ -1,14 +1,14 @@
 //! The keys of the ID index. A key has 128 bits and a kind, so no ID that a bank can choose
 //! collides with a key of another kind.
 //!
-//! The bits are scrambled by a fixed bijection. That loses no information, and spreads sequential
-//! IDs evenly, which makes searches fast. Anyone can invert it, so correctness must not depend on
-//! an even spread.
+//! The bits are scrambled by a fixed bijection. Scrambling loses no information, and spreads
+//! sequential IDs evenly, which makes searches fast. An attacker can invert the bijection, so
+//! correctness must not depend on an even spread.
 //!
 //! A bank's transfer ID and the bank's number do not fit in 128 bits together. So the ID is hashed,
-//! and the number is mixed into the last 32 bits only. The keys of all the banks that have used one
-//! ID are therefore adjacent, and have the same [`hash`](Key::hash). One filter probe and one leaf
-//! then suffice either to check one bank's ID or to find every bank's.
+//! and the bank's number is mixed into the last 32 bits only. When several banks use the same ID,
+//! their keys are therefore adjacent, and have the same [`hash`](Key::hash). One filter probe and
+//! one leaf read are then enough to look the ID up, either for one bank or for all banks.
 
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{AccountId, BankId, Caller, RequestId, TransferId};
@@ -18,7 +18,8 @@ const BANK_TRANSFER: u8 = 3;
 /// The bits of a bank transfer key's `low` word that depend on the bank.
 const BANK_BITS: u64 = u32::MAX as u64;
 
-/// A key of the ID index: a transfer ID, a request ID, a statement's skip key or a hold's closing.
+/// A key of the ID index. A key stands for a transfer ID, a request ID, an account's nth transfer
+/// (a *skip key*, from which a statement can start), or the entry that closed a hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
     pub(super) high: u64,
@@ -36,8 +37,8 @@ impl Key {
         }
     }
 
-    /// Returns the key of a bank's transfer ID. The hash must be one-way, or a bank could compute
-    /// an ID of its own that has the same key as another bank's.
+    /// Returns the key of a bank's transfer ID. The hash must be one-way. Otherwise a bank could
+    /// compute an ID whose key equals the key of another bank's transfer.
     fn bank_transfer(bank: BankId, id: TransferId) -> Self {
         let bits = u128::from_be_bytes(Hash::from(blake3::hash(&id.0.to_be_bytes())).0);
         Self {
@@ -61,8 +62,9 @@ impl Key {
         Self::scrambled(2, account.0, ordinal)
     }
 
-    /// Returns the key of the entry that closed the hold at a position, if that entry is in a later
-    /// segment. It cannot collide with a skip key, because no account has the number 0.
+    /// Returns the key that maps the hold at position `hold` to the entry that closed it. The key
+    /// is indexed only if the closing entry is in a later segment than the hold. It cannot collide
+    /// with a skip key, because no account has the number 0.
     pub fn closing(hold: Position) -> Self {
         Self::scrambled(2, 0, hold.0)
     }
@@ -79,8 +81,9 @@ impl Key {
         }
     }
 
-    /// Returns a key that is the same for every bank's use of one transfer ID, and no lower than
-    /// any of their keys.
+    /// Sets all the bits of a bank's transfer key that depend on the bank. The result is the same
+    /// for all banks that use the same transfer ID, and is an upper bound on their keys. Other
+    /// kinds of key are unchanged.
     #[inline]
     fn without_bank(self) -> Self {
         let low = if self.kind == BANK_TRANSFER {

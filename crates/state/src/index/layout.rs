@@ -1,8 +1,10 @@
-//! The on-disk layout of a run: leaves of sorted pairs, followed by leaves that hold its summary.
+//! The on-disk layout of a run: leaves of sorted key-position pairs, followed by leaves that hold
+//! the run's summary.
 //!
 //! The summary is the part that stays in memory: the filter, and the fence pointers (the first key
-//! of each leaf). Every summary leaf begins with the run's [`Shape`], which determines where
-//! everything else is. So a reader starts with the last leaf.
+//! of each leaf). Every summary leaf begins with the run's [`Shape`], from which the location of
+//! everything else can be computed. So a reader starts with the last leaf, which is always a
+//! summary leaf.
 
 use std::ops::Range;
 
@@ -15,13 +17,15 @@ use super::ribbon::{MAX_PLANES, Tile};
 
 const KEY_BYTES: usize = 16;
 const SHAPE_BYTES: usize = 24;
-/// The summary is a list of records of four words: four fences, a shard, or a tile.
+/// One four-word record of a run's summary. A record holds four fence pointers, one filter shard's
+/// header, or one tile of filter bits.
 type Record = [u64; 4];
 const RECORD_BYTES: usize = size_of::<Record>();
 const LEAF_RECORDS: usize = (BODY_SIZE - SHAPE_BYTES) / RECORD_BYTES;
 
 /// Returns how many planes a run's filter has. Each plane divides the false positive rate by 16.
-/// Short runs get one more, because they hold few of the keys but account for many of the probes.
+/// Short runs get an extra plane: every look-up probes them, yet they hold few keys, so the extra
+/// accuracy costs little memory.
 pub(super) fn planes(name: TableName) -> usize {
     if name.end.saturating_sub(name.first) <= 16 {
         MAX_PLANES
@@ -39,7 +43,8 @@ pub(super) fn garbled(block: &Block) -> Damage {
     }
 }
 
-/// A run's key count, and the range of its positions. These determine its layout.
+/// A run's key count, and the range of log positions that its keys map to. Together these determine
+/// the run's layout on disk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Shape {
     pub(super) keys: usize,
@@ -101,8 +106,8 @@ impl Shape {
     /// Encodes one leaf of pairs.
     pub(super) fn encode(self, pairs: &[Pair]) -> Vec<u8> {
         let size = self.pair_bytes();
-        // Write each pair as three whole words. The next pair overwrites the bytes that were not
-        // needed.
+        // Write each pair as three whole words, which is faster than a copy of variable length. The
+        // next pair overwrites the excess bytes.
         let mut body = vec![0; pairs.len() * size + size_of::<Pair>()];
         for (nth, pair) in pairs.iter().enumerate() {
             let key = pair.key();

@@ -1,8 +1,9 @@
 //! The memtable: the index keys of one segment, in memory.
 //!
-//! The apply thread inserts every key, so no insert may take long, which rules out a hash table
-//! that rehashes everything when it grows. Pairs are appended to chunks that never move, and are
-//! found through [`Index`], which grows one page at a time.
+//! The apply thread inserts every key, so no insert may take long. An ordinary hash table is
+//! unsuitable, because it rehashes everything when it grows. Instead, key-position pairs are
+//! appended to chunks that never move, and are found through [`Index`], which grows one page at a
+//! time.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use super::key::{AnyBankKey, Key, Pair, mix};
 
 const CHUNK_PAIRS: usize = 4096;
 
-/// An insert-only map from [`Key`] to the first position that claimed it.
+/// An insert-only map from a [`Key`] to the position of the first entry that used the key.
 pub struct Memtable {
     seed: u64,
     /// The pairs, in insertion order.
@@ -22,14 +23,15 @@ pub struct Memtable {
     len: usize,
     /// A hash index from a tag, which is a short hash of a key, to the first pair with that tag.
     index: Index,
-    /// The later pairs with each tag. A key's tag ignores its bank, so any number of keys may share
-    /// one, and [`Index`] has room for only a page of those.
+    /// The second and later pairs with each tag. They are kept outside `index` because [`Index`]
+    /// can hold only one page of slots with the same tag. Any number of keys may share a tag, since
+    /// all banks that use one transfer ID get the same tag.
     collisions: BTreeMap<Tag, Vec<Slot>>,
 }
 
 impl Memtable {
-    /// Creates an empty memtable. The seed keeps hostile IDs from colliding, and has no effect on
-    /// any result.
+    /// Creates an empty memtable. The seed prevents an attacker from choosing IDs whose hashes
+    /// collide, and has no effect on any result.
     pub fn new(seed: u64) -> Self {
         Self {
             seed: mix(seed),
@@ -60,7 +62,7 @@ impl Memtable {
         });
     }
 
-    /// Returns the position that claimed `key`.
+    /// Returns the position of the first entry that used `key`.
     #[inline]
     pub fn get(&self, key: Key) -> Option<Position> {
         let mut pairs = self.pairs_with(self.tag(key))?;

@@ -1,4 +1,5 @@
-//! The index: from a [`Key`] to the position that first used it, exactly, within the ID window.
+//! The ID index: an exact map from each [`Key`] in the ID window to the position of the entry that
+//! first used the key.
 //!
 //! IDs are random, so nearly every search is for an absent key, and must end without reading the
 //! disk. The keys of each log segment collect in a [`Memtable`], which is then flushed as a sorted
@@ -6,9 +7,9 @@
 //! absent key, and fence pointers that give the one leaf where a key would be.
 //!
 //! Compaction merges runs on a [`schedule`] that depends only on the number of segments. So there
-//! are few runs to search, and every replica has byte-identical ones, which lets replicas repair
-//! each other's. `docs/design/format.md` has the layout, and `journal/id-index.md` the reasons for
-//! this design.
+//! are few runs to search, and all replicas have byte-identical runs, which lets one replica repair
+//! a run from another's copy. `docs/design/format.md` has the layout, and `journal/id-index.md`
+//! gives the reasons for this design.
 
 mod build;
 mod filter;

@@ -64,8 +64,8 @@ impl Row {
     }
 }
 
-/// Returns the parities of four words, in bits 0, 16, 32 and 48. It folds them in parallel, because
-/// baseline x86-64 has no population count instruction.
+/// Returns the parities of four words, in bits 0, 16, 32 and 48. The words are XOR-folded together
+/// in one register, because baseline x86-64 has no population count instruction.
 #[inline]
 fn parities([a, b, c, d]: [u64; COLUMNS]) -> u64 {
     let fold = |low: u64, high: u64, by: u32, mask: u64| {
@@ -77,8 +77,9 @@ fn parities([a, b, c, d]: [u64; COLUMNS]) -> u64 {
     [8, 4, 2, 1].iter().fold(all, |all, by| all ^ all >> by) & 0x0001_0001_0001_0001
 }
 
-/// Solves the system by back substitution: fills `out`, plane after plane, so that every hash's row
-/// has even parity in all of them.
+/// Builds the filter for `hashes` by solving their linear system with back substitution. Fills
+/// `out`, one plane after another, so that the bits that each hash selects have even parity in
+/// every column.
 pub(super) fn solve(hashes: impl Iterator<Item = u64>, planes: usize, out: &mut [Tile]) {
     let tiles = out.len() / planes;
     let pivots = eliminate(hashes, tiles);
@@ -104,7 +105,8 @@ pub(super) fn solve(hashes: impl Iterator<Item = u64>, planes: usize, out: &mut 
     }
 }
 
-/// Gaussian elimination. Returns, for each slot, the one reduced row that starts there, or zero.
+/// Performs Gaussian elimination on the hashes' rows. Returns, for each slot, the reduced row whose
+/// first selected slot is that slot, or zero if there is no such row.
 fn eliminate(hashes: impl Iterator<Item = u64>, tiles: usize) -> Vec<u64> {
     let mut pivots = vec![0; tiles * TILE_SLOTS];
     for hash in hashes {
@@ -115,7 +117,7 @@ fn eliminate(hashes: impl Iterator<Item = u64>, tiles: usize) -> Vec<u64> {
         while pivots[first] != 0 {
             picks ^= pivots[first];
             if picks == 0 {
-                break; // It follows from the others.
+                break; // This row is a sum of earlier rows.
             }
             first += picks.trailing_zeros() as usize;
             picks >>= picks.trailing_zeros();

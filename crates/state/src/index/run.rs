@@ -36,7 +36,7 @@ impl Run {
         self.table
     }
 
-    /// Returns the numbers of the segments whose keys it holds.
+    /// Returns the numbers of the segments whose keys the run holds.
     pub fn segments(&self) -> Range<u32> {
         self.table.name.first..self.table.name.end
     }
@@ -72,6 +72,7 @@ struct Opening {
 }
 
 impl Opening {
+    /// Reads the run's shape from its last leaf, and allocates an empty summary of that shape.
     fn begin(&mut self) -> Result<Summary, Damage> {
         let last = self
             .table

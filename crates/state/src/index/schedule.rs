@@ -3,10 +3,12 @@
 //!
 //! Compaction is size-tiered. Each segment produces a run of the lowest tier, and each aligned
 //! group of `merge_width` runs of one tier is merged into one run of the next, so a key is written
-//! once for each tier. A merge may *start* once its segments are complete. Its output is not *due*
-//! (listed in checkpoints in place of its inputs) until half as many segments again have been
-//! written. So checkpoints are identical however fast each replica compacts, and seldom have to
-//! wait for a merge.
+//! once for each tier.
+//!
+//! A merge may *start* once its segments are complete. Its output becomes *due*, meaning that
+//! checkpoints list the output in place of the inputs, only after the log has grown by a further
+//! half of the output's length. So checkpoints are identical however fast each replica compacts,
+//! and seldom have to wait for a merge.
 
 use std::ops::Range;
 
@@ -16,9 +18,9 @@ use mendlog_store::Geometry;
 pub type Span = Range<u32>;
 
 /// The largest output, in segments, of a merge (a compaction) that may start as soon as its inputs
-/// are complete. A merge holds both its inputs' filters and its output's in memory. For a longer
-/// run that extra memory matters, so the merge is delayed until the run is a small part of the
-/// whole index.
+/// are complete. During a merge, the filters of both the inputs and the output are in memory. A
+/// larger merge is delayed until its output is a small part of the whole index, so that this extra
+/// memory is a small part too.
 const MAX_UNDELAYED_MERGE_SEGMENTS: u64 = 128;
 
 /// One compaction, which merges several consecutive runs into one.
@@ -87,8 +89,8 @@ pub fn merges(segments: u32, geometry: Geometry) -> Vec<Merge> {
     merges
 }
 
-/// Whether the run is listed by any checkpoint that is taken when the log has `segments` segments
-/// or more. Once false, it stays false as the log grows.
+/// Whether the run `span` appears in the checkpoint at `segments` segments, or in any later
+/// checkpoint. Once this returns false for a run, it stays false as the log grows.
 pub fn is_needed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     let first = u64::from(span.start);
     let size = span.len() as u64;
@@ -107,8 +109,8 @@ pub fn is_needed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     })
 }
 
-/// Returns whether `span` is one of [`runs`]. It does not build that list, because `segments` may
-/// come from a peer and be huge.
+/// Returns whether `span` is in the list that [`runs`] would return. The list is not built, because
+/// `segments` may come from a peer and be huge.
 pub fn is_listed(span: &Span, segments: u32, geometry: Geometry) -> bool {
     let group = Group {
         first: span.start.into(),
@@ -139,8 +141,9 @@ impl Group {
     /// The segment count at which the compaction that produces this run may start.
     fn start(self) -> u64 {
         let end = self.first + self.size;
-        // Delay the compactions that produce long runs. With this formula they start one at a time,
-        // at twice the usual rate, until they have caught up.
+        // Delay the compactions that produce long runs, to limit their share of memory. The first
+        // starts when the log is four times as long as its output. The following compactions start
+        // at twice the usual rate, until the delay has shrunk to zero.
         if self.size > MAX_UNDELAYED_MERGE_SEGMENTS {
             end.max(4 * self.size + self.first / 2)
         } else {

@@ -87,8 +87,8 @@ pub fn look_up_any_bank(
 }
 
 impl Run {
-    /// Returns the leaves that could hold `key`. A fence has only the high half of a key, so there
-    /// can be several.
+    /// Returns the leaves that could hold `key`. There can be several, because a fence pointer
+    /// stores only the high 64 bits of a leaf's first key.
     fn leaves_for(&self, key: Key) -> Range<usize> {
         let fences = &self.summary.fences;
         let end = fences.partition_point(|&fence| fence <= key.high);
@@ -117,8 +117,9 @@ impl Run {
         Ok(())
     }
 
-    /// Searches the run for `key`. `middle` is the middle one of its candidate leaves, already
-    /// read, and nearly always the only one.
+    /// Searches the run for `key`, by bisecting the leaves that could hold it. `middle` is the
+    /// middle one of those leaves, which the caller has already read. It is nearly always the only
+    /// candidate.
     fn find(&self, store: &Store, key: Key, middle: Block) -> Result<Option<Position>, Damage> {
         let mut middle = Some(middle);
         bisect(self.leaves_for(key), |leaf| {

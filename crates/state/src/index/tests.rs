@@ -135,8 +135,8 @@ fn assert_agrees_with_a_map(segments: &[Vec<Key>], absent_keys: &[Key]) {
     }
 }
 
-/// Enough keys that some IDs straddle two leaves, and one straddles two shards of the merged run's
-/// filter.
+/// The test uses enough keys that the keys for some IDs span two leaves, and the keys for one ID
+/// span two shards of the merged run's filter.
 #[test]
 fn an_id_is_found_for_one_bank_and_for_all_that_have_used_it() {
     const BANKS: u32 = 900;

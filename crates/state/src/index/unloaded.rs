@@ -1,8 +1,8 @@
-//! Looking keys up in a run whose filter and fences are not in memory.
+//! Looks keys up in a run whose filter and fence pointers are not in memory.
 //!
-//! That is for runs that have left the ID window, and are only in the archive. Loading the filter
-//! of one would take hundreds of megabytes. Keys are spread evenly, so interpolation finds a key's
-//! leaf in three or four reads instead.
+//! This is used for runs that have left the ID window, and so are stored only in the archive.
+//! Loading such a run's filter would take hundreds of megabytes. Instead, since keys are spread
+//! evenly, interpolation search finds a key's leaf in three or four reads.
 
 use mendlog_base::Position;
 use mendlog_store::{Damage, Store, Table};
@@ -11,8 +11,8 @@ use super::key::Pair;
 use super::layout::Shape;
 use super::{AnyBankKey, Key};
 
-/// The most interpolation steps in a search for a key's leaf. If that many miss, the keys are not
-/// spread evenly, and the search switches to bisection.
+/// The most interpolation steps in a search for a key's leaf. If all of these steps miss, the keys
+/// are not spread evenly, and the search switches to bisection.
 const GUESSES: usize = 6;
 
 /// Returns the log position that the run has for each key, or `None` for a key that it lacks.
@@ -66,7 +66,8 @@ impl<'a> Unloaded<'a> {
         })
     }
 
-    /// The pairs whose keys have this high word. There is nearly always one or none.
+    /// Returns the pairs whose keys have `high` as their high 64 bits. There is nearly always one
+    /// such pair, or none.
     fn pairs_with(&self, high: u64) -> Result<Vec<Pair>, Damage> {
         let mut found = Vec::new();
         for leaf in self.first_leaf_reaching(high)?..self.shape.pair_leaves() {

@@ -1,8 +1,8 @@
 //! Account tables: immutable tables of the accounts' attributes.
 //!
 //! An account's ID, currency, bank and first overdraft limit never change, and would otherwise make
-//! up most of every snapshot. So whenever enough accounts have been opened to fill one, their
-//! attributes are written to an account table, which every later checkpoint lists. A snapshot
+//! up most of every snapshot. So whenever enough new accounts have been opened to fill a table,
+//! their attributes are written to an account table, which every later checkpoint lists. A snapshot
 //! includes attributes only for the accounts that are not in an account table yet.
 
 use mendlog_ledger::Ledger;

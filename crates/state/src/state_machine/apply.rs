@@ -1,8 +1,9 @@
 //! Applies a committed batch to the state machine. This is the only stage that cannot be spread
 //! over several cores.
 //!
-//! It first finishes the index search that [`resolve`](StateMachine::resolve) began, which may find
-//! damage but changes nothing. The rest is done in memory, and cannot fail.
+//! Applying has two phases. The first finishes the index search that
+//! [`resolve`](StateMachine::resolve) began. It may fail on a damaged block, but changes nothing.
+//! The second phase changes the state in memory, and cannot fail.
 
 use std::sync::Arc;
 
@@ -28,16 +29,16 @@ use crate::outcome::OutcomeRecord;
 use crate::{Resolved, StateMachine};
 
 /// The size of the first segment, in blocks. Each segment is twice as large as the previous one, up
-/// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and a bug in
-/// them does not stay hidden until the ledger is large.
+/// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and bugs in
+/// that code show up early instead of only at scale.
 const FIRST_SEGMENT_BLOCKS: u64 = 64;
 /// The memory budget for caching the newest index runs, in bytes for each account. Retries,
-/// duplicates and look-ups are usually of recent IDs, and a duplicate that misses the cache costs a
-/// read on every replica. This comes out of the total of 128 bytes for an account, of which the
-/// account itself uses 87.
+/// duplicates and look-ups usually concern recent IDs, and a duplicate that misses the cache costs
+/// a disk read on every replica. The overall memory target is 128 bytes for each account, of which
+/// the account's record and indexes use 87.
 const FRESH_RUN_BYTES: usize = 16;
-/// Requests with fewer operations than this are prefetched together. The ledger prefetches within
-/// larger ones.
+/// How many operations are prefetched together across small requests. For a request with at least
+/// this many operations, the ledger does its own prefetching.
 const PREFETCH_WINDOW: usize = 32;
 
 /// The answer to a write request: where its entries are in the log, and their outcomes.
@@ -64,9 +65,9 @@ struct Results {
     request_results: Vec<RequestResult>,
     records: Vec<OutcomeRecord>,
     recipients: Vec<Recipients>,
-    /// The index keys to add, other than transfer IDs. They are the skip keys for statements, the
-    /// keys of entries that close holds from earlier segments, and the IDs of requests that cannot
-    /// be found by their first transfer.
+    /// The index keys to add, other than transfer IDs. There are three kinds: the skip keys from
+    /// which statements start, the keys of entries that close holds from earlier segments, and the
+    /// IDs of requests that a retry could not find through the request's first transfer ID.
     keys: Vec<(Key, Position)>,
     annotations: Annotations,
     /// The last position before the open segment.
@@ -89,9 +90,10 @@ impl StateMachine {
         Ok(self.execute(&catalog, &batch.decoded, search_result, None))
     }
 
-    /// Like [`apply`](Self::apply), but only if that takes a short, bounded time. It returns `None`
-    /// and changes nothing if it would have to read the disk, wait for a query or a snapshot, end a
-    /// segment, or open accounts, whose huge pages can take milliseconds to fault in.
+    /// Like [`apply`](Self::apply), but only if applying takes a short, bounded time. Returns
+    /// `None` and changes nothing if the batch would have to read the disk, wait for a query or a
+    /// snapshot, or end a segment. It also declines any operation other than a transfer, because
+    /// opening an account can fault in a huge page, which takes milliseconds.
     pub fn try_apply(&self, batch: &Resolved) -> Option<Vec<RequestResult>> {
         let catalog = self.catalog();
         let is_quick = batch.unknown_entry().is_none()
@@ -112,8 +114,8 @@ impl StateMachine {
         Some(self.execute(&catalog, &batch.decoded, search_result, Some(locks)))
     }
 
-    /// The part of applying that cannot fail. If `locks` is `None`, it takes each lock itself and
-    /// holds it as briefly as possible.
+    /// Applies a batch whose index search is complete. This phase cannot fail. If the caller does
+    /// not pass in `locks`, each lock is taken here and held as briefly as possible.
     fn execute(
         &self,
         catalog: &Catalog,
@@ -144,8 +146,8 @@ impl StateMachine {
             search_result.taken[decoded.offset(lost)] = true
         });
 
-        // Readers get the position under this lock. So everything that they may look up for that
-        // position must be in place before it is released.
+        // Readers get the applied position under the state lock. So the batch's index keys,
+        // outcomes and annotations must all be stored before this lock is released.
         let (state, clients) = locks.unzip();
         let mut state = state.unwrap_or_else(|| self.0.state.write());
         let mut results = self.run(&mut state, catalog, decoded, &mut search_result, &held);
@@ -191,8 +193,9 @@ impl StateMachine {
     }
 
     /// Whether an earlier search is still valid and covers every segment that is on disk, so that
-    /// the rest of the search is in memory. It is valid only if neither the ID window's horizon nor
-    /// the set of clients in memory has changed since.
+    /// only in-memory segments remain to be searched. A search becomes invalid when the start of
+    /// the ID window moves, when the client table is flushed, or when a state transfer replaces the
+    /// state machine.
     fn is_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
         search_result.state_machine.as_ptr() == Arc::as_ptr(&self.0)
             && search_result.segments >= catalog.written()
@@ -200,8 +203,9 @@ impl StateMachine {
             && search_result.clients_flushed_through == catalog.clients.flushed_through()
     }
 
-    /// Brings a batch's ID search up to date with whatever has been applied since the batch was
-    /// resolved. It leaves the transfer IDs in the open segment for `execute` to check.
+    /// Brings a batch's ID search up to date with the batches that have been applied since it was
+    /// resolved. Transfer IDs are not checked against the open segment here: `execute` checks them
+    /// as it inserts them.
     fn refresh(
         &self,
         catalog: &Catalog,
@@ -327,8 +331,9 @@ impl StateMachine {
         results
     }
 
-    /// Records each request that ran in the client table. If it could not be found later by its
-    /// first transfer's ID, its own ID is added to `keys`.
+    /// Records each request that ran in the client table. A request's ID is also added to `keys`,
+    /// for the ID index, in two cases: the client table had no room for the request, or a retry
+    /// could not find the request through its first transfer's ID.
     fn note_requests(
         mut clients: RwLockWriteGuard<Clients>,
         decoded: &Decoded,
@@ -354,12 +359,13 @@ impl StateMachine {
         }
     }
 
-    /// Flushes the in-memory client table's recent request numbers toward the client tables on
-    /// disk. That is due at the end of an epoch, or at the end of a segment if too many clients are
-    /// in memory.
+    /// Flushes the in-memory client table if the segment that just ended also ends an epoch, or if
+    /// too many clients are in memory. The flushed rows are queued to be written to the client
+    /// tables on disk.
     fn flush_clients_if_due(&self, segments: u32, horizon: u32) {
         let epoch_segments = self.0.store.geometry().epoch_segments();
-        // The lock is held until the rows are in the catalog, so that readers miss no client.
+        // Hold the lock until the flushed rows are in the catalog. Otherwise a reader could find a
+        // client neither in memory nor in the catalog.
         let mut clients = self.0.clients.write();
         if segments.is_multiple_of(epoch_segments) || clients.is_crowded() {
             let epoch = (segments - 1) / epoch_segments;
@@ -398,6 +404,8 @@ impl StateMachine {
 }
 
 impl Results {
+    /// Records the postings of one request or expiry: their outcome records, index keys and
+    /// annotations, and the request's receipt.
     fn add(
         &mut self,
         group: &Group,

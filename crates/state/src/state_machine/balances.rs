@@ -1,8 +1,9 @@
 //! Reads thousands of accounts at one consistent position, without blocking `apply` for the whole
 //! time.
 //!
-//! The accounts are read in short turns, and batches are applied in between. Meanwhile a change
-//! tracker collects the accounts that those batches name, and a final turn reads just those again.
+//! The accounts are read a few hundred at a time, and batches may be applied between these reads.
+//! Meanwhile a change tracker collects the accounts that those batches name. A final read, under
+//! one lock, fetches just the changed accounts again.
 
 use std::sync::{Arc, Weak};
 
@@ -33,8 +34,8 @@ impl ChangeTrackers {
         tracker
     }
 
-    /// Adds the accounts that `operations` name to every tracker. It must be called before the
-    /// ledger's write lock is released.
+    /// Adds the accounts that `operations` name to every tracker. Call this before releasing the
+    /// ledger's write lock, so that no reader sees a change that its tracker lacks.
     pub fn note_changes(&self, operations: &[Operation]) {
         for tracker in self.0.lock().iter().filter_map(Weak::upgrade) {
             let mut named = tracker.lock();

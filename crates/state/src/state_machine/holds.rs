@@ -1,9 +1,10 @@
-//! Finds out what has become of holds, for [`Query::Holds`](crate::Query).
+//! Finds out whether holds are still open, and which entries closed them, for
+//! [`Query::Holds`](crate::Query).
 //!
-//! The ledger knows which holds are open. For any other, the entry that closed it is recorded in
-//! one of two places: in an [annotation](crate::annotations) if it is in the hold's own segment,
-//! and otherwise under a [key](Key::closing) in the index. Both are archived with the log, so a
-//! hold of any age can be asked about.
+//! The ledger knows which holds are open. For a closed hold, the closing entry's position is
+//! recorded in one of two places: in an [annotation](crate::annotations) if the closing entry is in
+//! the hold's own segment, and otherwise under a [key](Key::closing) in the index. Both are
+//! archived with the log, so a hold of any age can be queried.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -34,8 +35,9 @@ impl StateMachine {
         let entries = self.visible_entries(caller, entries);
         let holds: Vec<PlacedHold> = entries.iter().filter_map(placed_hold).collect();
 
-        // Batches may have been applied since `position`. A hold that is open now was open then,
-        // and so was one whose closing entry turns out to be later.
+        // Find the holds that are closed now, although batches may have been applied since
+        // `position`. A hold that is open now was also open at `position`. A hold that was closed
+        // after `position` is reported as open, because `closing_entries` ignores later entries.
         let mut closed = Vec::new();
         for holds in holds.chunks(ITEMS_PER_TURN) {
             self.with_ledger(|ledger| {
@@ -106,8 +108,9 @@ fn closing_entries(
     Ok(hold_closed_at.into_values().zip(entries).collect())
 }
 
-/// Searches the archived index for a hold's closing, an epoch at a time. Most holds close either
-/// soon or at their deadline, so those two epochs are searched first.
+/// Searches the archived index runs, one epoch at a time, for the entry that closed a hold. Most
+/// holds close either soon after they are placed or at their deadline, so the epochs of those two
+/// times are searched first.
 fn look_up_forgotten(reader: &LogReader, hold: &PlacedHold) -> Result<Option<Position>, Damage> {
     let epochs = &reader.catalog.epochs;
     let placed = epochs.partition_point(|epoch| epoch.end.position < hold.position) as u32;

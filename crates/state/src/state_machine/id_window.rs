@@ -1,8 +1,10 @@
-//! When the horizon of the ID window may move, and the holds that outlive it.
+//! Decides when the start of the ID window (its *horizon*) may advance, and handles open holds that
+//! are older than the window.
 //!
-//! The ledger has the policy and the horizon (see [`WindowState`](mendlog_ledger::WindowState)).
-//! This module adds what only the state machine knows: where epochs end, and which of them the
-//! archive can be searched for. `docs/design/id-window.md` has the whole design.
+//! The ledger stores the window's minimum size and its horizon (see
+//! [`WindowState`](mendlog_ledger::WindowState)). This module adds what only the state machine
+//! knows: where epochs end, and which epochs have a searchable index in the archive.
+//! `docs/design/id-window.md` has the whole design.
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{Horizon, Ledger, WindowState};
@@ -17,8 +19,8 @@ use crate::{ArchiveMarks, StateMachine};
 const PREFETCH_HOLDS: usize = 32;
 
 impl StateMachine {
-    /// The furthest horizon to which an entry at this position and time may move the ID window, or
-    /// `None` if it may not move. This does no I/O.
+    /// Returns the furthest point to which an entry at `position` and `time` may advance the start
+    /// of the ID window, or `None` if the start may not advance yet. This does no I/O.
     pub fn next_horizon(&self, position: Position, time: Timestamp) -> Option<Horizon> {
         let stats = self.stats();
         let geometry = self.0.store.geometry();
@@ -34,9 +36,9 @@ impl StateMachine {
     }
 }
 
-/// How many epochs the archive's progress allows to leave the ID window. A late retry needs the
-/// single compacted run of its epoch, and that run is in the archive only once an archived
-/// checkpoint lists it.
+/// How many epochs may leave the ID window, given how much has been archived. A late retry is
+/// looked up in the single compacted index run of its epoch. So an epoch may leave only once an
+/// archived checkpoint lists that run.
 fn forgettable(archive: ArchiveMarks, geometry: Geometry) -> u32 {
     let segments = archive
         .archived_epochs
@@ -49,9 +51,10 @@ fn horizon_after(catalog: &Catalog, window: WindowState, epochs: u32) -> Option<
     Some(window.horizon_after(epochs, end.position, end.time))
 }
 
-/// Whether a proposed horizon is valid. It must be the end of an epoch that may leave the ID
-/// window, and its time must be at or after the date of every transfer before it. The time is
-/// checked here because a transfer that was logged after the proposal may have raised `date_lead`.
+/// Whether a proposed start of the ID window is valid. The start must be the end of an epoch that
+/// may leave the window, and its time must be at or after the `created_at` date of every earlier
+/// transfer. The time is rechecked here because a transfer that was logged after the proposal may
+/// have raised [`WindowState::date_lead`].
 pub(crate) fn is_sound(
     proposed: Horizon,
     catalog: &Catalog,
@@ -63,9 +66,10 @@ pub(crate) fn is_sound(
         && horizon_after(catalog, window, proposed.epochs) == Some(proposed)
 }
 
-/// Removes and returns the batch's claims to transfer IDs that belong to open holds. An open hold
-/// keeps its ID even after the index has dropped it, and may close during this batch. So each such
-/// claim must be decided when its own entry is applied.
+/// Removes from `search_result.claims`, and returns, the transfers that reuse the ID of an open
+/// hold. An open hold's ID stays in use even after it has left the index, but the hold may close
+/// partway through this batch. So whether each such transfer is a duplicate must be decided when
+/// its own request is applied.
 pub(crate) fn take_held_claims(
     ledger: &Ledger,
     decoded: &Decoded,

@@ -1,8 +1,8 @@
-//! What the rest of the replica can learn about banks' limits and usage.
+//! Gives the rest of the replica access to banks' limits and usage.
 //!
-//! Clients read them with a linearizable query. The primary's admission and the metrics run on the
-//! replica's loop, which must not wait for the ledger's lock, so they read copies that may be
-//! slightly out of date.
+//! Clients read the limits with a linearizable query. The primary's admission control and the
+//! metrics run on the replica's event loop, which must not wait for the ledger's lock, so they read
+//! copies that may be slightly out of date.
 
 use std::sync::Arc;
 

@@ -1,12 +1,13 @@
-//! Finding transfers by their IDs, for [`Query::Transfers`](crate::Query) and `TransfersFrom`.
+//! Finds transfers by their IDs, for [`Query::Transfers`](crate::Query) and `TransfersFrom`.
 //!
-//! Each sender has its own IDs, so one ID can lead to several entries. A query that names the
-//! sender gets that sender's entry alone. One that does not gets the caller's own entry if there is
-//! one, and otherwise every other sender's that the caller may see. Nothing picks one of those over
-//! another, so no bank can hide another's payment by using its ID first.
+//! Each sender has its own namespace of IDs, so one ID can match several entries. A query that
+//! names the sender gets only that sender's entry. A query that names no sender gets the caller's
+//! own entry if there is one, and otherwise all matching entries that the caller may see. Because
+//! all matches are returned, a bank cannot hide another bank's payment by using the same ID first.
 //!
-//! Those queries search the ID window. `TransfersDuring` searches a range of time instead, in which
-//! one sender's ID may have had several owners in turn, and gives all that the caller may see.
+//! Both of those queries search the ID window. `TransfersDuring` searches a range of time instead.
+//! A sender may have reused an ID within that range, so the query returns every use that the caller
+//! may see.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
@@ -103,14 +104,15 @@ impl StateMachine {
         // Filter in chunks, to bound memory: there can be a candidate for every ID at every bank.
         for candidates in candidates.chunks(MAX_ITEMS) {
             let entries = self.read(position, |reader| entries_at(reader, candidates))?;
-            // A sender must see its own entry even if that names none of its accounts, to learn the
-            // outcome for its ID.
+            // Always show the caller its own entries, even if they name none of its accounts, so
+            // that it can learn the outcome for each of its IDs.
             let (own, mut others): (Vec<_>, Vec<_>) = entries
                 .into_iter()
                 .partition(|entry| entry.sender() == Some(caller));
             if sender.is_none() && caller != Caller::Operator {
-                // Hide other senders' refused transfers. Any bank could otherwise plant entries
-                // that name any account, at no cost.
+                // Hide other senders' refused transfers. Otherwise any bank could plant entries in
+                // another bank's results, at no cost, by sending invalid transfers that name that
+                // bank's accounts.
                 others.retain(|entry| matches!(entry.result, Some((_, Outcome::Accepted))));
             }
             visible.extend(own);
@@ -121,8 +123,8 @@ impl StateMachine {
 }
 
 /// Returns the ranges of epochs to search for entries logged within `times`. Each epoch before the
-/// ID window is a range of its own, and the whole window is one range. Within one range, a sender's
-/// transfer ID has at most one owner.
+/// ID window is a separate range, and the whole window is one range. Within one range, the index
+/// has at most one entry for a given sender and transfer ID.
 fn epochs_during(
     reader: &LogReader,
     horizon: u32,

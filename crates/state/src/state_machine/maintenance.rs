@@ -3,9 +3,10 @@
 //! checkpoints. This module decides which task comes next, and installs each result.
 //!
 //! *What* is written depends only on the log, and *when* is up to the replica: tasks may run at any
-//! pace, and finish in any order. No task waits for another. One that needs another's result is not
-//! handed out until that exists. That is why a checkpoint is two tasks: the snapshot, which starts
-//! at once, and the manifest, which comes last.
+//! pace, and finish in any order. A running task never waits for another task. Instead, a task is
+//! not handed out until all its inputs exist. A checkpoint is therefore two tasks: writing the
+//! snapshot, which starts at once, and writing the manifest, which starts when everything that it
+//! lists is on disk.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -31,12 +32,12 @@ const SEGMENTS_AT_ONCE: usize = 2;
 /// A merge (a compaction) whose output covers at least this many segments counts as large. The
 /// filter that it builds takes more memory than an in-memory segment does.
 const LARGE_MERGE: usize = 64;
-/// Applying stops while this many snapshots are unwritten. Each keeps in memory the old balances of
-/// the accounts that have changed since it began. They can pile up because an epoch's base
-/// checkpoint is never skipped.
+/// The replica stops applying batches while this many snapshots are unwritten. Each unwritten
+/// snapshot keeps in memory the old balances of the accounts that have changed since it began.
+/// Snapshots can pile up because the checkpoint at the end of an epoch is never skipped.
 const MAX_OPEN_SNAPSHOTS: usize = 4;
-/// Applying stops while this many flushes of the client table are unwritten, since each is held in
-/// memory.
+/// The replica stops applying batches while this many flushes of the client table are unwritten,
+/// since each flush is held in memory.
 const MAX_PENDING_FLUSHES: usize = 4;
 
 /// The kinds of [`MaintenanceTask`].
@@ -48,8 +49,8 @@ pub enum MaintenanceKind {
     Merge,
     /// Writing an account table.
     AccountTable,
-    /// Writing a flush of the in-memory client table, and compacting the newest client tables on
-    /// disk into it.
+    /// Writing the rows flushed from the in-memory client table, merged with the newest client
+    /// tables on disk.
     ClientTable,
     /// Writing a checkpoint's snapshot or manifest.
     Checkpoint,
@@ -60,8 +61,8 @@ pub enum MaintenanceKind {
 pub struct MaintenanceTask {
     /// What the task does.
     pub kind: MaintenanceKind,
-    /// The work itself. The last task of a checkpoint returns its manifest, once every table that
-    /// it lists is durable.
+    /// The work itself. The task that completes a checkpoint returns the checkpoint's manifest,
+    /// once every table that the manifest lists is durable. Other tasks return `None`.
     pub work: BoxedWork<Option<Manifest>>,
 }
 
@@ -74,11 +75,13 @@ pub(crate) struct Maintenance {
     /// How many flush tasks have been handed out. Each segment has two: one for its run and one for
     /// its table.
     flush_tasks_begun: u32,
-    /// The finished flush results of segments that are not in the catalog yet.
+    /// The tables and runs that have been written for segments that are not in the catalog yet, by
+    /// segment number.
     flushed: BTreeMap<u32, FlushResults>,
     /// The output run of each merge (compaction) that is under way.
     merging: Vec<Span>,
-    /// The highest segment count for which every scheduled merge (compaction) has finished.
+    /// The highest segment count for which all the runs that a checkpoint would list have been
+    /// written. If this is below the number of written segments, a compaction is overdue.
     merged_through: u32,
     /// The account tables that are on disk.
     account_tables: Vec<Table>,
@@ -94,7 +97,8 @@ pub(crate) struct Maintenance {
     checkpointed_clients: Vec<Table>,
     /// Whether the next client table is being written.
     is_writing_clients: bool,
-    /// The checkpoints in progress, oldest first. All but the first are base checkpoints.
+    /// The checkpoints in progress, oldest first. Only an end-of-epoch (base) checkpoint may begin
+    /// while another checkpoint is in progress.
     checkpoints: VecDeque<PendingCheckpoint>,
     /// The next checkpoint to fall due is skipped if it is before this position. See
     /// [`StateMachine::skip_checkpoint_before`].
@@ -120,8 +124,8 @@ struct PendingCheckpoint {
     /// The consistent view of the state that the snapshot is written from. `None` once the task
     /// that writes the snapshot has been handed out.
     scan: Option<Scan>,
-    /// The snapshot, once it is on disk. The manifest then waits for the segments, runs and account
-    /// tables that it lists.
+    /// The snapshot's table, once it is on disk. The manifest can be written when the segments,
+    /// runs and account tables that it lists are on disk too.
     snapshot: Option<Table>,
     /// Whether the task that writes the manifest has been handed out.
     is_listing: bool,
@@ -141,20 +145,21 @@ impl StateMachine {
             .or_else(|| self.merge_task(maintenance))
     }
 
-    /// Skips the next checkpoint if it falls due before `position`, because an open snapshot scan
-    /// halves the speed of a replay. Only one is ever skipped, so repeated crashes cannot make
-    /// replays ever longer.
+    /// Skips the next checkpoint if it falls due before `position`. This speeds up a replay of the
+    /// log, which runs at half speed while a snapshot is being written. Only one checkpoint is
+    /// skipped, so repeated crashes cannot make replays longer and longer.
     pub fn skip_checkpoint_before(&self, position: Position) {
         self.0.maintenance.lock().skip_checkpoint_before = position;
     }
 
-    /// Returns how far behind maintenance is, in segments, without blocking. It is 0 while the
-    /// tasks keep up. From 1 the replica speeds them up, and from 2 it stops applying, which bounds
-    /// memory (a write stall, in LSM terms). So maintenance must never wait for `apply`.
+    /// Returns how far behind maintenance is, in segments, without blocking. The result is 0 while
+    /// the tasks keep up. At 1 or more, the replica speeds the tasks up. At 2 or more, the replica
+    /// stops applying batches, which bounds memory (a write stall, in LSM terms). A maintenance
+    /// task must therefore never wait for `apply`, or the two would deadlock.
     pub fn backlog(&self) -> usize {
         let maintenance = self.0.maintenance.lock();
-        // Late compactions, account tables and checkpoints count as 1: they are worth speeding up,
-        // but hold too little memory to stop payments for.
+        // Late compactions, account tables and checkpoints raise the backlog only to 1. They are
+        // worth speeding up, but they hold too little memory to justify stopping payments.
         let late = maintenance.merged_through < maintenance.catalog.written()
             || maintenance.account_tables.len() + 1 < maintenance.account_tables_full as usize
             || maintenance
@@ -193,8 +198,8 @@ impl StateMachine {
     }
 
     /// Returns whether a table is in use, being written, or still to be written, without blocking.
-    /// The replica removes tables that are not needed and are in none of its checkpoints. Once this
-    /// is false for a name, it stays false.
+    /// The replica deletes a table if this returns false and none of the replica's checkpoints
+    /// lists the table. Once this returns false for a name, it stays false.
     pub fn needs(&self, name: TableName) -> bool {
         let maintenance = self.0.maintenance.lock();
         match name.kind {
@@ -227,9 +232,10 @@ impl StateMachine {
         })
     }
 
-    /// Returns the next flush task. A task waits for the disk at every step, so one at a time could
-    /// not keep up with full batches. A segment's table and run are therefore written in parallel,
-    /// and the next segment does not wait for them.
+    /// Returns the next task for flushing a segment. A task waits for the disk at every step, so a
+    /// single task at a time could not keep up with peak load. Each segment's table and index run
+    /// are therefore separate tasks that run in parallel, and the next segment's tasks may start
+    /// before they finish.
     fn segment_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let number = maintenance.flush_tasks_begun / 2;
         let is_run = maintenance.flush_tasks_begun.is_multiple_of(2);
@@ -261,8 +267,9 @@ impl StateMachine {
         })
     }
 
-    /// Records one finished half of a segment's flush. Segments enter the catalog complete and in
-    /// order, whatever order the halves finish in.
+    /// Records that one of a segment's two flush tasks has finished. A segment enters the catalog
+    /// only when both its table and its run are written, and only after all earlier segments have
+    /// entered.
     fn record_flush(&self, number: u32, put: impl FnOnce(&mut FlushResults)) -> Option<Manifest> {
         put(self.0.maintenance.lock().flushed.entry(number).or_default());
         loop {
@@ -348,8 +355,9 @@ impl StateMachine {
         Some(self.task(MaintenanceKind::ClientTable, writing, install))
     }
 
-    /// Returns the next checkpoint task. Snapshots start at once. Manifests are written in order,
-    /// since each names the base checkpoints before it.
+    /// Returns the next checkpoint task. A snapshot can be written as soon as its checkpoint
+    /// begins. Manifests are written in order, since each manifest refers to the final checkpoints
+    /// of all earlier epochs.
     fn checkpoint_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         if let Some((segments, scan)) = maintenance
             .checkpoints
@@ -445,14 +453,15 @@ impl StateMachine {
         )
     }
 
-    /// Adds the epochs and segments to a manifest's listing, and writes it. For a base checkpoint,
-    /// the epoch's table is written first.
+    /// Adds the epochs and segments to a manifest's listing, and writes the manifest. If the
+    /// checkpoint ends an epoch, the epoch's table of segments is written first.
     fn write_manifest(&self, count: u32, mut listing: Listing) -> BoxedWork<Manifest> {
         let store = self.0.store.clone();
         let catalog = self.catalog();
         let geometry = store.geometry();
-        // Replicas finish a compaction at different times. So the schedule alone decides whether
-        // the epoch's run is listed, or manifests would differ between replicas.
+        // List an epoch's run only when the compaction schedule says that it is due, even if this
+        // replica finished the run earlier. Replicas finish compactions at different times, and
+        // their manifests must be identical.
         let row = |epoch: &Epoch| EpochRow {
             end: epoch.end,
             table: epoch.table,
@@ -480,6 +489,7 @@ impl StateMachine {
         })
     }
 
+    /// Wraps `work` as a task that passes its result to `install` when it finishes.
     fn task<T: 'static>(
         &self,
         kind: MaintenanceKind,
@@ -533,8 +543,9 @@ impl Maintenance {
         }
     }
 
-    /// Decides whether to begin a checkpoint that has fallen due. It is skipped if the previous one
-    /// is unfinished, unless it is the base checkpoint of an epoch.
+    /// Decides whether to begin a checkpoint that has fallen due. A checkpoint that ends an epoch
+    /// (`is_base`) always begins. Any other is skipped if an earlier checkpoint is unfinished, or
+    /// if [`StateMachine::skip_checkpoint_before`] applies.
     pub fn admit_checkpoint(&mut self, position: Position, is_base: bool) -> bool {
         let is_replaying = position < std::mem::take(&mut self.skip_checkpoint_before);
         self.checkpoints
@@ -563,9 +574,9 @@ impl Maintenance {
         self.revise_catalog(|catalog| catalog.open_segments.push(Arc::new(next)));
     }
 
-    /// Moves the start of the ID window to the end of the first `epochs` epochs. The runs before
-    /// that are dropped only when the next segment has been written, so that `apply` does not spend
-    /// time freeing their memory.
+    /// Moves the start of the ID window to the end of the first `epochs` epochs. The index runs of
+    /// those epochs are dropped later, when the next segment has been written, so that `apply` does
+    /// not spend time freeing their memory.
     pub fn move_horizon(&mut self, epochs: u32) {
         self.revise_catalog(|catalog| catalog.horizon = epochs);
     }
@@ -589,8 +600,8 @@ impl Maintenance {
         }
     }
 
-    /// Takes the oldest in-memory segment's table and run, if both are written. No other can be
-    /// taken until this one is in the catalog.
+    /// Takes the oldest in-memory segment's table and run, if both are written. The next segment's
+    /// cannot be taken until the caller has added this segment to the catalog.
     fn take_next_segment(&mut self) -> Option<(SegmentIndex, Run)> {
         let number = self.catalog.written();
         let flushed = self.flushed.get(&number)?;
@@ -612,11 +623,11 @@ impl Maintenance {
         old
     }
 
-    /// Chooses the next merge (compaction). One of each size may run at a time, so that a long
-    /// merge does not delay the short ones.
+    /// Chooses the next merge (compaction). Merges of different sizes may run at the same time, but
+    /// only one of each size, so that a long merge does not delay short merges.
     fn next_merge(&self) -> Option<(Span, Vec<Run>)> {
-        // An overdue compaction is no longer on the schedule for the current segment count. So
-        // search from the oldest segment count that still has one unfinished.
+        // Check the schedule for every segment count since `merged_through`, not only the current
+        // count. An overdue compaction no longer appears in the schedule for the current count.
         let live = |span: &Span| {
             self.catalog
                 .runs

@@ -4,8 +4,8 @@
 //! any of them. There are three main locks, taken in this order and never held across I/O:
 //!
 //! - `state`, which `apply` holds for a whole batch.
-//! - `clients`, which the event loop only ever tries to take.
-//! - `maintenance`, which is held only for moments.
+//! - `clients`, which the event loop takes only with a non-blocking try-lock.
+//! - `maintenance`, which is held only briefly.
 //!
 //! The event loop resolves and applies small batches itself, but only if it gets the first two
 //! locks without waiting.
@@ -52,8 +52,8 @@ use crate::{ArchiveMarks, MAX_EXPIRIES, Manifest};
 #[derive(Clone)]
 pub struct StateMachine(
     pub(crate) Arc<Shared>,
-    /// The store through which this handle's queries read history, if it differs from the shared
-    /// one. See [`StateMachine::reading_through`].
+    /// The store through which this handle's queries read history, or `None` to use
+    /// [`Shared::store`]. See [`StateMachine::reading_through`].
     Option<Store>,
 );
 
@@ -61,7 +61,8 @@ pub struct StateMachine(
 pub(crate) struct Shared {
     pub store: Store,
     pub seed: u64,
-    /// The ledger and its applied position. The snapshot scans that are under way share it.
+    /// The ledger and its applied position. Snapshot scans that are in progress hold clones of this
+    /// `Arc`.
     pub state: Arc<RwLock<State>>,
     pub clients: RwLock<Clients>,
     pub change_trackers: ChangeTrackers,
@@ -84,15 +85,16 @@ pub struct Stats {
     pub hold_bytes: u64,
     /// The earliest deadline of any open hold.
     pub next_deadline: Option<Timestamp>,
-    /// The incarnation that the last restore began, or 0.
+    /// The log's current incarnation. Each restore from the archive begins a new incarnation, and a
+    /// log that has never been restored has incarnation 0.
     pub incarnation: u64,
     /// The position of the last `Restored` entry.
     pub restored_at: Option<Position>,
-    /// Whether the operator has yet to open the ledger after the last restore.
+    /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
     pub closed: bool,
-    /// What the log says about the archive.
+    /// The archive's progress, as recorded in the log.
     pub archive: ArchiveMarks,
-    /// The policy and the horizon of the ID window.
+    /// The ID window's minimum size and its current start.
     pub window: WindowState,
 }
 
@@ -158,11 +160,12 @@ impl Loaded {
 }
 
 impl StateMachine {
-    /// Loads a checkpoint, or with `None` starts from an empty log. `seed` keys the in-memory hash
-    /// tables against hostile IDs, and has no effect on any result.
+    /// Loads a checkpoint, or starts from an empty log if `manifest` is `None`. `seed` keys the
+    /// in-memory hash tables, so that an attacker cannot choose colliding IDs, and has no effect on
+    /// any result.
     ///
-    /// It reads only the account tables, the snapshot and the runs' filters. The checkpoint's other
-    /// blocks need not be on this disk yet.
+    /// Loading reads only the account tables, the snapshot and the runs' filters. The checkpoint's
+    /// other blocks need not be on this disk yet.
     pub fn open(store: &Store, manifest: Option<Manifest>, seed: u64) -> BoxedWork<Self> {
         let parts = work::each(Self::open_in_parts(store, manifest, seed));
         work::map(parts, |mut results| {
@@ -173,11 +176,11 @@ impl StateMachine {
         })
     }
 
-    /// [`open`](Self::open), as parts that may run at the same time. The part that ends last
-    /// returns the state machine.
+    /// Like [`open`](Self::open), but split into parts that may run in parallel. The part that
+    /// finishes last returns the state machine. The longest parts come first in the list.
     ///
-    /// The filters of a full ID window take 9 GB, which one thread could not read and verify within
-    /// the time allowed for a restart. The longest parts come first.
+    /// Parallel loading is needed because the filters of a full ID window take 9 GB, which one
+    /// thread could not read and verify within the time allowed for a restart.
     pub fn open_in_parts(
         store: &Store,
         manifest: Option<Manifest>,
@@ -293,8 +296,8 @@ impl StateMachine {
     }
 
     /// Returns a handle whose queries and [retry look-ups](Self::look_up_retry) read through
-    /// `store`, so that they can reach archived history. Those calls may then wait for the network.
-    /// Resolving and applying never use `store`.
+    /// `store`, so that they can reach archived history. Queries and retry look-ups may then wait
+    /// for the network. Resolving and applying never use `store`.
     pub fn reading_through(&self, store: Store) -> Self {
         Self(self.0.clone(), Some(store))
     }
@@ -322,8 +325,8 @@ impl StateMachine {
             .sum()
     }
 
-    /// Expiries for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks. Seal them at
-    /// `now` or later.
+    /// Returns expiry transfers for up to `MAX_EXPIRIES` overdue holds, shared fairly among banks.
+    /// Log the expiries in a batch whose time is `now` or later.
     pub fn expiries(&self, now: Timestamp) -> Vec<Transfer> {
         self.with_ledger(|ledger| ledger.due(now, MAX_EXPIRIES)).1
     }
@@ -356,9 +359,9 @@ impl StateMachine {
         self.with_catalog(|catalog| read(&LogReader::new(store, catalog, position)))
     }
 
-    /// Calls `read` with the current catalog. Compaction may remove a run while a slow reader is
-    /// using it. That is not damage, so after an error the read is retried if the catalog has
-    /// changed.
+    /// Calls `read` with the current catalog. Compaction may delete a run while a slow reader is
+    /// using it, which looks like damage to the reader. So after an error, the read is retried if
+    /// the catalog has changed in the meantime.
     pub(crate) fn with_catalog<T>(
         &self,
         read: impl Fn(&Arc<Catalog>) -> Result<T, Damage>,
@@ -366,8 +369,9 @@ impl StateMachine {
         loop {
             let catalog = self.catalog();
             let result = read(&catalog);
-            // Do not retry if the archive was unreachable. The catalog changes more often than a
-            // call to a hung archive times out, so the retries could go on for ever.
+            // Do not retry if the archive was unreachable. A call to a hung archive takes so long
+            // to time out that the catalog has always changed by then, so the retries would never
+            // end.
             let is_final = result
                 .as_ref()
                 .map_or_else(|damage| damage.flaw == Flaw::Unreachable, |_| true);

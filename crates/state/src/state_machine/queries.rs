@@ -1,7 +1,7 @@
 //! Runs clients' read queries, and applies the rules for who may see their results.
 //!
 //! A query locks the ledger once, briefly, to get the position and any account state that it needs.
-//! Everything else is read from history up to that position. History never changes, so that part
+//! Everything else is read from history up to that position. History never changes, so reading it
 //! needs no lock.
 
 use super::balances::ITEMS_PER_TURN;

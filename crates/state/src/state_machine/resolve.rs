@@ -1,13 +1,14 @@
-//! Resolving: the work that can be done for a batch before it is applied, namely decoding it and
-//! searching the index for its IDs.
+//! Resolving: the work that can be done for a batch before it is applied, namely decoding the batch
+//! and searching the index for its IDs.
 //!
-//! A sender's transfer ID belongs to its first entry whatever the outcome, and a finished segment
-//! never changes. So the search of finished segments depends on no balance, and many batches can
-//! make it at once. What is left for [`apply`](StateMachine::apply), which takes one batch at a
-//! time, is the segment that was open.
+//! A sender's transfer ID is used up by the first entry that carries it, whether that entry was
+//! accepted or refused. So searching the finished segments for duplicates does not depend on any
+//! balance, and many batches can be resolved in parallel. [`apply`](StateMachine::apply), which
+//! takes one batch at a time, only has to search the segments that were not yet finished when the
+//! batch was resolved.
 //!
-//! What is found depends on the horizon of the ID window, and on which clients are in memory. If
-//! either has changed by the time of `apply`, the search is made again.
+//! The search's result depends on where the ID window starts, and on which clients are in memory.
+//! If either has changed by the time the batch is applied, `apply` repeats the search.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -37,9 +38,9 @@ impl Resolved {
         &self.decoded.batch
     }
 
-    /// The first entry of a kind that this version does not know. A batch that has one must not be
-    /// applied: a newer version gives the entry an effect, and every later outcome could depend on
-    /// it.
+    /// Returns the position of the first entry of a kind that this version does not know. A batch
+    /// with such an entry must not be applied: a newer version would give the entry an effect, and
+    /// every later outcome could depend on that effect.
     pub fn unknown_entry(&self) -> Option<Position> {
         self.decoded.unknown_entry
     }
@@ -55,7 +56,8 @@ pub(crate) struct Decoded {
     pub unknown_entry: Option<Position>,
 }
 
-/// One request, or one entry that the cluster wrote itself.
+/// A group of operations that are applied together: one client request, or one entry that the
+/// primary logged on its own initiative, such as an expiry.
 pub(crate) struct Group {
     pub request: Option<RequestId>,
     pub first: Position,
@@ -71,8 +73,8 @@ type Unsure = (usize, RequestId, Seen);
 /// has got.
 #[derive(Clone)]
 pub(crate) struct IdSearchResult {
-    /// The state machine that was searched. A state transfer replaces it with another that may be
-    /// at a different position, and this result must not be used with that one.
+    /// The state machine that was searched. A state transfer replaces the state machine with a new
+    /// one, possibly at a different position, and this result is not valid for the new one.
     pub state_machine: Weak<Shared>,
     /// How many segments, counted from the start of the log, the search has covered.
     pub segments: u32,
@@ -82,21 +84,21 @@ pub(crate) struct IdSearchResult {
     /// The segment count at the last flush of the client table before the search. The search must
     /// be repeated after another flush.
     pub clients_flushed_through: u32,
-    /// For each group whose client had to be looked up in the client tables on disk, that client's
-    /// highest request number there. The key is the group's index.
+    /// Maps a group's index to its client's highest request number in the client tables on disk.
+    /// Only groups whose clients had to be looked up on disk are included.
     pub highest_flushed: BTreeMap<usize, u64>,
     /// For each group, whether its request ID is known to have been used.
     pub repeated: Vec<bool>,
-    /// The index keys of the transfer IDs that were not found, each with the position of the entry
-    /// in this batch that would own the ID.
+    /// The transfer IDs that have not been found in history, as index keys, each with the position
+    /// of its entry in this batch. `apply` inserts these keys into the index.
     pub claims: Vec<(Key, Position)>,
-    /// For each entry, whether its transfer ID was found.
+    /// For each entry of the batch, whether an earlier entry has already used its transfer ID.
     pub taken: Vec<bool>,
 }
 
 impl StateMachine {
-    /// Decodes a batch and looks its IDs up on disk. It changes nothing, so it can run for many
-    /// batches at once, well ahead of `apply`, even for one that is never committed.
+    /// Decodes a batch and looks its IDs up on disk. Resolving changes nothing, so it can run for
+    /// many batches at once, well ahead of `apply`, and even for a batch that is never committed.
     pub fn resolve(&self, batch: Batch) -> Result<Resolved, Damage> {
         let decoded = Decoded::new(batch);
         let search_result = self.with_catalog(|catalog| self.search(catalog, &decoded))?;
@@ -106,7 +108,8 @@ impl StateMachine {
         })
     }
 
-    /// [`resolve`](Self::resolve), unless it would have to read the disk or wait for `apply`.
+    /// Like [`resolve`](Self::resolve), but returns `None` instead of reading the disk or waiting
+    /// for `apply`.
     pub fn try_resolve(&self, batch: Batch) -> Option<Resolved> {
         let decoded = Decoded::new(batch);
         let catalog = self.catalog();
@@ -141,6 +144,8 @@ impl StateMachine {
         self.search_with(catalog, decoded, self.0.clients.read(), look_up, history)
     }
 
+    /// Searches for the batch's request IDs and transfer IDs. `look_up` searches the ID index, and
+    /// `history` reads a client's rows from the client tables on disk.
     fn search_with<E>(
         &self,
         catalog: &Catalog,
@@ -151,8 +156,8 @@ impl StateMachine {
     ) -> Result<IdSearchResult, E> {
         let groups = &decoded.groups;
         let mut repeated = vec![false; decoded.groups.len()];
-        // `apply` checks for repeats again. Checking here does the disk reads early, and lets the
-        // code below skip repeated requests.
+        // Find the repeated requests. `apply` checks again, but checking here does the disk reads
+        // early, and lets the code below skip repeated requests.
         let mut highest_flushed = BTreeMap::new();
         let mut unsure = Vec::new();
         for (nth, id, seen) in Self::mark_used(clients, groups, &mut repeated) {
@@ -168,8 +173,8 @@ impl StateMachine {
         Self::mark_spilled(&unsure, &mut repeated, &look_up)?;
         decoded.mark_inner_repeats(&mut repeated);
 
-        // Leave out repeated requests. Otherwise each transfer of a late retry would cost a disk
-        // read.
+        // Collect the transfer IDs to look up, leaving out repeated requests. A repeated request's
+        // IDs are all in the index, so looking them up could cost a disk read each.
         let mut claims = Vec::with_capacity(decoded.operations.len());
         for (group, _) in groups
             .iter()
@@ -248,7 +253,8 @@ impl StateMachine {
 }
 
 impl IdSearchResult {
-    /// Removes the claims to IDs that `look_up` finds, and marks their entries as `taken`.
+    /// Looks up each key in `claims`. If a key is found, its ID is a duplicate: the key is removed
+    /// from `claims`, and its entry is marked in `taken`.
     pub fn drop_owned_claims<E>(
         &mut self,
         decoded: &Decoded,
@@ -265,7 +271,8 @@ impl IdSearchResult {
     }
 }
 
-/// The key of the transfer ID that an operation would own.
+/// Returns the index key of an operation's transfer ID, or `None` if the operation has no transfer
+/// ID.
 pub(crate) fn claim_of(sender: Caller, operation: &Operation) -> Option<Key> {
     match operation {
         Operation::Transfer(transfer) if transfer.id != TransferId::NIL => {

@@ -1,12 +1,13 @@
 //! Answers a retried request by finding the original in the log.
 //!
-//! No answers are kept. Nearly every request is the owner of its first transfer's ID, so the ID
-//! index already leads to it. Only the other requests are indexed under their own request IDs. A
-//! retry with the same contents is therefore always found, and a used request ID that is not found
-//! must have had other contents.
+//! Answers are not cached. The original is usually found through the ID index, by the ID of its
+//! first transfer. A request that cannot be found in this way, for example because it has no
+//! transfers, is indexed under its request ID instead. A retry with the same contents is therefore
+//! always found. If a request ID has been used but the original is not found, the original must
+//! have had different contents.
 //!
 //! A request that has left the ID window is found in the same way, in the archived index of its
-//! epoch. The client tables say which epoch that is.
+//! epoch. The client tables say which epoch to search.
 
 use std::ops::Range;
 
@@ -25,8 +26,9 @@ use crate::{Receipt, StateMachine};
 pub enum RetryLookup {
     /// The request has run with the same contents, and this was its answer.
     Same(Receipt),
-    /// The request ID was used for other contents, or its number was skipped and is now at or below
-    /// its client's request floor.
+    /// The request cannot run. Either its ID was used by a request with different contents, or the
+    /// client skipped this request number and a higher-numbered request has since left the ID
+    /// window.
     OtherContents,
     /// No request with this ID has been applied.
     NeverRan,
@@ -35,8 +37,8 @@ pub enum RetryLookup {
 impl StateMachine {
     /// Looks for an earlier request with the same ID as `request`.
     pub fn look_up_retry(&self, request: &Request) -> Result<RetryLookup, Damage> {
-        // Check the client table before reading the position, so that any request that it marks as
-        // used is at or below that position.
+        // Check the client table before reading the applied position. Any request that the table
+        // reports as used is then at or below that position, so the search will cover it.
         let seen = self.0.clients.read().check(request.id());
         if seen == Seen::New {
             return Ok(RetryLookup::NeverRan);
@@ -70,8 +72,8 @@ impl StateMachine {
     }
 }
 
-/// Searches a range of epochs for the original of `request`. The range must be one in which no
-/// transfer ID can have had two owners: a single epoch, or the ID window.
+/// Searches a range of epochs for the original of `request`. The range must be a single epoch or
+/// the ID window, so that no transfer ID can have been reused within the range.
 fn find(
     reader: &LogReader,
     epochs: Range<u32>,
@@ -91,8 +93,8 @@ fn find(
     Ok(None)
 }
 
-/// Compares `request` with the entries from `first` on. Returns `None` if those belong to a request
-/// with another ID.
+/// Compares `request` with the log entries that start at `first`. Returns `None` if those entries
+/// belong to a request with another ID.
 fn compare(
     reader: &LogReader,
     first: Position,
@@ -138,9 +140,9 @@ mod tests {
     use super::*;
     use crate::seal;
 
-    /// `apply` marks a request as used, and then advances the position. A look-up that saw the mark
-    /// but kept the old position would not find the request, and would tell its retry that it had
-    /// other contents.
+    /// `apply` first marks a request as used, and then advances the position. A look-up that saw
+    /// the mark but searched only up to the old position would not find the request, and would
+    /// wrongly report `OtherContents`.
     #[test]
     #[allow(
         clippy::disallowed_methods,
@@ -188,8 +190,8 @@ mod tests {
             .unwrap();
         let applied = state_machine.position();
 
-        // Go back to the middle of `apply`: the look-up begins at the old position, and waits for
-        // the clients.
+        // Recreate the state in the middle of `apply`: the position has not advanced yet, and the
+        // look-up must wait for the client table's lock.
         let clients = state_machine.0.clients.write();
         state_machine.0.state.write().position = Position(0);
         let found = std::thread::scope(|scope| {

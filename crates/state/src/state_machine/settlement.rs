@@ -1,5 +1,6 @@
-//! Answers the queries for banks' positions, closed cycles and returnable payments. A bank is shown
-//! only what is its own.
+//! Answers the queries for banks' settlement positions, closed settlement cycles and returnable
+//! payments. A bank is shown only its own positions and totals, and only payments that it sent or
+//! received.
 
 use mendlog_base::Position;
 use mendlog_ledger::{BankId, Caller, Operation, Outcome};

@@ -1,13 +1,14 @@
-//! Snapshots of the accounts, holds and clients at one position: when one is due, and how it is
-//! written, hashed and loaded.
+//! Snapshots of the accounts, holds and clients at one position: when a snapshot is due, and how it
+//! is written, hashed and loaded.
 //!
-//! A scan reads the ledger in short slices while batches continue to be applied, and the ledger
-//! saves the old values of whatever changes ahead of it. Slice boundaries depend on timing, so the
-//! bytes are divided into leaves by size alone, which is the same on every replica.
+//! A scan reads the ledger in short slices while batches continue to be applied. If a batch changes
+//! a record that the scan has not reached, the ledger saves the old value. Slice boundaries depend
+//! on timing, so the output is divided into leaves by size alone, which gives the same leaves on
+//! every replica.
 //!
 //! A step is a fixed number of slices, and a slice is a fixed number of accounts, however few bytes
-//! they encode to. So the replica's pacing spreads a snapshot over the same length of log whether
-//! the accounts are busy or unused.
+//! they encode to. The replica paces steps against the growth of the log, so a snapshot is spread
+//! over the same length of log whether the accounts are busy or unused.
 
 use std::sync::Arc;
 
@@ -41,9 +42,9 @@ const CHEAP_SNAPSHOT: u64 = 4 << 20;
 /// many, a checkpoint falls due sooner.
 const LONG_REPLAY: u64 = 10_000_000;
 
-/// The end of a segment, and the estimated size in bytes of a snapshot taken there. A replica that
-/// starts from a checkpoint can recompute its mark, so all replicas agree on when the next
-/// checkpoint is due.
+/// A point at which a checkpoint could be taken: the end of a segment, and the estimated size in
+/// bytes of a snapshot taken there. A replica that starts from a checkpoint can recompute that
+/// checkpoint's mark, so all replicas agree on when the next checkpoint is due.
 #[derive(Clone, Copy)]
 pub(crate) struct CheckpointMark {
     head: Head,
@@ -59,9 +60,10 @@ impl CheckpointMark {
         }
     }
 
-    /// Returns whether a checkpoint is due here, given where the `last` one was due. Snapshots
-    /// should be a small part of all that is written. With very many accounts, though, the log
-    /// between them would take too long to replay, so they come sooner.
+    /// Returns whether a checkpoint is due at this mark, given the mark at which the `last`
+    /// checkpoint was due. Normally the log must grow by several times the snapshot's size, so that
+    /// snapshots are a small part of all writes. With very many accounts, that much log would take
+    /// too long to replay, so a checkpoint is due sooner (see [`LONG_REPLAY`]).
     pub fn is_due_after(self, last: Self) -> bool {
         // Use the smaller size. While accounts are being opened the snapshot can grow faster than
         // the log, and a checkpoint would then never be due.
@@ -139,7 +141,8 @@ impl Scan {
         })
     }
 
-    /// Gives `emit` the next leaves, and says whether they were the last.
+    /// Scans one step's worth of the snapshot, and calls `emit` with each finished leaf. Returns
+    /// true if the snapshot is complete.
     fn step(&mut self, mut emit: impl FnMut(&[u8])) -> bool {
         for _ in 0..SLICES_PER_STEP {
             let (stream, ended) = self.slice();
@@ -192,8 +195,8 @@ pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(
     let snapshot = manifest.snapshot;
     let position = manifest.checkpoint.head.position;
     let geometry = store.geometry();
-    // The loader is dropped for good if the bytes are malformed, since reading them again would not
-    // help.
+    // `loader` becomes `None` permanently if the bytes are malformed, so every later step fails
+    // too. The bytes matched their hash, so reading them again would not help.
     let mut loader = Some((
         SnapshotLoader::new(seed),
         ClientsLoader::new(seed, client_limits(store)),

@@ -1,8 +1,9 @@
 //! Loads a ledger from account tables and a snapshot.
 //!
-//! Every invariant that `rules.rs` relies on is checked here, such as that no account is beyond an
-//! overdraft limit that was never changed, and that each account's held amount is the sum of its
-//! holds. So it is safe to apply entries to any ledger that loads.
+//! The loader checks every invariant that `rules.rs` relies on. For example, an account may exceed
+//! its overdraft limit only if the operator has amended the account, and each account's held amount
+//! must be the sum of its holds. So it is safe to apply entries to any ledger that loads
+//! successfully.
 
 use std::sync::Arc;
 
@@ -26,7 +27,7 @@ const BEYOND_LIMIT: &str = "an account is beyond its overdraft limit";
 /// Loads a ledger. Give it the pages from [`Ledger::account_table_page`] first, and then the bytes
 /// from [`Ledger::scan`], in chunks of any size.
 pub struct SnapshotLoader {
-    feed: ChunkBuffer,
+    chunks: ChunkBuffer,
     reader: Reader,
 }
 
@@ -49,7 +50,7 @@ impl SnapshotLoader {
             forks_left: None,
         };
         Self {
-            feed: ChunkBuffer::default(),
+            chunks: ChunkBuffer::default(),
             reader,
         }
     }
@@ -71,12 +72,12 @@ impl SnapshotLoader {
     /// Consumes the next chunk of the snapshot. An error in it may be reported only by a later
     /// call, and is then reported by every call after that.
     pub fn feed(&mut self, bytes: &[u8]) -> Result<(), BadSnapshot> {
-        self.feed.push(bytes, |bytes| self.reader.read(bytes))
+        self.chunks.push(bytes, |bytes| self.reader.read(bytes))
     }
 
     /// Returns the ledger, or an error if the snapshot was malformed or incomplete.
     pub fn finish(mut self) -> Result<Ledger, BadSnapshot> {
-        self.feed.finish(|bytes| self.reader.read(bytes))?;
+        self.chunks.finish(|bytes| self.reader.read(bytes))?;
         self.reader.finish()
     }
 }
@@ -88,13 +89,13 @@ struct Reader {
     next_account: Slot,
     last_newest: PackedLink,
     waiting: Vec<(Account, Balances)>,
-    /// The held amounts that the accounts' records state. The ledger's own amounts start at 0 and
-    /// are summed from the holds, and the two are compared at the end.
+    /// Each account's held amount as the snapshot records it, if nonzero. The loader also
+    /// recomputes the held amounts from the holds, and `finish` checks that the two agree.
     held: Vec<(Slot, u64)>,
     held_in_all: u128,
     last_hold: ExpiryKey,
-    /// The accounts that are overdrawn beyond the limit that they were opened with. Each must turn
-    /// out to have an amendment.
+    /// The accounts that are overdrawn beyond the limit that they were opened with. `finish` checks
+    /// that the snapshot has an amendment for each of these accounts.
     overdrawn: Vec<Slot>,
     scheme: SchemeReader,
     /// How many limit settings are still to be read. `None` until their count has been read.
@@ -151,7 +152,7 @@ impl Reader {
         }
     }
 
-    /// Reads the count of restores, or the next of them.
+    /// On the first call, reads the count of restores. Each later call reads one restore.
     fn read_restores(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let restores = Arc::make_mut(&mut self.ledger.restores);
         let Some(left) = &mut self.forks_left else {
@@ -233,8 +234,8 @@ impl Reader {
         Ok(balances)
     }
 
-    /// Queues an account for insertion. The queue is flushed when it is full, or if this account is
-    /// the `last` for now.
+    /// Queues an account for insertion into the ledger. The queue is flushed when it is full, or
+    /// when `last` says that this account ends its page or section.
     #[inline]
     fn add(&mut self, account: Account, balances: Balances, last: bool) -> Result<(), BadSnapshot> {
         self.waiting.push((account, balances));

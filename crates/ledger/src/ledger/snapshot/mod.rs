@@ -1,11 +1,12 @@
 //! Snapshots of the ledger: a byte stream that is written incrementally while payments continue.
 //!
-//! The stream is a function of the state alone: some counts, the accounts in the order in which
-//! they were opened, the holds by queue and deadline, the state of the scheme, the ID window, and
-//! the limits that the operator has set. Its layout is in `records.rs` and `scheme.rs`.
+//! The stream depends only on the ledger's state. It holds some counts, the accounts in the order
+//! in which they were opened, the holds by queue and deadline, the payment scheme's state, the ID
+//! window, and the limits that the operator has set. Its layout is in `records.rs` and `scheme.rs`.
 //!
-//! Most of an account's bytes are the attributes that it was opened with. So those of all but the
-//! newest accounts are written once, to *account tables*, and are left out of every snapshot.
+//! Most of an account's bytes are the attributes that it was opened with, which never change. These
+//! attributes are written once, to *account tables*. A snapshot includes the attributes only of the
+//! newest accounts, which are not in a table yet.
 
 mod account_table;
 mod loader;

@@ -13,8 +13,8 @@ use crate::{
     Account, BankId, Caller, Horizon, IdWindow, Limits, MAX_DATE_LEAD, PackedLink, WindowState,
 };
 
-/// The nominal cost of writing one account, in bytes. It is fixed however short the encoding is,
-/// because visiting the account is most of the work.
+/// The number of bytes that writing one account is charged against a scan's budget. The charge is
+/// fixed however short the encoding is, because visiting the account is most of the work.
 pub(super) const ACCOUNT_WEIGHT: u64 = 26;
 /// The typical size of a hold's record, in bytes.
 pub(super) const USUAL_HOLD_SIZE: u64 = 34;
@@ -102,9 +102,9 @@ pub(super) fn take_balances(bytes: &mut &[u8], previous: &mut PackedLink) -> Opt
     Some(balances)
 }
 
-/// A checksum of the in-memory attributes that a snapshot leaves out. An account table is written
-/// only once. Without this checksum, a replica whose memory had since corrupted an overdraft limit
-/// would still produce the same state hash as the others.
+/// A checksum of the in-memory account attributes that a snapshot leaves out because they are in
+/// account tables. It makes memory corruption detectable: without the checksum, a replica with a
+/// corrupted overdraft limit would still produce the same state hash as the other replicas.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Digest(u64);
 
@@ -129,15 +129,16 @@ impl Digest {
         out.extend_from_slice(&self.0.to_le_bytes());
     }
 
-    /// Skips the checksum when loading. It exists only to be compared between replicas. If it
-    /// disagrees with the account tables, the tables are right.
+    /// Skips the checksum when loading. The checksum exists only to make the state hashes of
+    /// diverged replicas differ. The loader need not verify it, because the account tables on disk
+    /// are authoritative.
     pub fn skip(bytes: &mut &[u8]) -> Option<()> {
         take_array::<8>(bytes).map(drop)
     }
 }
 
-/// Encodes a hold. Its accounts are given by slot, and its deadline as a delta from the `previous`
-/// hold's if that was in the same queue.
+/// Encodes a hold. Its accounts are given by slot. Its deadline is a delta from the `previous`
+/// hold's deadline if the two holds are in the same queue.
 pub(super) fn put_hold(out: &mut Vec<u8>, hold: &Hold, previous: ExpiryKey) {
     out.extend_from_slice(&hold.id.0.to_be_bytes());
     varint::put(out, hold.debit.into());
@@ -191,8 +192,8 @@ fn deadline_before(queue: QueueId, previous: ExpiryKey) -> Timestamp {
     }
 }
 
-/// Appends the ID window's state: its policy, its horizon, and the furthest that any transfer has
-/// been dated ahead of its entry.
+/// Appends the ID window's state: its minimum size, its current start, and the most by which any
+/// transfer's `created_at` has been ahead of the time of its log entry.
 pub(super) fn put_window(out: &mut Vec<u8>, window: WindowState) {
     window.policy.encode(out);
     window.horizon.encode(out);

@@ -2,9 +2,9 @@
 //! applied.
 //!
 //! A scan walks the live tables. Before a transfer changes a record that the scan has not reached,
-//! the old value is saved (copy on write). So a scan needs memory only for those records, and frees
-//! it as it passes them. No dirty flag is needed: every account and hold already stores the
-//! position of the last entry that changed it.
+//! the old value is saved (copy on write). So a scan needs memory only for the saved values, and
+//! frees each value once it is written. No dirty flag is needed: every account and hold already
+//! stores the position of the last entry that changed it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -23,7 +23,8 @@ use crate::holds::{Hold, Holds};
 use crate::ledger::rules::Change;
 use crate::{Ledger, Limits, PackedLink, Restores, WindowState};
 
-/// Saved balances are kept unsorted, in one list for each range of this many accounts.
+/// A scan saves accounts' old balances in unsorted lists, with one list for each range of this many
+/// account slots.
 const SAVED_RANGE: Slot = 2048;
 
 /// Identifies an open scan. See [`Ledger::begin_scan`].
@@ -38,7 +39,8 @@ pub(crate) struct Scans {
 }
 
 impl Scans {
-    /// Saves, for each open scan, whatever it still needs of the state before this change.
+    /// Saves the old values of the records that `change` modifies, for each open scan that has not
+    /// written those records yet.
     #[inline]
     pub fn preserve(&mut self, change: &Change) {
         for scan in &mut self.open {
@@ -110,9 +112,9 @@ impl Ledger {
         let end = out
             .len()
             .saturating_add(budget.saturating_sub(walk * ACCOUNT_WEIGHT) as usize);
-        // Skipping holds that were opened after the scan began takes time, so the number skipped is
-        // bounded too. The bound exceeds the number that can have arrived since the last call, so
-        // the scan always makes progress.
+        // Limit how many holds this call may skip. Holds opened after the scan began must be
+        // skipped, which takes time but writes nothing. The limit exceeds the number of holds that
+        // can have been opened since the last call, so the scan always makes progress.
         let arrived = self.applied - std::mem::replace(&mut scan.last_slice, self.applied);
         scan.write_holds(
             &self.holds,
@@ -150,18 +152,20 @@ struct Scan {
     id: ScanId,
     /// The scan sees the ledger as it was after this position.
     frozen: Position,
-    /// The ledger's applied position at the previous call to `scan`.
+    /// The ledger's applied position at the previous call to [`Ledger::scan`].
     last_slice: Position,
     counts: Counts,
     started: bool,
     next_account: Slot,
     old_balances: Vec<Vec<(Slot, Balances)>>,
-    /// The last statement link written, which the next is encoded relative to.
+    /// The last statement link that was written. The next link is encoded as a delta from this
+    /// link.
     last_newest: PackedLink,
     digest: Digest,
     /// The key of the last hold that the scan visited, whether it wrote that hold or skipped it.
     last_hold: ExpiryKey,
-    /// The key of the last hold that was written, which the next is encoded relative to.
+    /// The key of the last hold that was written. The next hold's deadline is encoded as a delta
+    /// from this key's deadline.
     last_written: ExpiryKey,
     holds_left: u32,
     closed_holds: BTreeMap<ExpiryKey, Hold>,
@@ -173,6 +177,8 @@ struct Scan {
 }
 
 impl Scan {
+    /// Saves the balances and the hold that `change` overwrites, if this scan still has to write
+    /// them.
     #[inline]
     fn preserve(&mut self, change: &Change) {
         for (slot, before) in [change.debit, change.credit] {
@@ -223,8 +229,9 @@ impl Scan {
         }
     }
 
-    /// Writes the holds that were open when the scan began, by merging those that are still open
-    /// with those that have closed since. It skips at most `skips` newer holds.
+    /// Writes the holds that were open when the scan began, by merging the holds that are still
+    /// open with the saved copies of holds that have closed since. Stops when `out` reaches length
+    /// `end`, or after skipping `skips` holds that were opened after the scan began.
     fn write_holds(&mut self, holds: &Holds, out: &mut Vec<u8>, end: usize, mut skips: u64) {
         let mut open = holds.after(self.last_hold).peekable();
         while self.holds_left > 0 && out.len() < end && skips > 0 {

@@ -1,9 +1,9 @@
-//! The part of a snapshot that follows the holds: the open settlement cycle, the key for sealing
-//! returnable payments, banks' statuses and settlement positions, amended accounts, and the totals
-//! of returned payments.
+//! The part of a snapshot that follows the holds: the open settlement cycle, the key that
+//! authenticates returnable payments, banks' statuses and settlement positions, amended accounts,
+//! and the totals of returned payments.
 //!
 //! Two things are left out: each bank's total on hold, and whether it has an account in a currency.
-//! The loader works them out from the holds and the accounts.
+//! The loader recomputes both from the holds and the accounts.
 
 use std::collections::BTreeMap;
 
@@ -243,7 +243,7 @@ impl SchemeReader {
     }
 }
 
-/// Makes `next` the last key read. Returns `None` if it is out of order.
+/// Replaces `last` with `next`. Returns `None` unless `next` is greater than the previous key.
 fn advance<K: Copy + Ord>(last: &mut Option<K>, next: K) -> Option<()> {
     (last.replace(next) < Some(next)).then_some(())
 }
