@@ -25,11 +25,12 @@ One replica with 100,000 accounts took full batches for 30 s, with its data in m
 | | Transfers a second | Peak, MiB | The documented limit |
 |---|---|---|---|
 | glibc and the trimmer | 1.76 million | 471 | 624 |
-| mimalloc, returning free memory after 1 s | 2.38 million | 545 | 660 |
+| **mimalloc, returning free memory after 1 s** | 2.38 million | 545 | 660 |
 | After 100 ms | 2.13 million | 504 | 645 |
 | After 10 ms | 1.95 million | 460 | 635 |
 
 glibc without the trimmer [exceeds the limit](wake-ups.md#tuning-for-one-machine). mimalloc needs no trimmer, so that was deleted.
+I first chose 100 ms, for the memory. That cost six replicas an eighth of their rate in full batches, so the default is back.
 
 At the peak the allocator makes no difference that I could measure: 74 or 75 µs for a transfer with mimalloc, and 71 to 80 with glibc.
 Huge pages for the whole heap gained nothing either, with mimalloc or jemalloc, and added 80 to 160 MiB. They stay off.

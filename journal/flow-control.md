@@ -63,6 +63,28 @@ The second design was also held back by a linger that it did not need, so its ra
 everything after it in the log follows it through every stage, which takes about 16 ms for 10,000 transfers on an idle cluster. No window can
 hide that. Meeting the target needs those stages to be shorter, or a large request to be replicated and resolved before it is ordered.
 
+**A second attempt** traced a full request: 3.4 ms to reach the backups through a relay, 1.8 waiting for their disks, 3.0 for the two writes, and 3.5 to apply.
+These variants took turns every 150 ms in one run of a temporary build, and none was kept:
+
+| | The flood's rate | Small payments' p50, p99 inside the replicas, ms |
+|---|---|---|
+| As it is | 100% | 14, 33 |
+| Full requests never share a write | 107% | 15, 30 |
+| That, and sent straight to all five backups | 103% | 16, 27 |
+| Never sharing a write, and paced evenly as in BBR, at gains of 1 and 1.15 | 81%, 89% | 13, 43 and 13, 41 |
+
+The worst second is set by one stall of 40 to 60 ms, which came in every traced run about 4.5 s after the start. It is [unexplained](allocator.md#the-other-gaps).
+
+## Modest banks under overload
+
+Twelve of 200 simulated runs failed, nine of them on modest banks' p99. I assumed that the window was to blame, and tried a dozen variants of it.
+A trace then showed waits of up to 200 ms at *admission*. Its limit follows the recent rate of answers, and when that fell below what was in flight there was
+no room for anyone. Banks with very little in flight may now exceed the limit.
+
+Three smaller changes were kept: half of a large request counts before it is sealed, a full window seals fewer tiny batches on slow disks, and full batches
+may share a write. An allowance of 25 ms in place of 30 helped the fastest scenarios, but cost real replicas about an eighth of their bulk rate, and was undone.
+Five runs still fail. The best rate is measured to the nearest 10,000, which is 7% on slow disks, so which runs fail changes with every build. No limit was changed.
+
 ## Reads and background work
 
 Four read queues became two, and two controllers and a duty cycle became one. Short statements had been classed as light reads, which is why they delayed
