@@ -42,6 +42,7 @@ It compares the last five of 25 ID windows with the second five, and has failed 
 | With unused recycled files given back, and mimalloc in place of trimming | 48.5 to 49.6 | 171.8 to 235.6 | The same steps, of 20 MiB each |
 | With idle threads ended too, which is the present code | 48.4 to 52.4 | 147.4 to 185.3 | Smaller steps |
 | With a cache for old reads alone, which was not kept | 48.5 to 50.7 | 162.4 to 190.1 | The same |
+| With mimalloc told to collect more often, which was not kept | 48.6 to 50.5 | 152.7 to 177.5 | The same |
 
 My first thought was to soak with five times the accounts and the rate, which would only have hidden the steps. My second was that a paused
 replica took a peer's checkpoint and leaked the old state machine, but its log showed none. The steps went with the number of threads: a burst starts more of
