@@ -451,6 +451,18 @@ impl Tuning {
 
 /// Requests. See `docs/design/flow-control.md`.
 impl Tuning {
+    /// A batch that is applied this soon after it was sealed lets a slow start widen the window. It
+    /// leaves a call time to wait in the queues first.
+    pub(crate) fn prompt_batch_latency(&self) -> Duration {
+        self.call_timeout / 8
+    }
+
+    /// For how long after its state machine has been overdue a replica begins its views with a slow
+    /// start. It must outlast the short views of an overloaded cluster.
+    pub(crate) fn overdue_memory(&self) -> Duration {
+        self.call_timeout * 4
+    }
+
     /// The period that sizes the admission limit: a replica may have as many transfers in flight to
     /// the primary as were answered in this time. It must be longer than a commit takes in any
     /// working cluster, or it would limit throughput.

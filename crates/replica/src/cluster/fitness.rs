@@ -48,6 +48,8 @@ pub(crate) struct Fitness {
     state_machine: Lag,
     /// Since when the state machine has been stuck while some backup has said that it is fit.
     outpaced_since: Option<Instant>,
+    /// The last time at which the state machine had been behind for a whole call timeout.
+    overdue_at: Option<Instant>,
     /// Since when every flush of the log has finished more than `SLOW_DISK_LATENESS` after its
     /// blocks were committed.
     late_since: Option<Instant>,
@@ -159,6 +161,12 @@ impl Fitness {
         behind.map_or(Duration::ZERO, |(_, since)| cx.now - since)
     }
 
+    /// Whether the state machine has lately been behind for a whole call timeout.
+    pub fn was_overdue(&self, cx: &Context) -> bool {
+        self.overdue_at
+            .is_some_and(|at| cx.now - at < cx.tuning.overdue_memory())
+    }
+
     fn is_slow(&self, cx: &Context, condition: Condition) -> bool {
         if self.slow_batch_score.max(condition.read_lane_wait) > cx.tuning.call_timeout {
             return true;
@@ -177,6 +185,9 @@ impl Fitness {
     pub fn observe_progress(&mut self, cx: &Context, commit: Head, durable: Head, applied: Head) {
         self.state_machine
             .observe(cx.now, applied.blocks, commit.blocks);
+        if self.apply_lag(cx) > cx.tuning.call_timeout {
+            self.overdue_at = Some(cx.now);
+        }
         let lateness = self.log.observe(cx.now, durable.blocks, commit.blocks);
         let is_in_time = commit.blocks > self.commit && self.log.behind.is_none();
         match lateness {

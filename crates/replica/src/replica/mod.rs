@@ -520,7 +520,7 @@ impl Replica {
                     start,
                     cold_start,
                 } => {
-                    self.sequencer = Some(Sequencer::new(view));
+                    self.sequencer = Some(Sequencer::new(view, self.fitness.was_overdue(cx)));
                     cx.event(Event::Leading {
                         view,
                         start,

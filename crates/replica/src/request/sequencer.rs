@@ -107,13 +107,18 @@ enum Expiries {
 }
 
 impl Sequencer {
-    /// An empty sequencer for a view.
-    pub fn new(view: View) -> Self {
+    /// An empty sequencer for a view. `was_overdue` is whether this replica's state machine has
+    /// lately been too slow for the callers, so that the window must start small.
+    pub fn new(view: View, was_overdue: bool) -> Self {
+        let mut window = ReplicationWindow::default();
+        if was_overdue {
+            window.start_slowly();
+        }
         Self {
             view,
             queue: FairQueue::default(),
             inflight: VecDeque::new(),
-            window: ReplicationWindow::default(),
+            window,
             is_saturated: false,
             is_draining: false,
             duplicates: InflightDedup::default(),
@@ -404,7 +409,10 @@ impl Sequencer {
                 };
                 self.window.on_applied(cx.now, &inflight_batch.requests);
                 self.is_saturated = false;
-                self.worst_latency = self.worst_latency.max(cx.now - inflight_batch.sealed_at);
+                let latency = cx.now - inflight_batch.sealed_at;
+                let transfers = inflight_batch.requests.iter().map(Request::count).sum();
+                self.window.on_latency(&cx.tuning, transfers, latency);
+                self.worst_latency = self.worst_latency.max(latency);
                 for (nth, (origin, request)) in inflight_batch
                     .origins
                     .into_iter()
@@ -475,7 +483,7 @@ impl Sequencer {
     }
 
     /// Closes the window once a batch has gone unapplied for a whole call timeout, and opens it
-    /// again when it is empty. The window's minimum size assumes a reasonably fast machine. On a
+    /// again, with a slow start, when it is empty. The window's minimum size assumes a reasonably fast machine. On a
     /// much slower one, every answer would come after its deadline, and the retries would keep the
     /// window full for ever.
     ///
@@ -486,6 +494,9 @@ impl Sequencer {
         let has_inherited = primary.applied.blocks < primary.start.blocks;
         self.is_draining |= has_inherited && primary.apply_lag > cx.tuning.call_timeout;
         self.is_draining &= has_inherited || self.window.in_flight() > 0;
+        if self.is_draining {
+            self.window.start_slowly();
+        }
     }
 
     /// How much may be in flight now.

@@ -61,6 +61,8 @@ pub(super) struct ReplicationWindow {
     /// The highest recent throughput, in transfers a second.
     rate: Extreme<u64>,
     round_trip: Extreme<Duration>,
+    /// During a slow start, what stands in for `Tuning::min_window_transfers`.
+    lowered_minimum: Option<usize>,
 }
 
 /// How long transfers may take from being sealed to being applied, without the window limiting the
@@ -96,22 +98,40 @@ impl ReplicationWindow {
     pub fn limits(&self, tuning: &Tuning) -> Limits {
         let rate = self.rate.get(u64::max).unwrap_or(0);
         let round_trip = self.round_trip.get(Duration::min).unwrap_or_default();
+        let minimum = self.lowered_minimum.unwrap_or(tuning.min_window_transfers);
         let limit = |Span {
                          round_trips,
                          processing,
                      }| {
             // Batches share their links with heartbeats, which must get through within the timeout.
             let span = (round_trip * round_trips + processing).min(tuning.max_window_span());
-            tuning
-                .min_window_transfers
-                .max((rate as f64 * span.as_secs_f64()) as usize)
+            minimum.max((rate as f64 * span.as_secs_f64()) as usize)
         };
-        let small_reserve = tuning.min_window_transfers.div_ceil(2);
+        let small_reserve = minimum.div_ceil(2);
         Limits {
             all: limit(WHOLE),
             one_bank: limit(ONE_BANK),
             small_reserve,
         }
+    }
+
+    /// Begins a slow start, as in TCP: the window's minimum falls to one transfer, and grows back
+    /// only as batches are applied promptly.
+    pub fn start_slowly(&mut self) {
+        self.lowered_minimum = Some(1);
+    }
+
+    /// Adjusts a slow start for a batch of `transfers` that took `latency` from sealing to applying.
+    pub fn on_latency(&mut self, tuning: &Tuning, transfers: usize, latency: Duration) {
+        let Some(minimum) = self.lowered_minimum else {
+            return;
+        };
+        let adjusted = if latency <= tuning.prompt_batch_latency() {
+            minimum + transfers
+        } else {
+            minimum.saturating_sub(transfers.div_ceil(2)).max(1)
+        };
+        self.lowered_minimum = (adjusted < tuning.min_window_transfers).then_some(adjusted);
     }
 
     /// How many transfers are sealed and not yet applied.

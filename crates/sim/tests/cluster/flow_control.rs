@@ -112,6 +112,22 @@ fn a_primary_whose_answers_are_overdue_seals_nothing_more_until_it_has_applied_t
 }
 
 #[test]
+fn after_an_overdue_batch_the_window_starts_small_and_grows_back() {
+    let mut cluster = Cluster::of(1);
+    let usual = cluster.status(A).flow.window_limit;
+    let overdue = send(cluster.stall([A], Lane::Apply), A, 1, 1_000);
+    assert!(cluster.response(overdue).is_err());
+    cluster.run_for(seconds(1)).unstall([A], Lane::Apply);
+    assert!(cluster.run_for(millis(100)).status(A).flow.window_limit < usual / 100);
+
+    for _ in 0..2 {
+        let prompt = send(&mut cluster, A, 1, 10_000);
+        assert!(cluster.response(prompt).is_ok());
+    }
+    assert!(cluster.status(A).flow.window_limit >= usual);
+}
+
+#[test]
 fn a_new_primary_does_not_add_to_an_overdue_backlog_that_it_inherits() {
     let mut cluster = six();
     let overdue = send(cluster.stall(ALL, Lane::Apply), B, 1, 1_000);
