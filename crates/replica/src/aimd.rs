@@ -49,8 +49,8 @@ impl Aimd {
         }
     }
 
-    /// Takes a latency report and how much of the limit was `used` meanwhile. Returns the new
-    /// limit.
+    /// Takes a latency report, and `used`: how much of the limit the background work consumed since
+    /// the last report. Returns the new limit.
     pub fn adjust(&mut self, latency: Duration, used: f64) -> f64 {
         let AimdConfig {
             floor,

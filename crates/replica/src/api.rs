@@ -27,8 +27,9 @@ pub struct Now {
 )]
 pub struct CallToken(pub u64);
 
-/// A request from a client. Each gets exactly one reply, which comes within
-/// [`Tuning::call_timeout`](crate::Tuning::call_timeout) except for `StateHash` and `Scrub`.
+/// A request from a client. Each call gets exactly one reply. The reply comes within
+/// [`Tuning::call_timeout`](crate::Tuning::call_timeout), except for `StateHash` and `Scrub`, which
+/// may take longer.
 #[derive(Clone, Debug)]
 pub enum Call {
     /// Logs and applies a request, at most once however often it is sent.
@@ -60,7 +61,7 @@ pub enum Reply {
     Scrubbed(ScrubReport),
 }
 
-/// The counts of blocks in a scrub.
+/// How many blocks a scrub checked, found damaged and repaired.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ScrubReport {
     /// How many blocks were read and checked against their hashes.
@@ -145,8 +146,8 @@ pub enum Overload {
     /// The queue of statements and large reads.
     #[error("the statement or large read waited too long for its turn")]
     Scans,
-    /// The caller's memory quota. The server gives this rejection, and not the replica, since only
-    /// the server knows how much memory a connection holds.
+    /// The caller's memory quota. This rejection comes from the server rather than the replica,
+    /// since only the server knows how much memory a connection holds.
     #[error("the caller's open calls hold all the memory that it may use at this replica")]
     Memory,
 }
@@ -180,14 +181,15 @@ pub enum Unavailability {
     /// The call needs pruned history, and the archive cannot supply it at present.
     #[error("the answer is in the archive, which is too slow or out of reach")]
     Archive,
-    /// The caller has gone, its connection broke, or the process is exiting. The replica itself
-    /// gives this only for a cancelled read.
+    /// The caller has gone, its connection broke, or the process is exiting. This reason usually
+    /// comes from the server. The replica uses it only for a cancelled read.
     #[error("the replica has stopped")]
     Disconnected,
 }
 
 impl Rejection {
-    /// Every rejection, so that each one's metric can start at zero.
+    /// Every possible rejection, so that each one's counter can be exported as zero before it first
+    /// occurs.
     pub const ALL: [Self; 20] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
@@ -248,16 +250,16 @@ pub enum Event {
         view: View,
         /// The log that the view starts from.
         start: Head,
-        /// Whether the view change had to count restarted replicas that were still suspect, as
-        /// happens after a power cut to the whole cluster.
+        /// Whether the view change's quorum included *suspect* replicas: those that had restarted
+        /// and not yet caught up. That happens after a power cut to the whole cluster.
         cold_start: bool,
     },
     /// This replica has become a backup.
     #[error("became a backup of replica {primary} in view {view}")]
     Following {
-        /// The view that it follows.
+        /// The view in which this replica is now a backup.
         view: View,
-        /// That view's primary.
+        /// The primary of the new view.
         primary: ReplicaId,
     },
     /// This replica has stopped being the primary.
@@ -271,7 +273,7 @@ pub enum Event {
     /// This replica has abandoned a view change in which it was the candidate.
     #[error("abandoned the view change to view {view}: {reason}")]
     Withdrew {
-        /// The view that it campaigned for.
+        /// The view in which this replica would have become the primary.
         view: View,
         /// Why it gave up.
         reason: Reason,
@@ -395,9 +397,9 @@ pub enum Event {
     ForeignPeer {
         /// The peer.
         peer: ReplicaId,
-        /// The founding that the peer belongs to.
+        /// The founding (ledger ID and incarnation) that the peer's disk belongs to.
         theirs: Founding,
-        /// The founding that this replica belongs to.
+        /// The founding (ledger ID and incarnation) that this replica's disk belongs to.
         ours: Founding,
     },
     /// A peer's committed log has forked from this replica's, so its messages are ignored.
@@ -444,7 +446,7 @@ pub enum Event {
     EpochSealed {
         /// The bucket's name.
         bucket: String,
-        /// How many epochs the seal covers, counted from the start of the log.
+        /// How many epochs the bucket now holds completely, counted from the start of the log.
         epochs: u32,
     },
     /// This replica has read sealed history back from a bucket, and verified it.
@@ -481,9 +483,9 @@ pub enum StopReason {
          with the same name or one that was recovered without this disk"
     )]
     Foreign {
-        /// The founding that this disk belongs to.
+        /// The founding (ledger ID and incarnation) that this disk belongs to.
         ours: Founding,
-        /// The founding that the majority belongs to.
+        /// The founding that the majority of replicas belong to.
         theirs: Founding,
         /// The replicas in that majority.
         peers: ReplicaSet,
@@ -515,7 +517,7 @@ pub enum StopReason {
 }
 
 impl StopReason {
-    /// What an operator should do about it.
+    /// What an operator should do about the stopped replica.
     pub fn advice(self) -> &'static str {
         match self {
             Self::UnknownEntry(_) => {
@@ -536,7 +538,8 @@ impl StopReason {
 }
 
 impl Event {
-    /// The label of the cause, for a resignation, an abandoned view change or a failing bucket.
+    /// The label of the event's cause, for a resignation, an abandoned view change, a pruning or a
+    /// failing bucket. Other events have none.
     pub fn reason(&self) -> Option<&'static str> {
         match self {
             Self::Resigned { reason, .. } | Self::Withdrew { reason, .. } => Some(reason.label()),
@@ -604,7 +607,7 @@ pub enum PruneReason {
 }
 
 impl PruneReason {
-    /// One word, for log lines.
+    /// A one-word name for the reason, for log lines.
     pub fn label(self) -> &'static str {
         match self {
             Self::Age => "age",

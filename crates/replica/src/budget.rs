@@ -1,5 +1,5 @@
-//! The budget for background I/O: how much of the disk may be used by anything but commits and
-//! point reads.
+//! The budget for background I/O: how much disk bandwidth may be used by anything other than
+//! commits and point reads.
 //!
 //! An [`Aimd`] controller watches the latency of commits, and sets a *share* between 0 and 1. The
 //! share scales the speed of state transfer and scrubbing, and the number of scans that run at
@@ -20,8 +20,9 @@ use crate::config::{
 };
 use crate::context::Context;
 
-/// The AIMD controller's settings. They let background work slow commits by a few milliseconds,
-/// since a replica that is slow to catch up is a risk too.
+/// The AIMD controller's settings. They let background work add a few milliseconds to commit
+/// latency, because throttling it harder would make a replica slow to catch up, which is also a
+/// risk.
 const SHARE: AimdConfig = AimdConfig {
     floor: 0.05,
     ceiling: 1.0,
@@ -40,7 +41,7 @@ pub(crate) struct RateLimit {
 }
 
 impl RateLimit {
-    /// A limit of this rate.
+    /// Creates a limit of `bytes_per_second`.
     pub fn of(bytes_per_second: f64) -> Self {
         Self {
             bytes_per_second: Some(bytes_per_second),
@@ -73,13 +74,13 @@ impl RateLimit {
 
 /// The rate limits for all background work.
 pub(crate) struct Budget {
-    /// For state transfer and scrubbing.
+    /// The rate limit for state transfer and scrubbing.
     pub sweeps: RateLimit,
-    /// For writing segment indexes and account tables.
+    /// The rate limit for writing segment indexes, account tables and client tables.
     pub segments: RateLimit,
-    /// The rate for one compaction. Each of several that run at once gets this much.
+    /// The rate limit for each compaction. If several compactions run at once, each gets this rate.
     pub merges: RateLimit,
-    /// For writing checkpoints.
+    /// The rate limit for writing checkpoints.
     pub snapshots: RateLimit,
     /// The upload rate for each of the archive's buckets, in bytes a second. `None` for no limit.
     pub archive_rate: Option<f64>,
@@ -103,8 +104,8 @@ struct Speed {
 impl Speed {
     /// Takes a sample, and returns the average in entries a second.
     fn observe(&mut self, cx: &Context, position: Position) -> f64 {
-        // Position 0 is not kept as a sample. A state machine jumps from there to its checkpoint
-        // when it opens, which is not traffic.
+        // Do not keep position 0 as a sample. When a state machine opens, its position jumps from 0
+        // to its checkpoint, and that jump would be mistaken for traffic.
         let last = std::mem::replace(
             &mut self.last,
             (position.0 > 0).then_some((cx.now, position)),
@@ -163,9 +164,9 @@ impl Budget {
         let maintenance = |bytes: f64| {
             MIN_MAINTENANCE_RATE.max(bytes * entries * (1.0 + entries / HEAVY_LOAD_RATE))
         };
-        // Pace snapshots by the commit rate, and not by the apply rate. Writing a snapshot holds up
-        // applying, so during a replay, when the apply rate is high, a faster snapshot would slow
-        // the replay down.
+        // Pace snapshots by the commit rate rather than the apply rate. During a replay the apply
+        // rate is high, which would speed up snapshots. Since writing a snapshot holds up applying,
+        // that would slow the replay down.
         let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES_PER_ENTRY;
         let used = self.take_used_share(cx);
         let limited = cx.tuning.budget && !latency.is_zero();

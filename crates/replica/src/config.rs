@@ -19,7 +19,8 @@ use mendlog_base::{Position, ReplicaId};
 use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
-/// The settings that all replicas of a cluster must share. They are fixed when it is formatted.
+/// The settings that all replicas of a cluster must share. They are fixed when the cluster's disks
+/// are formatted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cluster {
     /// The name that the operator gave the cluster.
@@ -34,7 +35,8 @@ impl Cluster {
     /// The longest name, in bytes.
     pub const MAX_NAME: usize = 63;
 
-    /// A hash of these settings. It keys the checksum of every message between replicas.
+    /// A hash of these settings. The hash seeds the checksum of every message between replicas, so
+    /// a replica with other settings cannot be understood.
     pub fn id(&self) -> ClusterId {
         ClusterId::new(&self.name, self.replicas, self.geometry)
     }
@@ -65,7 +67,7 @@ pub struct ArchiveConfig {
 }
 
 impl ArchiveConfig {
-    /// The most buckets in an archive. With two independent ones, each can be repaired from the
+    /// The most buckets in an archive. With two independent buckets, each can be repaired from the
     /// other.
     pub const MAX_BUCKETS: usize = 2;
 }
@@ -90,28 +92,30 @@ pub struct Tuning {
     pub timeout: Duration,
     /// How long a view change after a cold start waits for more replicas to report (rule 3).
     pub grace: Duration,
-    /// Normally only the primary counts acks. If its round trip to a majority stays long for this
-    /// many `timeout`s, as it does across sites, backups send acks to each other and count them
-    /// too, to learn of commits sooner. That takes five times as many messages, so a brief slowdown
-    /// should not trigger it.
+    /// When to treat the backups as distant. Normally only the primary counts acks. If the
+    /// primary's round trip to a majority stays long for this many `timeout`s, as it does across
+    /// sites, the backups also send acks to each other and count them, to learn of commits sooner.
+    /// Doing so takes five times as many messages, so this delay keeps a brief slowdown from
+    /// triggering it.
     pub far_after_timeouts: u32,
     /// How long a call may wait before it is rejected.
     pub call_timeout: Duration,
-    /// Limits the padding in the log. Each batch is padded to a whole block, so batches are spaced
-    /// to waste at most one block on padding in this time. At 60,000 transfers a second, the
-    /// default wastes 46 bytes per transfer.
+    /// Limits the space that padding wastes in the log. Each batch is padded to a whole block, so
+    /// the primary spaces its batches to write at most one block's worth of padding per `linger`.
+    /// At 60,000 transfers a second, the default wastes 46 bytes per transfer.
     pub linger: Duration,
     /// A batch of at least this many blocks is sent to one backup, which passes it on to the
     /// others.
     pub relay_blocks: u64,
     /// The most log blocks that may be uncommitted, unwritten or unapplied at once.
     pub window_blocks: u64,
-    /// The minimum size of the replication window and of a replica's admission limit, in transfers.
-    /// An idle cluster accepts this many in the first round trip of a burst.
+    /// The minimum size, in transfers, of the primary's replication window and of each replica's
+    /// admission limit. So an idle cluster accepts at least this many transfers in the first round
+    /// trip of a burst.
     pub min_window_transfers: usize,
-    /// A request that has waited this long in a queue is rejected as overloaded. It is long enough
-    /// to clear the backlog of a failover, and short enough that a read can still finish within a
-    /// second.
+    /// A request that has waited this long in a queue is rejected as overloaded. The default is
+    /// long enough to clear the backlog of a failover, and short enough that a read can still
+    /// finish within a second.
     pub max_queue_delay: Duration,
     /// The most blocks in one step of a scrub or a state transfer.
     pub stride_blocks: u64,
@@ -121,13 +125,15 @@ pub struct Tuning {
     pub scrub_period: Duration,
     /// Whether state transfer, scrubbing and maintenance slow down in favour of client traffic.
     pub budget: bool,
-    /// With fewer free bytes than this, a replica reports its disk as full. With fewer than half as
-    /// many, it stops growing its log and tables.
+    /// The disk space to keep in reserve. With fewer free bytes than this, a replica reports its
+    /// disk as full. With fewer than half as many, it stops growing its log and tables.
     pub reserve_bytes: u64,
-    /// The bound on the monotonic clock's drift: it gains or loses at most one part in this many.
+    /// The assumed accuracy of the monotonic clock. A value of 1000 means that the clock gains or
+    /// loses at most one part in 1000.
     pub clock_accuracy: u64,
     /// Writes are refused once the log has reached this position. The format allows positions up to
-    /// 2^45, and the default leaves a margin far larger than the entries that can be in flight.
+    /// 2^45. The default is lower by a margin far larger than the number of entries that can be in
+    /// flight.
     pub last_position: Position,
 }
 
@@ -243,7 +249,7 @@ impl Tuning {
     }
 }
 
-/// Failure detection. See `docs/design/failure-detection.md`.
+/// Timeouts for failure detection. See `docs/design/failure-detection.md`.
 impl Tuning {
     /// How often a replica sends gossip to every peer.
     pub(crate) fn gossip_period(&self) -> Duration {
@@ -256,14 +262,14 @@ impl Tuning {
         self.gossip_period() + self.heartbeat
     }
 
-    /// A peer that has been silent this long is unreachable, and its last gossip is stale. It
-    /// allows for two lost messages and a stall.
+    /// A peer that has been silent this long is unreachable, and its last gossip is stale. The
+    /// value allows for two lost gossip messages and a stall.
     pub(crate) fn peer_timeout(&self) -> Duration {
         self.gossip_period() * 3 + self.timeout
     }
 
-    /// A peer that has been silent this long is reported as down in metrics. It is long so that
-    /// alerts do not flap.
+    /// A peer that has been silent this long is reported as down in metrics. The period is long so
+    /// that alerts do not flap.
     pub fn peer_down_after(&self) -> Duration {
         self.timeout * 10
     }
@@ -278,15 +284,15 @@ impl Tuning {
         self.heartbeat + self.tolerated_lateness()
     }
 
-    /// A gap this long between a peer's messages counts as a stall. It is long enough to apply even
-    /// to a peer that sends only gossip.
+    /// A gap this long between a peer's messages counts as a stall. The threshold exceeds the
+    /// gossip period, so that a healthy peer which sends only gossip does not appear to stall.
     pub(crate) fn stall_threshold(&self) -> Duration {
         self.gossip_period() + self.timeout / 2
     }
 
-    /// A gap this long between a peer's messages is an outage rather than a stall, so it is not
-    /// used to adapt the timeout. It is also the age at which a peer's requested timeouts and clock
-    /// readings are discarded.
+    /// A gap this long between a peer's messages is an outage rather than a stall, and is not used
+    /// to adapt the timeout. For the same reason, a peer's requested timeouts and clock readings
+    /// are discarded once they are this old.
     pub(crate) fn outage_threshold(&self) -> Duration {
         self.timeout * 16
     }
@@ -297,26 +303,28 @@ impl Tuning {
         self.timeout * 256
     }
 
-    /// The most that recurring stalls may add to the timeout. The total is then eight times the
-    /// configured value.
+    /// The most that recurring stalls may add to the timeout. With this much added, the total is
+    /// eight times the configured timeout.
     pub(crate) fn max_extra_timeout(&self) -> Duration {
         self.timeout * 7
     }
 
-    /// The shortest silence after which a primary may be suspected early. It lets a heartbeat be a
-    /// whole period late, and rises if an operator raises the timeout.
+    /// The shortest time for which a primary must be silent before it may be suspected of having
+    /// failed. The value lets a heartbeat be a whole period late, and rises if an operator raises
+    /// the timeout.
     pub(crate) fn min_suspicion_timeout(&self) -> Duration {
         (self.heartbeat * 2).max(self.timeout / 3)
     }
 
-    /// For this long after a view starts, its primary is never suspected before the full timeout. A
-    /// new primary is busy with the backlog from the view change, and replacing it would cause
-    /// another backlog.
+    /// For this long after a view starts, its primary is always given the full timeout, and is
+    /// never suspected early. A new primary is busy with the backlog from the view change, and
+    /// replacing it would cause another backlog.
     pub(crate) fn new_view_period(&self) -> Duration {
         self.timeout * 8
     }
 
-    /// After a peer lets a request for blocks time out, it is asked last for this long.
+    /// After a peer lets a request for blocks time out, other peers are asked in preference to it
+    /// for this long.
     pub(crate) fn slow_peer_memory(&self) -> Duration {
         self.timeout * 32
     }
@@ -327,30 +335,31 @@ impl Tuning {
         self.grace + self.timeout * 2
     }
 
-    /// How long a starting replica stays on standby if it hears from no member of any founding. Its
-    /// peers are probably down, so waiting costs little, and this is long enough for them to
-    /// connect if they are up.
+    /// How long a starting replica stays on standby if it hears from no peer that holds a ledger.
+    /// The wait is long enough for running peers to connect. If the peers are down, the wait costs
+    /// little, since no view could form anyway.
     pub(crate) fn standby_timeout(&self) -> Duration {
         self.grace * 4
     }
 
-    /// How long a majority must belong to another founding before this replica stops. Its real
-    /// peers get this long to connect, in case the others are a second cluster that was given this
-    /// replica's address.
+    /// How long a majority of replicas must appear to hold another ledger before this replica
+    /// stops. That majority could be a second cluster that was given this replica's address, so the
+    /// delay gives this replica's real peers time to connect.
     pub(crate) fn foreign_majority_timeout(&self) -> Duration {
         self.grace * 4
     }
 }
 
-/// Fitness to lead, and disk space.
+/// Thresholds for when a primary should resign, and for low disk space.
 impl Tuning {
-    /// The log or the state machine is stuck if it has not reached a commit point after this long.
+    /// The log or the state machine counts as stuck if it has not caught up with a commit point
+    /// this long after learning of it.
     pub(crate) fn lag_timeout(&self) -> Duration {
         self.timeout * 4
     }
 
-    /// The state machine is stalled if none of its jobs has finished for this long, which is far
-    /// longer than one takes.
+    /// The state machine counts as stalled if none of its jobs has finished for this long. A job
+    /// normally takes far less time.
     pub(crate) fn apply_stall_timeout(&self) -> Duration {
         self.timeout * 8
     }
@@ -361,14 +370,15 @@ impl Tuning {
         self.gossip_period() * 2
     }
 
-    /// How long a primary that works, but slowly, keeps its view before it resigns. Under overload
-    /// every replica is slow in turn, and frequent view changes would add to the load.
+    /// How long a primary that works, but slowly, keeps leading before it resigns. Under overload
+    /// any replica would be slow as primary, and frequent view changes would add to the load.
     pub(crate) fn slow_primary_tenure(&self) -> Duration {
         self.timeout * 16
     }
 
     /// How long a primary waits, after its disk fills, before it resigns. The backups store the
-    /// same data, so they are probably full too, and this lets their gossip say so.
+    /// same data, so their disks are probably full too. The wait gives them time to report that in
+    /// their gossip.
     pub(crate) fn disk_full_settle(&self) -> Duration {
         self.gossip_period() * 3
     }
@@ -380,8 +390,8 @@ impl Tuning {
     }
 
     /// The most that one slow batch adds to a primary's slow-batch score (see
-    /// `cluster/fitness.rs`). The primary is unfit once that score exceeds `call_timeout`, so it
-    /// takes at least three slow batches.
+    /// `cluster/fitness.rs`). The primary is unfit once the score exceeds `call_timeout`, so this
+    /// cap means that it takes at least three slow batches.
     pub(crate) fn max_slow_batch_penalty(&self) -> Duration {
         self.call_timeout / 2
     }
@@ -397,8 +407,8 @@ impl Tuning {
         self.gossip_period() * 2
     }
 
-    /// How long it takes, after files are deleted, until a measurement of free space is sure to
-    /// include their space.
+    /// How long after files are deleted a measurement of free space is sure to reflect the
+    /// deletion.
     pub(crate) fn free_space_settle(&self) -> Duration {
         self.free_space_probe_period() + self.gossip_period()
     }
@@ -416,11 +426,11 @@ impl Tuning {
     }
 }
 
-/// The archive. See `docs/design/archive.md`.
+/// Timeouts for the archive. See `docs/design/archive.md`.
 impl Tuning {
-    /// How long a replica waits for each replica ahead of it in the turn to start sealing or
-    /// reading back an epoch. That replica needs time to hear of the work, list the bucket and
-    /// announce that it has begun.
+    /// How long a replica waits, for each replica ahead of it in the turn order, before it starts
+    /// sealing or reading back an epoch. A replica that is ahead needs this time to hear of the
+    /// work, list the bucket and announce that it has begun.
     pub(crate) fn pass_takeover(&self) -> Duration {
         self.gossip_period() * 8
     }
@@ -431,25 +441,27 @@ impl Tuning {
         self.gossip_period() * 4
     }
 
-    /// How long the repair of a log block waits for the buckets before it tries splicing.
+    /// How long the repair of a log block waits for the archive's buckets before it tries to splice
+    /// the block from damaged copies.
     pub(crate) fn archive_wait_for_log(&self) -> Duration {
         self.timeout * 4
     }
 
-    /// How long the repair of a table's block waits for the buckets. It is shorter than for a log
-    /// block, since a table can be recomputed.
+    /// How long the repair of a table's block waits for the archive's buckets. The wait is shorter
+    /// than for a log block, since a table can be recomputed.
     pub(crate) fn archive_wait_for_table(&self) -> Duration {
         self.timeout
     }
 
-    /// How long a replica pauses after scrubbing `share` (0 to 1) of the archive. Together, the
-    /// replicas then cover a small archive once in each scrub period.
+    /// How long a replica pauses after scrubbing the fraction `share` (0 to 1) of the archive. With
+    /// this pause, the replicas together cover the archive about once per scrub period, provided
+    /// that the scrubbing itself is quick.
     pub(crate) fn archive_scrub_rest(&self, share: f64, replicas: usize) -> Duration {
         self.scrub_period.mul_f64(share * replicas as f64)
     }
 }
 
-/// Requests. See `docs/design/flow-control.md`.
+/// Timeouts and batching intervals for clients' requests. See `docs/design/flow-control.md`.
 impl Tuning {
     /// A batch that is applied this soon after it was sealed lets a slow start widen the window. It
     /// leaves a call time to wait in the queues first.
@@ -464,42 +476,44 @@ impl Tuning {
     }
 
     /// The period that sizes the admission limit: a replica may have as many transfers in flight to
-    /// the primary as were answered in this time. It must be longer than a commit takes in any
-    /// working cluster, or it would limit throughput.
+    /// the primary as were answered in this period. The period must be longer than a commit takes
+    /// in any working cluster, or the limit would reduce throughput.
     pub(crate) fn admission_horizon(&self) -> Duration {
         self.timeout * 2
     }
 
-    /// The longest time between two batches while the primary's own log is being written. The
-    /// backups can commit without the primary's disk, so a stall of that disk must not stop them
-    /// for long.
+    /// The longest that the primary delays a batch because its own log is still being written. The
+    /// backups can commit without the primary's disk, so a stall of that disk must not hold up new
+    /// batches for long.
     pub(crate) fn busy_linger(&self) -> Duration {
         self.linger.max(self.heartbeat / 3)
     }
 
-    /// The shortest time between two messages that forward writes to the primary. It only bounds
-    /// the primary's rate of messages: under load, calls already arrive in groups that are further
-    /// apart.
+    /// The shortest time between two messages that forward writes to the primary. This only caps
+    /// how many messages the primary receives. It adds little delay, because under load calls
+    /// already arrive in groups that are further apart than this.
     pub(crate) fn forward_interval(&self) -> Duration {
         self.linger / 6
     }
 
-    /// A forwarded write is sent again after this long without an answer. By then the primary's
-    /// queue has served or rejected it. It is capped at a third of the call's deadline, which
-    /// leaves time for two more tries.
+    /// A forwarded write is sent again after this long without an answer, by which time the
+    /// primary's queue would have served or rejected it. The delay is capped at a third of the
+    /// call's deadline, which leaves time for two more tries.
     pub(crate) fn resend_after(&self) -> Duration {
         (self.max_queue_delay + self.timeout).min(self.call_timeout / 3)
     }
 
-    /// The replication window holds at most as many transfers as can be committed in this time.
-    /// Heartbeats queue behind batches on the same links, and must arrive within the timeout.
+    /// The replication window holds at most as many transfers as can be committed in this time. The
+    /// limit is needed because heartbeats queue behind batches on the same links, and must still
+    /// arrive within the timeout.
     pub(crate) fn max_window_span(&self) -> Duration {
         self.timeout * 3 / 4
     }
 
-    /// How long the replicas' clocks may fail to bound the time before holds are refused. Until
-    /// then, a peer's clock may simply not have been heard yet. The accumulated doubt is forgotten
-    /// once the time has been certain for this long.
+    /// How long the cluster's time may be in doubt, because the replicas' clocks disagree or are
+    /// unknown, before holds are refused. A shorter doubt may only mean that a peer's clock has not
+    /// been heard yet. Periods of doubt add up, and the total is reset once the time has been
+    /// certain for this long.
     pub(crate) fn clock_doubt_timeout(&self) -> Duration {
         self.timeout * 8
     }
@@ -511,7 +525,7 @@ impl Tuning {
     }
 }
 
-/// Replication of the log.
+/// Limits and timeouts for replicating the log.
 impl Tuning {
     /// The most blocks that a replica buffers ahead of its disk or its state machine. A backup that
     /// is further behind must pull the log, and is unfit to lead.
@@ -547,17 +561,17 @@ impl Tuning {
         (usual * 2).max(self.heartbeat * 2).min(self.timeout * 2)
     }
 
-    /// The shortest time between a superblock write and the next one that only updates hints, such
-    /// as the commit point.
+    /// The shortest time between a superblock write and a following write whose only purpose is to
+    /// update hints, such as the commit point.
     pub(crate) fn hint_write_period(&self) -> Duration {
         self.heartbeat * 2
     }
 }
 
-/// Repair and scrubbing.
+/// Timeouts for repair and scrubbing.
 impl Tuning {
-    /// How long a peer has to answer a request for blocks. It doubles with each failed round of the
-    /// repair, for the sake of slow links.
+    /// How long a peer has to answer a request for blocks. The timeout doubles with each failed
+    /// round of the repair, to allow for slow links.
     pub(crate) fn block_request_timeout(&self, size: RequestSize, rounds: u32) -> Duration {
         let timeouts: u32 = match size {
             RequestSize::Urgent => 1,
@@ -572,14 +586,15 @@ impl Tuning {
         self.gossip_period() * rounds.clamp(1, 4)
     }
 
-    /// A reachable peer that does not answer for this long is assumed to lack a log block. It is
-    /// long because declaring an entry lost halts all writes.
+    /// A reachable peer that does not answer for this long is assumed to lack the requested log
+    /// block. The timeout is long because declaring an entry lost halts all writes.
     pub(crate) fn log_loss_timeout(&self) -> Duration {
         self.timeout * 28
     }
 
-    /// A reachable peer that does not answer for this long is assumed to lack a block of a table.
-    /// It is shorter than for a log block, because a lost table only has to be recomputed.
+    /// A reachable peer that does not answer for this long is assumed to lack the requested block
+    /// of a table. The timeout is shorter than for a log block, because a lost table only has to be
+    /// recomputed.
     pub(crate) fn table_loss_timeout(&self) -> Duration {
         self.timeout * 8
     }
@@ -602,15 +617,15 @@ impl Tuning {
         self.timeout * 4
     }
 
-    /// How long a replica with no working state machine waits for a peer to recompute a lost table
-    /// before it does so itself.
+    /// How long a replica with no working state machine waits for a peer to recompute a lost table,
+    /// before recomputing the table itself.
     pub(crate) fn max_wait_for_peer_recompute(&self) -> Duration {
         self.timeout * 4
     }
 
     /// How long a replica waits before it recomputes a lost table, if `turn` other replicas come
-    /// before it. The waits are far enough apart for gossip to announce that one replica has begun,
-    /// so that only one does the work.
+    /// before it. Successive turns are far enough apart for the first replica to gossip that it has
+    /// begun, so that only one replica does the work.
     pub(crate) fn recompute_delay(&self, turn: u32) -> Duration {
         self.gossip_period() * (6 + 3 * turn)
     }
@@ -621,14 +636,14 @@ impl Tuning {
         self.min_scrub_interval().min(Duration::from_secs(60))
     }
 
-    /// The shortest time between the starts of two background scrubs. It only matters on a nearly
-    /// empty disk.
+    /// The shortest time between the starts of two background scrubs. This matters only on a nearly
+    /// empty disk, where a scrub finishes quickly.
     pub(crate) fn min_scrub_interval(&self) -> Duration {
         self.scrub_period / 16
     }
 
-    /// The seconds in which a background scrub aims to finish. The rest of the scrub period is for
-    /// data that is written meanwhile.
+    /// How many seconds a background scrub aims to take. The rest of the scrub period is a margin
+    /// for scrubbing data that is written meanwhile.
     pub(crate) fn scrub_target_seconds(&self) -> f64 {
         self.scrub_period.as_secs_f64() * 0.8
     }
@@ -645,18 +660,20 @@ pub(crate) enum RequestSize {
     Large,
 }
 
-// Failure detection and fitness to lead.
+// Limits for failure detection, and for deciding when a primary should resign.
 
-/// How many times a peer must stall before the timeout is extended. If each replica fails once in
-/// turn, every link goes silent twice, and that must not extend the timeout.
+/// How many times a peer must stall before the timeout is extended. The value is above two because
+/// restarting each replica once, in turn, interrupts every link twice, and that must not extend the
+/// timeout.
 pub(crate) const STALLS_FOR_EXTRA_TIMEOUT: usize = 4;
 /// How many false alarms (a primary that was briefly silent, but alive) it takes to lengthen the
-/// suspicion timeout. A single one does not predict another.
+/// wait before a primary is suspected. One false alarm alone is not evidence that more will follow.
 pub(crate) const FALSE_ALARMS_TO_BACK_OFF: usize = 2;
-/// The round trips in a view change: the pre-vote, two rounds, and installing the view.
+/// How many round trips a view change takes: one for the pre-vote, two for the view change's two
+/// rounds, and one to install the view.
 pub(crate) const VIEW_CHANGE_ROUND_TRIPS: u32 = 4;
-/// A candidate gives up if its own disk or links stall its fetch of the log for this many view
-/// change step timeouts.
+/// A candidate abandons its view change if its own disk or links stall its fetch of the log for
+/// this many step timeouts (the time allowed for one step of a view change).
 pub(crate) const FETCH_STALL_STEPS: u32 = 2;
 /// A flush is late if it ends this long after its batch was committed by other replicas.
 pub(crate) const SLOW_DISK_LATENESS: Duration = Duration::from_millis(10);
@@ -668,11 +685,11 @@ pub(crate) const LOSSY_LINK_PERIODS: u32 = 16;
 /// After this many gossip periods in a row without lost batches, earlier losses are forgotten.
 pub(crate) const LOSSY_LINK_MEMORY_PERIODS: u32 = 1024;
 
-// Clocks. See `docs/design/time.md`.
+// Limits on the replicas' clocks. See `docs/design/time.md`.
 
-/// If the cluster's upper and lower bounds on the time are further apart than this, the time is in
-/// doubt and holds wait. It is also the most that a timestamp in the log can be ahead of a correct
-/// clock.
+/// The widest gap between the cluster's lower and upper bounds on the time at which holds are still
+/// accepted. With a wider gap, the time is in doubt and holds wait. It follows that a timestamp in
+/// the log is never more than this far ahead of a correct clock.
 pub(crate) const MAX_CLOCK_UNCERTAINTY: Duration = Duration::from_secs(2);
 /// Correct clocks are assumed to differ by less than this.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
@@ -680,7 +697,7 @@ pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
 /// clock may have been suspended.
 pub(crate) const CLOCK_JUMP_THRESHOLD: Duration = Duration::from_millis(50);
 
-// Starting, the log and the superblock.
+// Limits for startup, and for writing the log and the superblock.
 
 /// How many times a failing flush is tried during startup.
 pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
@@ -688,42 +705,46 @@ pub(crate) const FLUSH_ATTEMPTS: u32 = 5;
 pub(crate) const UNREADABLE_RETRY_PERIOD: Duration = Duration::from_millis(100);
 /// How long sectors must stay unreadable at startup before they are treated as permanently bad.
 pub(crate) const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The most that one attempt counts toward [`UNREADABLE_TIMEOUT`], so that a paused process does
-/// not give up after two attempts.
+/// The most time that one attempt to read the disk counts toward [`UNREADABLE_TIMEOUT`]. Without
+/// this cap, a process that was paused between two attempts would give up after only those two.
 pub(crate) const UNREADABLE_MAX_ATTEMPT: Duration = Duration::from_secs(1);
 /// After a restart, at least this many blocks at the end of the log are verified, even if a
 /// checkpoint covers them.
 pub(crate) const MIN_STARTUP_CHECK_BLOCKS: u64 = 256;
 /// During the replay after a restart, no checkpoints are written until at most this many entries
-/// are left. That many replay quickly even while a snapshot is being written.
+/// remain to be replayed. Writing a checkpoint slows the replay, but this many entries still replay
+/// quickly.
 pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
-/// How many parts of a checkpoint are loaded at once. With this many, the ID index's filters load
-/// as quickly as the accounts do, and some background threads are left for repairs.
+/// How many parts of a checkpoint are loaded at once. The value is high enough that the ID index's
+/// filters load as quickly as the accounts do, and low enough to leave some background threads for
+/// repairs.
 pub(crate) const MAX_LOADING_JOBS: usize = 10;
 /// The most blocks in one write to the log, unless a single batch has more.
 pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
-/// A batch of at least this many blocks is not added to a smaller log write, so that single
-/// payments do not wait for a bulk request that was sealed after them. The value exceeds the size
-/// of a full batch of small requests. Under overload nearly every batch is full, and writing those
-/// separately would cost throughput.
+/// A batch of at least this many blocks is not appended to a smaller log write, so that single
+/// payments do not wait for a later bulk request to be written.
+///
+/// The value is above the size of a full batch of small requests. Under overload nearly every batch
+/// is full, and writing each one separately would cost throughput.
 pub(crate) const LARGE_BATCH_BLOCKS: usize = 80;
-/// How often the superblock is read back. No peer can repair it, so damaged copies must be
-/// rewritten before more go bad.
+/// How often the superblock is reread to check its copies. No peer can repair a superblock, so a
+/// damaged copy must be rewritten before the other copies are damaged too.
 pub(crate) const SUPERBLOCK_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
-// Requests.
+// Limits for clients' requests.
 
-/// A message that forwards writes to the primary is closed once it holds about this many bytes.
+/// The approximate size limit, in bytes, of one message that forwards writes to the primary.
 pub(crate) const MAX_FORWARD_BYTES: usize = 1 << 20;
-/// How many retries of one large request may wait for its answer at the primary. Beyond that the
-/// oldest retry is dropped. Its caller has probably gone, and if not, its frontend will send it
-/// again.
+/// How many retries of one large request may wait at the primary for the original's answer. Beyond
+/// this, the oldest retry is dropped. Its caller has probably gone, and otherwise the replica that
+/// forwarded it will send it again.
 pub(crate) const MAX_INFLIGHT_DUPLICATES: usize = 8;
-/// A frontend remembers the places of its writes in at most this many unapplied batches. If its
-/// state machine is further behind than that, the primary's answer arrives first anyway.
+/// How many unapplied batches a replica's frontend tracks, to find its own callers' results when it
+/// applies them. If the replica's state machine is further behind than this, the primary's answer
+/// arrives first anyway.
 pub(crate) const MAX_TRACKED_BATCHES: usize = 256;
 
-// The archive. See `docs/design/archive.md`.
+// Limits and timeouts for the archive. See `docs/design/archive.md`.
 
 /// How often the archiver looks for new work when none of its jobs has finished. It is much shorter
 /// than the upload period, but long enough that the archiver does not run for every commit.
@@ -737,25 +758,25 @@ pub(crate) const ARCHIVE_CACHE_BLOCKS: usize = 8192;
 /// adjacent samples are merged, which can only overstate the lag.
 pub(crate) const MAX_BACKLOG_SAMPLES: usize = 256;
 
-/// How long a committed block waits for upload, so that later blocks can go in the same object. If
-/// three replicas in a row fail to upload it, the fourth still starts within 1.3 s, which leaves
-/// time to keep the archive within 2 s of the log.
+/// How long a committed block waits for upload, so that later blocks can go in the same object.
+/// With this value, even if three replicas in a row fail to upload a block, the fourth starts
+/// within 1.3 s. That leaves time to keep the archive within 2 s of the log.
 pub(crate) const UPLOAD_PERIOD: Duration = Duration::from_millis(400);
 
-/// The shortest time that a replica waits for the one ahead of it in the turn to upload the log, in
-/// addition to one gossip period.
+/// The shortest time, in addition to one gossip period, that a replica waits for the replica ahead
+/// of it in the turn order to upload the log.
 pub(crate) const MIN_UPLOAD_TAKEOVER: Duration = Duration::from_millis(200);
 
-/// How long each replica's turn to upload the log lasts, measured by the log's timestamps. A
-/// handover may duplicate an object, so handovers should be rare.
+/// How long each replica's turn to upload the log lasts, measured by the log's timestamps. Turns
+/// are long because two replicas may upload the same blocks at a handover.
 pub(crate) const UPLOAD_TURN: Duration = Duration::from_secs(15);
 
-/// The most log uploads in flight to one bucket. At 100 ms each, this moves 120 MB a second, four
-/// times the log's highest rate.
+/// The most log uploads in flight to one bucket. If each upload takes 100 ms, this many move 120 MB
+/// a second, four times the log's highest rate.
 pub(crate) const MAX_LOG_UPLOADS: usize = 3;
 
-/// How many replicas must read an epoch back before it counts as verified. A cluster of one needs
-/// only one.
+/// How many replicas must read an epoch back from a bucket before the epoch counts as verified. A
+/// single-replica cluster needs only one reader.
 pub(crate) const EPOCH_READERS: usize = 2;
 
 /// The wait after a failed step of an archive pass grows by this much with each failure, up to
@@ -765,9 +786,9 @@ pub(crate) const PASS_RETRY_STEP: Duration = Duration::from_millis(250);
 /// The longest wait before a failed step of an archive pass is retried.
 pub(crate) const MAX_PASS_RETRY_WAIT: Duration = Duration::from_secs(2);
 
-/// How many times in a row every bucket must report a block missing before it counts as lost, since
-/// a single listing may be stale. The tries take about four seconds, in which a peer that still has
-/// the block can upload it again.
+/// How many times in a row every bucket must report a block missing before the block counts as
+/// lost. One report is not enough, since a listing may be stale. The tries take about four seconds
+/// in all, which gives a peer that still has the block time to upload it again.
 pub(crate) const CONCLUSIVE_TRIES: u32 = 6;
 
 /// If an archive pass completes no step for this long, other replicas may take over its work.
@@ -777,25 +798,25 @@ pub(crate) const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// runs one at a time.
 pub(crate) const MAX_PASS_STEPS: usize = 3;
 
-/// If a bucket's seals are more than this many epochs behind, some base checkpoints are skipped, so
-/// that the bucket can catch up.
+/// Every base checkpoint is uploaded to a bucket while the bucket is at most this many epochs
+/// behind. If it is further behind, some base checkpoints are skipped so that it can catch up.
 pub(crate) const SEAL_ALL_WITHIN: u32 = 4;
 
-/// What the whole cluster may read from each bucket to scrub it, in bytes a second. That is 2 TB a
-/// day.
+/// How fast the whole cluster may read from each bucket to scrub it, in bytes a second. The value
+/// comes to 2 TB a day.
 pub(crate) const ARCHIVE_SCRUB_RATE: f64 = 24e6;
 
-/// How often a bucket is probed. This bounds how long a cluster keeps running after a restore has
-/// replaced it. Each probe makes three requests.
+/// How often a bucket is probed, which costs three requests. A probe is how a cluster learns that a
+/// restore has replaced it, so this period bounds how long the old cluster keeps running.
 pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 
-/// How often a probe also lists the log since the last seal, to notice objects that have been
-/// deleted. Each replica does this on its own timer, so the cluster as a whole does it several
-/// times as often.
+/// How often a probe also lists the log objects since the last seal, to notice any that have been
+/// deleted. Each replica has its own timer, so the cluster as a whole lists them several times per
+/// period.
 pub(crate) const LOG_RELIST_PERIOD: Duration = Duration::from_secs(60);
 
-/// A probe that takes longer than this shows that the bucket is hanging, long before the call
-/// itself gives up.
+/// A bucket is reported as hanging if a probe takes longer than this, which is long before the call
+/// itself times out.
 pub(crate) const BUCKET_HANG_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The wait after a failed call to a bucket grows by this much with each failure, up to
@@ -809,8 +830,8 @@ pub(crate) const MAX_BUCKET_RETRY_WAIT: Duration = Duration::from_secs(1);
 /// an object store.
 pub(crate) const BUCKET_FAILURES_TO_REPORT: u32 = 2;
 
-/// A known seal is considered deleted once this many listings in a row have left it out. Fewer
-/// could just be stale listings.
+/// A bucket's seal (its record of a completely uploaded epoch) is considered deleted once this many
+/// listings in a row have left it out. Fewer omissions could just be stale listings.
 pub(crate) const SEAL_OMISSIONS_TO_RESET: u32 = 4;
 
 /// The most blocks that one repair job fetches from a bucket.
@@ -820,10 +841,10 @@ pub(crate) const MAX_ARCHIVE_FETCH_BLOCKS: usize = 256;
 /// makes several requests.
 pub(crate) const ARCHIVE_FETCH_PERIOD: Duration = Duration::from_secs(1);
 
-// Repair, state transfer and scrubbing.
+// Limits for repair, state transfer and scrubbing.
 
-/// No file has this many blocks. A peer's request for a later block is ignored, so that no offset
-/// can overflow.
+/// An upper bound on block indexes, larger than any real file needs. A peer's request for a block
+/// at or beyond this index is ignored, so that no offset can overflow.
 pub(crate) const MAX_BLOCK_INDEX: u64 = 1 << 40;
 /// How many peers' requests for blocks are read from the disk at once.
 pub(crate) const MAX_SERVE_JOBS: usize = 6;
@@ -834,19 +855,19 @@ pub(crate) const MAX_QUEUED_BLOCK_REQUESTS: usize = 64;
 pub(crate) const MAX_RESPONSE_BLOCKS: usize = 512;
 /// The most damaged copies of log blocks in one response, or from one read of the local disk.
 pub(crate) const MAX_DAMAGED_COPIES_PER_RESPONSE: u64 = 512;
-/// The most blocks in an urgent request, which is one that a client may be waiting for. A peer
-/// serves requests of up to this size first.
+/// The most blocks in an urgent request, which is a request that a client may be waiting for. A
+/// peer serves requests of up to this size before larger ones.
 pub(crate) const URGENT_REQUEST_BLOCKS: usize = 16;
 /// The most blocks in a request for state transfer.
 pub(crate) const BULK_REQUEST_BLOCKS: usize = 256;
-/// A request for a log block and more than this many of the blocks before it counts as large, and
-/// gets a longer timeout.
+/// A request may ask for a log block together with its *ancestors*, the blocks just before it. With
+/// more ancestors than this, the request counts as large and gets a longer timeout.
 pub(crate) const SMALL_RESPONSE_ANCESTORS: u16 = 24;
-/// How many urgent requests, and how many others, may be outstanding to one peer. It is small so
-/// that a slow peer holds up few blocks.
+/// How many urgent requests may be outstanding to one peer, and separately how many other requests.
+/// The limit is small so that a slow peer holds up few blocks.
 pub(crate) const MAX_BLOCK_REQUESTS_PER_PEER: usize = 2;
-/// How many earlier log blocks each successive attempt at splicing looks at. Each value exceeds the
-/// last by no more than one response can carry.
+/// How far back each successive attempt at splicing looks, as a number of log blocks before the
+/// damaged one. The step from one depth to the next is at most what one response can carry.
 pub(crate) const SPLICE_DEPTHS: [u16; 11] =
     [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
 /// How many wanted blocks are reread from the local disk at once.
@@ -854,8 +875,8 @@ pub(crate) const MAX_LOCAL_REREAD_JOBS: usize = 4;
 /// How many finished repairs are remembered, so that a job which read the block before its repair
 /// does not report it again.
 pub(crate) const RECENT_REPAIRS: usize = 256;
-/// How many blocks a replica searches for at once on behalf of peers that have lost them. The peers
-/// ask for any others again in their next round.
+/// How many blocks a replica searches for at once on behalf of peers that have lost them. Requests
+/// beyond the limit are ignored, and the peers repeat them in their next round.
 pub(crate) const MAX_SEARCHES_FOR_PEERS: usize = 16;
 /// How many steps of a state transfer run at once. It is enough to keep every peer busy.
 pub(crate) const MAX_STATE_TRANSFER_JOBS: usize = 6;
@@ -864,16 +885,17 @@ pub(crate) const MAX_STATE_TRANSFER_JOBS: usize = 6;
 pub(crate) const MAX_GROUPED_TABLE_BLOCKS: u64 = 256;
 /// How many steps of a requested scrub run at once.
 pub(crate) const MAX_SCRUB_JOBS: usize = 4;
-/// The most blocks that wait to be checked because they are near a damaged one. Any more are left
-/// to the background scrub.
+/// The most blocks that may be queued for checking because they are near a damaged block. Any more
+/// are left to the background scrub.
 pub(crate) const MAX_NEARBY_SCRUB_BLOCKS: u64 = 1 << 14;
-/// The most blocks in a step of a scrub or state transfer while there is client traffic, which
-/// queues behind the step on disks and links.
+/// The most blocks in a step of a scrub or state transfer while there is client traffic. Steps are
+/// kept small then, because client traffic queues behind each step on disks and links.
 pub(crate) const THROTTLED_STRIDE_BLOCKS: u64 = 63;
 
-// Batches and queries.
+// Limits for batches and queries.
 
-/// A batch of this many transfers wastes little on padding, so it does not wait to grow.
+/// A batch of this many transfers is sent without waiting for more requests, since its padding is
+/// already a small part of its size.
 pub(crate) const FULL_BATCH_TRANSFERS: usize = 2_000;
 /// The most transfers in a batch, unless its first request alone has more. The stages of a commit
 /// work on whole batches, so larger batches would pipeline less well.
@@ -881,11 +903,13 @@ pub(crate) const MAX_BATCH_TRANSFERS: usize = 4_000;
 /// The shortest time between two batches that expire holds, so that holds which expire close
 /// together share a batch.
 pub(crate) const EXPIRY_BATCH_INTERVAL: Duration = Duration::from_millis(50);
-/// The most items (IDs or statement lines) in a read that counts as a point read. It is also how
-/// many items one job takes from the queue of point reads.
+/// The most items (IDs or statement lines) in a read that counts as a point read rather than a
+/// scan. One job also takes up to this many items from the queue of point reads, so that any point
+/// read fits in one job.
 pub(crate) const MAX_POINT_READ_ITEMS: usize = 64;
-/// A scan job takes scans from its queue until it has this many items. With one statement in each
-/// job, a backlog would be served no faster than the replica can start jobs.
+/// A scan job takes scans from the queue until they total this many items (IDs or statement lines).
+/// If each job took only one scan, a backlog would be limited by the rate at which the replica can
+/// start jobs.
 pub(crate) const SCAN_JOB_ITEMS: usize = 512;
 /// How many jobs of point reads may run at once.
 pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
@@ -893,7 +917,7 @@ pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
 /// the archive.
 pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
 
-// Applying the log.
+// Limits for applying the log.
 
 /// How many jobs may resolve batches at once, which means looking up their IDs before they are
 /// applied.
@@ -901,14 +925,14 @@ pub(crate) const MAX_RESOLVE_JOBS: usize = 8;
 /// The most blocks in one resolve job, unless its first batch alone has more. A job's results
 /// arrive together, so a single payment should not share a job with a later bulk request.
 pub(crate) const RESOLVE_JOB_BLOCKS: usize = 32;
-/// The most blocks in one apply job. Applying pauses between jobs, so large jobs clear a backlog
-/// faster.
+/// The most blocks in one apply job. The state machine is idle between jobs, so larger jobs clear a
+/// backlog faster.
 pub(crate) const APPLY_JOB_BLOCKS: usize = 384;
-/// A batch of more blocks than this, such as a full request, starts a new apply job, so that it
-/// does not delay the answers to earlier batches.
+/// A batch of more blocks than this, such as a request of the maximum size, starts a new apply job,
+/// so that it does not delay the answers to earlier batches.
 pub(crate) const APPLY_JOIN_BLOCKS: usize = 100;
-/// A job of up to this many blocks (about 400 transfers) may run on the replica's own thread. A
-/// larger one would delay acks for longer than it takes to wake another thread.
+/// A job of up to this many blocks (about 400 transfers) may run on the replica's own thread. For a
+/// larger job, handing it to another thread delays acks less than running it inline would.
 pub(crate) const MAX_INLINE_JOB_BLOCKS: usize = 8;
 /// How many blocks resolving may run ahead of applying. A resolved batch takes several times its
 /// size in memory.
@@ -923,15 +947,15 @@ pub(crate) const MAINTENANCE_STEP_BLOCKS: u64 = 256;
 
 const MB: f64 = 1e6;
 /// The lowest rate of state transfer and scrubbing under client load, in bytes a second. It is
-/// still faster than the log grows at usual loads.
+/// still faster than the log grows at usual loads, so a replica can always catch up.
 pub(crate) const MIN_SWEEP_RATE: f64 = 64.0 * MB;
 /// The highest rate of state transfer and scrubbing under client load, in bytes a second. It
 /// rebuilds 2 TB in under two hours.
 pub(crate) const MAX_SWEEP_RATE: f64 = 320.0 * MB;
 /// How many scan jobs may run at once when background work is not being throttled.
 pub(crate) const MAX_SCAN_JOBS: usize = 8;
-/// The I/O allowance for writing segment indexes and account tables, in bytes per entry applied. It
-/// is 1.5 times what they need.
+/// The I/O allowance for writing segment indexes and account tables, in bytes per entry applied.
+/// The allowance is 1.5 times what those writes need.
 pub(crate) const SEGMENT_BYTES_PER_ENTRY: f64 = 90.0;
 /// The lowest rate for writing segment indexes and for compactions, in bytes a second.
 pub(crate) const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
@@ -939,12 +963,12 @@ pub(crate) const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
 /// compaction finishes in two thirds of the time available.
 pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
 /// The load, in entries a second, at which [`SEGMENT_BYTES_PER_ENTRY`] and
-/// [`COMPACTION_BYTES_PER_ENTRY`] are doubled. Latency matters less under such a load, and a
-/// backlog would use scarce memory.
+/// [`COMPACTION_BYTES_PER_ENTRY`] are doubled. Maintenance gets more under such a load because
+/// latency matters less then, and a maintenance backlog would use scarce memory.
 pub(crate) const HEAVY_LOAD_RATE: f64 = 1e6;
-/// The I/O allowance for writing a snapshot, in bytes per entry committed. A step is charged 26
-/// bytes for each account that it visits. At this pace, 6 million entries arrive during a snapshot
-/// of 40 million accounts, and must be replayed after a crash.
+/// The I/O allowance for writing a snapshot, in bytes per entry committed. Each account in the
+/// snapshot costs 26 bytes of allowance. So a snapshot of 40 million accounts takes as long as
+/// committing 6 million entries, and those entries must be replayed after a crash.
 pub(crate) const SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
 /// The lowest rate for a snapshot, in bytes a second.
 pub(crate) const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;
@@ -956,11 +980,12 @@ pub(crate) const ARCHIVE_BYTES_PER_ENTRY: f64 = 400.0;
 pub(crate) const MIN_ARCHIVE_RATE: f64 = 48.0 * MB;
 
 const _: () = {
-    // A peer would silently truncate a larger request.
+    // A peer truncates any request of more than `MAX_RESPONSE_BLOCKS`, so no request may be larger.
     assert!(
         URGENT_REQUEST_BLOCKS <= BULK_REQUEST_BLOCKS && BULK_REQUEST_BLOCKS <= MAX_RESPONSE_BLOCKS
     );
-    // Splicing would skip the blocks between two depths that were further apart.
+    // Each step between two splice depths must fit in one response. Otherwise splicing would skip
+    // some of the blocks between them.
     let mut step = 1;
     while step < SPLICE_DEPTHS.len() {
         assert!(
@@ -984,7 +1009,8 @@ mod tests {
             assert!(tuning.min_suspicion_timeout() < tuning.timeout);
             assert!(tuning.gossip_overdue() < tuning.peer_timeout());
             assert!(tuning.stall_threshold() < tuning.outage_threshold());
-            // Unanswered forwards are looked for once in each gossip period.
+            // A write must be resent twice within its deadline. Each resend can be a gossip period
+            // late, since unanswered writes are looked for once per period.
             assert!((tuning.resend_after() + tuning.gossip_period()) * 2 < tuning.call_timeout);
         }
     }

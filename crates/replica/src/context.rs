@@ -16,7 +16,8 @@ use crate::{Counters, Effect, Event, Founding, Job, Lane, Message, Tuning, Write
 pub(crate) struct Context {
     pub me: ReplicaId,
     pub boot: BootId,
-    /// The founding that this replica belongs to, according to its superblock.
+    /// The founding (ledger ID and incarnation) that this replica belongs to, according to its
+    /// superblock.
     pub founding: Option<Founding>,
     pub quorums: Quorums,
     pub tuning: Tuning,
@@ -27,12 +28,11 @@ pub(crate) struct Context {
     /// The earliest time at which any module has asked to be polled again.
     pub wake: Instant,
     pub counters: Counters,
-    /// The counter from which each [`StepId`](crate::repair::StepId) is taken. It holds the last
-    /// one given out.
+    /// The last [`StepId`](crate::repair::StepId) that was given out.
     pub steps: u64,
     pub effects: Vec<Effect>,
-    /// Messages that this replica has sent to itself, as the primary's frontend does to its
-    /// sequencer.
+    /// Messages that this replica has sent to itself. For example, on the primary the frontend
+    /// forwards writes to the local sequencer this way.
     pub loopback: VecDeque<Body>,
 }
 
@@ -42,7 +42,7 @@ impl Context {
         self.quorums.everyone().without(self.me)
     }
 
-    /// Whether the time `at` has come. If it has not, this also schedules a poll for that time.
+    /// Whether the time `at` has come. If not, this also schedules a poll for `at`.
     pub fn due(&mut self, at: Instant) -> bool {
         if self.now < at {
             self.wake = self.wake.min(at);

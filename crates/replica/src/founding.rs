@@ -12,19 +12,21 @@ use mendlog_base::{Hash, View};
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
-/// How many low bits of an incarnation number identify the recovery plan that created it. The
-/// remaining high bits count recoveries.
+/// How many low bits of an incarnation number identify the recovery plan that created the
+/// incarnation. The remaining high bits count recoveries.
 const PLAN_BITS: u32 = 48;
 
-/// The bit of an incarnation number that marks a rehearsal of a restore. It stays set in every
-/// later incarnation of that copy.
+/// The bit of an incarnation number that marks a copy of the ledger restored as a rehearsal (a
+/// drill). The bit stays set if that copy is later recovered or restored again.
 const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
 
-/// Each recovery moves the view to the next multiple of this, so a block's view shows how many
-/// recoveries came before it. At ten view changes a second, this many views would last three years.
+/// Each recovery advances the view number to the next multiple of this, so a block's view shows how
+/// many recoveries came before the block. At ten view changes a second, this many views would last
+/// three years.
 const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
 
-/// The identity of one founding of a cluster. Replicas work together only if theirs are equal.
+/// The identity of one creation of a cluster: its ledger ID and incarnation. Two replicas work
+/// together only if their foundings are equal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Founding {
     /// The ID in every block of the ledger. It never changes.
@@ -47,8 +49,9 @@ impl Founding {
         }
     }
 
-    /// The identity of a ledger after a recovery. `plan` distinguishes it from other recoveries of
-    /// the same `generation`.
+    /// The identity of a ledger after a recovery. `generation` counts the recoveries so far,
+    /// including this one. `plan` is a hash that distinguishes this recovery from others with the
+    /// same count.
     pub(crate) fn recovered(
         ledger: LedgerId,
         generation: u64,
@@ -73,7 +76,8 @@ impl Founding {
         self.incarnation >> PLAN_BITS
     }
 
-    /// The view that this incarnation's log started from. Its replicas start only later ones.
+    /// The view in which this incarnation's log starts. Every view that its replicas start is
+    /// later.
     pub fn first_view(self) -> View {
         View(self.generation() * VIEWS_PER_GENERATION)
     }
@@ -99,9 +103,11 @@ pub(crate) enum Membership {
     /// The disk is newly formatted, or empty.
     #[default]
     None,
-    /// The replica has seen that no replica belonged to any founding, and has agreed to this one.
+    /// The replica has seen that no replica belongs to any founding yet, and has agreed to this
+    /// proposed founding.
     Proposed(Founding),
-    /// The replica belongs to this founding. Only `mendlog recover` changes that.
+    /// The replica belongs to this founding. Only `mendlog recover` moves a member to another
+    /// founding.
     Member(Founding),
 }
 

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-/// The buckets' upper bounds, in microseconds. They range from a flush to a battery-backed cache up
-/// to a stalled disk.
+/// The buckets' upper bounds, in microseconds. They range from the time of a flush with a
+/// battery-backed cache to the time of a flush on a stalled disk.
 const BOUNDS: [u64; 13] = [
     100, 250, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 250_000, 1_000_000,
     5_000_000,
@@ -25,8 +25,8 @@ impl DurationHistogram {
         self.sum += duration;
     }
 
-    /// Each bucket's inclusive upper bound, which is `None` for the last, and its count. The counts
-    /// are not cumulative.
+    /// Each bucket's inclusive upper bound and its count. The last bucket has no bound, and gives
+    /// `None`. The counts are not cumulative.
     pub fn buckets(&self) -> impl Iterator<Item = (Option<Duration>, u64)> {
         let bounds = BOUNDS
             .into_iter()

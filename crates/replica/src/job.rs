@@ -1,8 +1,8 @@
 //! Jobs and writes: the blocking work that the host does for the replica.
 //!
 //! A [`Job`] owns everything that it needs and returns a value, so it can run on any thread. The
-//! two writes of a commit are [`Write`]s instead. They only describe the data, so that the host can
-//! use asynchronous I/O.
+//! two disk writes of a commit, to the log and to the superblock, are [`Write`]s instead. A `Write`
+//! only describes the data, so that the host can use asynchronous I/O for it.
 
 use std::any::Any;
 use std::{fmt, io};
@@ -20,7 +20,7 @@ use crate::walk::Walked;
 /// behind those of another lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
-    /// Writes to the log and checks of its end, one at a time.
+    /// Writes to the log, and the check of the log's last blocks at startup, one job at a time.
     Log,
     /// Writes and checks of the superblock, one at a time.
     Superblock,
@@ -80,9 +80,11 @@ impl Job {
         self.inline.is_some()
     }
 
-    /// Runs the job if it can finish in well under a millisecond without disk I/O or a long wait
-    /// for a lock. The replica's own thread may call this, to avoid waking another. Otherwise it
-    /// returns the job, which must then be [run](Self::run).
+    /// Runs the job if it can finish in well under a millisecond, without disk I/O or a long wait
+    /// for a lock. If it cannot, the job is returned as the error, and must then be
+    /// [run](Self::run) normally.
+    ///
+    /// The replica's own thread may call this, to avoid waking another thread.
     pub fn try_inline(mut self) -> Result<Done, Self> {
         self.inline
             .take()
@@ -127,9 +129,10 @@ pub struct Write {
 /// What a [`Write`] is for, which decides where its result goes.
 #[derive(Debug)]
 pub(crate) enum Purpose {
-    /// It appends the batches with these hashes to the log.
+    /// The write appends the batches with these hashes to the log.
     Append(Vec<Hash>),
-    /// It writes a superblock. The writer's state goes with it, and comes back with the result.
+    /// The write updates the superblock. The superblock writer's state is moved here for the
+    /// duration, and is handed back with the result.
     Superblock(Writer),
 }
 
@@ -139,8 +142,9 @@ impl Write {
         &self.data
     }
 
-    /// Turns the outcome of the write into a result for the replica. `Ok` means that all the data
-    /// would now survive a power cut. Whatever the outcome, none of it may still be in flight.
+    /// Turns the outcome of the write into a result for the replica. Pass `Ok` only if all the data
+    /// would now survive a power cut. Even after an error, call this only once no part of the write
+    /// is still in flight.
     pub fn finish(self, result: io::Result<()>) -> Done {
         Done(match self.purpose {
             Purpose::Append(hashes) => Finished::Appended(result.map(|()| hashes)),
@@ -172,8 +176,9 @@ impl Write {
 /// The result of a job or a write, to be passed to [`Replica::finish`](crate::Replica::finish).
 pub struct Done(pub(crate) Finished);
 
-/// Counts how often the state machine has been closed and reopened. Each job for it carries the
-/// generation, and the result is dropped if that is no longer current.
+/// Counts how often the state machine has been closed and reopened. Each state machine job carries
+/// the generation that it was started in, and its result is dropped if the generation has changed
+/// since.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Generation(pub u64);
 
@@ -208,9 +213,9 @@ pub(crate) enum Finished {
 
 /// A job's result whose type belongs to the module that started the job.
 ///
-/// Every module imports `job` to start jobs, so `job` cannot import their types without an import
-/// cycle. Each variant of [`Finished`] is always built from the same type, and `Replica::finish`
-/// unpacks it as that type.
+/// Every module imports `job` to start jobs, so `job` cannot import those modules' types without an
+/// import cycle. The type is erased instead. Each variant of [`Finished`] is always built from the
+/// same type, and `Replica::finish` unpacks it as that type.
 pub(crate) struct Payload(Box<dyn Any + Send>);
 
 impl Payload {
@@ -219,7 +224,7 @@ impl Payload {
         Self(Box::new(result))
     }
 
-    /// Returns the result. It panics if that was of another type.
+    /// Returns the wrapped result. Panics if the result is not a `T`.
     pub fn unpack<T: Any>(self) -> T {
         *self.0.downcast().expect("a job's result keeps its type")
     }

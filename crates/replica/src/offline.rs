@@ -19,16 +19,18 @@ use crate::superblock::{State, Superblock, first_error, read_own_superblock, res
 use crate::walk::{last_block, walk_back};
 use crate::{Cluster, Founding, OpenError};
 
+/// How many blocks of a table are verified in one read.
 const STRIDE: u64 = 1024;
 /// The size of the block cache, which is enough for the Merkle trees of the tables being read.
 const CACHE_BLOCKS: usize = 1024;
 
-/// Prepares a blank disk to take part in founding a cluster. The founding happens once all the
-/// replicas have been formatted and started. A blank disk that is started without this counts as
-/// empty.
+/// Prepares a blank disk to take part in founding a cluster. The cluster is founded once all its
+/// replicas have been formatted and started. A replica that starts on an unformatted blank disk
+/// instead rebuilds from its peers.
 ///
-/// `seed` must be freshly random, as it becomes the directory's ID. The replica logs `id_window`
-/// when it leads, if the ledger accepts it.
+/// `seed` must be freshly random, as it becomes the directory's ID. `id_window` is the ID window to
+/// propose: when this replica is the primary, it writes the window to the log if the ledger would
+/// accept it.
 pub fn format(
     disk: &dyn Disk,
     cluster: &Cluster,
@@ -59,8 +61,9 @@ fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
     }
     let (Superblock { cluster, state, .. }, _) = Superblock::decode(&reading)?;
     let ledger = state.critical.membership.ledger();
-    // Compute the head as a starting replica would, with interrupted repairs applied. The store
-    // that is returned omits those repairs, so that their blocks are still reported as damaged.
+    // Compute the head as a starting replica would, through an overlay that applies interrupted
+    // repairs. The returned store does not use the overlay, so blocks whose repair was interrupted
+    // are still reported as damaged.
     let repaired = RepairOverlay::over(disk.clone(), ledger, cluster.geometry)?;
     let found = resolve(
         state,
@@ -75,7 +78,8 @@ fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
 /// The result of [`verify`].
 #[derive(Clone, Debug, Default)]
 pub struct Verification {
-    /// The founding that the disk belongs to, unless it has yet to join one.
+    /// The founding (ledger ID and incarnation) that the disk belongs to, or `None` if it has not
+    /// joined a cluster yet.
     pub founding: Option<Founding>,
     /// How many blocks were read.
     pub checked_blocks: u64,
@@ -88,14 +92,14 @@ pub struct Verification {
     pub damage: Vec<Finding>,
 }
 
-/// The file that contains the block.
+/// One damaged block that [`verify`] found.
 #[derive(Clone, Debug)]
 pub struct Finding {
-    /// The file that it is in.
+    /// The file that contains the block.
     pub file: FileName,
-    /// Where the block starts in that file, in bytes.
+    /// Where the block starts in the file, in bytes.
     pub offset: u64,
-    /// Which block it is, and what is wrong with it.
+    /// A description of the block and its damage, for the operator.
     pub what: String,
 }
 
@@ -167,7 +171,8 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
             }
         }
     }
-    // Report a file that cannot be opened as an error, since its contents may be intact.
+    // If a file with damaged blocks cannot be opened at all, return that error instead of reporting
+    // damage, since the file's contents may be intact.
     let files: BTreeSet<FileName> = found.damage.iter().map(|finding| finding.file).collect();
     files
         .into_iter()
@@ -191,6 +196,8 @@ impl Verification {
         });
     }
 
+    /// Verifies the blocks of `range`, or only counts them if they are `missing` because state
+    /// transfer has not fetched them.
     fn check(&mut self, store: &Store, range: &ScanRange, missing: bool) {
         let all = range.indexes();
         *if missing {
@@ -208,8 +215,9 @@ impl Verification {
         }
     }
 
-    /// Verifies the log backward, down to block `floor`. A damaged block hides the hash of the one
-    /// before it, so the walk continues from the next block whose own checksum is right.
+    /// Verifies the log backward from `next`, down to block `floor`. Each block holds the hash of
+    /// the one before it, so after a damaged block the walk resumes at the nearest earlier block
+    /// whose own checksum is right.
     fn walk(&mut self, store: &Store, mut next: BlockRef, floor: u64) {
         self.checked_blocks += next.address.index().wrapping_add(1) - floor;
         loop {
@@ -241,7 +249,7 @@ impl Verification {
 pub struct Place {
     /// The file that contains the entry.
     pub file: FileName,
-    /// Where it starts in that file, in bytes.
+    /// Where the entry starts in the file, in bytes.
     pub offset: u64,
     /// The length of the entry, in bytes.
     pub length: u64,
@@ -277,9 +285,10 @@ pub fn inspect(disk: Arc<dyn Disk>, position: Position) -> Result<Option<Place>,
     }))
 }
 
-/// A binary search for the log block that contains the entry at `position`. It steps over damaged
-/// blocks, and looks inside them only as a last resort. It fails if the entry could be in an
-/// unreadable block.
+/// A binary search for the log block that contains the entry at `position`. Returns the block's
+/// index and the entry's byte range in it. The search steps over damaged blocks, and looks inside
+/// them only if no intact block has the entry. It fails if the entry could be in an unreadable
+/// block.
 fn search(
     store: &Store,
     mut blocks: Range<u64>,

@@ -1,6 +1,6 @@
 //! The scrubber, which looks for damage before a reader meets it. It runs three kinds of [`Sweep`]:
-//! a slow background pass over everything, a fast pass when an operator asks, and a check of the
-//! blocks around any damage that is found.
+//! a slow background pass over every block, a fast pass when an operator asks for one, and a check
+//! of the blocks around any damage that is found.
 
 use mendlog_base::Instant;
 use mendlog_store::{Address, BLOCK_SIZE};
@@ -22,8 +22,9 @@ pub(crate) struct Scrubber {
     pub reached: u32,
     pace: RateLimit,
     nearby: Sweep,
-    /// The calls that are waiting for the next requested scrub. Each must be answered by a scrub
-    /// that began after the call. `None` is a request that needs no reply.
+    /// The calls that are waiting for the next requested scrub to start. A call cannot share a
+    /// scrub that began before it arrived. `None` stands for an internal request that needs no
+    /// reply.
     waiting: Vec<Option<CallToken>>,
     pass: Option<ScrubPass>,
 }
@@ -32,18 +33,20 @@ pub(crate) struct Scrubber {
 enum Round {
     NotBefore(Instant),
     Segments(Sweep, Instant),
-    /// Scrubbing the tables outside the segments, and the log's tail. They change often, so they
-    /// are listed only when the segments are done.
+    /// Scrubbing the remaining tables, and the log after the checkpoint. These change often, so
+    /// they are listed only once the segments have been scrubbed.
     Rest(Sweep, Instant),
 }
 
 /// A scrub that was requested.
 struct ScrubPass {
     tokens: Vec<Option<CallToken>>,
-    /// `None` until the blocks can be listed, which needs the checkpoint's manifest.
+    /// The sweep over all blocks. It is `None` until the checkpoint's manifest has been read, since
+    /// the blocks cannot be listed before then.
     sweep: Option<Sweep>,
     report: ScrubReport,
-    /// The superblock writer's totals when the pass began.
+    /// The totals of the superblock checks when this scrub began, so that the report can count only
+    /// later checks.
     superblock_before: ScrubReport,
 }
 
@@ -72,8 +75,8 @@ impl Scrubber {
         self.round = Round::NotBefore(cx.now);
         self.nearby = Sweep::default();
         if let Some(pass) = &mut self.pass {
-            // Count the damage found so far as repaired. Whatever the rebuild does not repair, the
-            // new sweep will find and count again.
+            // Count the damage that the abandoned sweep found as repaired. If the rebuild does not
+            // repair a block, the new sweep will find it and count it again.
             let report = pass
                 .sweep
                 .take()
@@ -102,7 +105,8 @@ impl Scrubber {
             / (above_floor(checkpoints.segments().max(self.reached)) + 1.0)
     }
 
-    /// Returns true unless a requested scrub has already listed its blocks and begun reading them.
+    /// Whether no requested scrub has started reading blocks: either none has been requested, or
+    /// its blocks have not been listed yet.
     pub fn is_beginning(&self) -> bool {
         self.pass.as_ref().is_none_or(|pass| pass.sweep.is_none())
     }
@@ -197,8 +201,9 @@ impl Scrubber {
                 self.reached = checkpoints.segments();
             }
             Round::Segments(sweep, _) => self.reached = sweep.segment().unwrap_or(self.reached),
-            // The rate limit normally spaces the passes out. This wait only keeps a nearly empty
-            // replica from scrubbing continuously.
+            // Wait before starting the next pass. Normally the rate limit spreads a pass over most
+            // of the scrub period, so this wait matters only on a nearly empty replica, which would
+            // otherwise scrub continuously.
             Round::Rest(sweep, _) if sweep.is_done() => {
                 self.round = Round::NotBefore(began + cx.tuning.min_scrub_interval());
                 self.reached = 0;
@@ -234,8 +239,9 @@ impl Scrubber {
             RateLimit::of((blocks * BLOCK_SIZE as u64) as f64 / cx.tuning.scrub_target_seconds());
     }
 
-    /// Queues the blocks around each damaged one for checking. Sectors go bad in clusters, and a
-    /// misdirected write damages two places.
+    /// Queues the blocks around each damaged block for checking. Damage is often local:
+    /// neighbouring sectors tend to fail together, and a misdirected write damages both its
+    /// intended and its actual place.
     fn queue_nearby_blocks(
         &mut self,
         cx: &Context,

@@ -1,13 +1,14 @@
-//! Reading the log backward. Each block holds its parent's hash, so one trusted hash verifies every
-//! block before it. Reading forward could accept blocks that an abandoned view had left behind.
+//! Reads the log backward. Each block holds its parent's hash, so one trusted hash verifies every
+//! block before it. Reading forward would be unsafe, since it could accept blocks that an abandoned
+//! view had left behind.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store};
 
 use crate::config::FLUSH_ATTEMPTS;
 
-/// The most blocks in one read of a backward walk. Reads start smaller and grow, in case there is
-/// more damage nearby.
+/// The most blocks in one read of a backward walk. Reads start small and grow, so that little is
+/// wasted if the walk soon stops at a damaged block.
 const STRIDE: u64 = 256;
 
 /// The result of a backward walk.
@@ -18,7 +19,7 @@ pub(crate) struct Walked<T> {
     pub found: Vec<T>,
     /// The next block that the walk would have read: the parent of the oldest intact one.
     pub next: BlockRef,
-    /// What is wrong with `next`, if that is why the walk stopped.
+    /// What is wrong with the block `next`, if a bad block is why the walk stopped.
     pub flaw: Option<Flaw>,
 }
 
@@ -32,8 +33,8 @@ impl<T> Walked<T> {
     }
 }
 
-/// The address and hash of a log's last block. For the empty log the address is one that no block
-/// has, and the hash is the one that the first block names as its parent.
+/// The address and hash of a log's last block. For the empty log this returns an address that no
+/// block has, with the hash that the log's first block will name as its parent.
 pub(crate) fn last_block(head: Head) -> BlockRef {
     BlockRef {
         address: Address::Log(head.blocks.wrapping_sub(1)),
@@ -82,8 +83,8 @@ pub(crate) fn walk_back<T>(
 }
 
 /// Like [`walk_back`], but also flushes the blocks, since an earlier process may have been killed
-/// between writing and flushing them. A failed flush may have dropped them, so they are then read
-/// again.
+/// between writing and flushing them. If the flush fails, it may have dropped the blocks, so the
+/// walk is repeated.
 pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<Hash> {
     let attempt = |_| {
         let walked = walk_back(store, from, count, |block| block.hash());
@@ -101,9 +102,9 @@ pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<
     (0..FLUSH_ATTEMPTS).find_map(attempt).unwrap_or(unknown)
 }
 
-/// Decides how many preceding blocks to request along with a damaged one. The number starts at
-/// zero, so that one bad block costs one block, and grows each time that the block just before the
-/// last request is bad too.
+/// Decides how many preceding blocks (*ancestors*) to request along with a damaged log block. The
+/// number starts at zero, so that one bad block costs only one block of traffic. It grows each time
+/// that the damage turns out to continue just before the previous request.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadAhead {
     /// The index of the oldest block in the last request, and how many ancestors that request had.

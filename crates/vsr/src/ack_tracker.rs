@@ -1,5 +1,5 @@
-//! Counting acks to find the commit point. The primary always does this, and backups do too when
-//! they are far from it.
+//! Counts acks to find the commit point. The primary always does this. Backups do it too when they
+//! are far from the primary.
 //!
 //! An entry is committed once a majority has acked it, whichever replica learns that first. Across
 //! sites, a backup can collect enough acks a whole round trip before the primary could tell it the
@@ -12,8 +12,8 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use crate::common::Common;
 use crate::{Effect, Message};
 
-/// The highest head that each replica has acked in one view. A replica that is still suspect after
-/// a restart does not ack (rule 12).
+/// The highest head that each replica has acked in one view. There is no entry for a replica that
+/// has not caught up since a restart, because such a replica does not ack (rule 12).
 #[derive(Default)]
 pub(crate) struct AckTracker([Option<Head>; ReplicaId::LIMIT as usize]);
 
@@ -28,7 +28,8 @@ impl AckTracker {
         self.0[from.index()] = Some(self.of(from).map_or(ack, |earlier| earlier.max(ack)));
     }
 
-    /// Drops a replica's ack, because it has restarted and is suspect.
+    /// Drops a replica's ack, because the replica has restarted and its disk may have been rolled
+    /// back since the ack.
     pub fn forget(&mut self, replica: ReplicaId) {
         self.0[replica.index()] = None;
     }
@@ -44,9 +45,8 @@ impl AckTracker {
     }
 }
 
-/// Measures how long a majority takes to answer the primary's heartbeats. That decides whether
-/// backups count acks themselves, which saves them a round trip but takes five times as many
-/// messages.
+/// Measures how long a majority takes to answer the primary's heartbeats. If it takes long, backups
+/// count acks themselves, which saves them a round trip but takes five times as many messages.
 pub(crate) struct QuorumRtt {
     /// The number of the heartbeat round that is being timed, and when it began.
     timing: Option<(u64, Instant)>,
@@ -94,8 +94,9 @@ impl QuorumRtt {
         common.now - self.near_at > common.timing.far_after()
     }
 
-    /// Whether a majority has taken more than a timeout to answer every heartbeat, for a long time.
-    /// No cluster is configured for such delays, so this replica's own links are probably bad.
+    /// Whether a majority has taken longer than the timeout to answer every heartbeat, for a long
+    /// time. A correctly configured cluster never has such delays, so this replica's own links are
+    /// probably bad.
     pub fn is_remote(&self, common: &Common) -> bool {
         common.now - self.within_timeout_at > common.timing.remote_after()
     }
@@ -136,8 +137,9 @@ impl BackupCommit {
                 common.broadcast(common.peers().without(primary), Message::Ack { view, head });
             }
         }
-        // Never commit beyond the primary's own broadcast ack. The primary relies on that to know
-        // how far a read index must reach.
+        // Never commit beyond the last ack that the primary has broadcast. The primary relies on
+        // this limit to know the most that any backup may have committed, which a read index must
+        // cover.
         let commit = self
             .ack_tracker
             .majority_ack(common)

@@ -1,4 +1,5 @@
-//! The backup's role: installing a view's log, becoming confirmed after a restart, and acking.
+//! The backup's role: installing a view's log, acking it, and becoming *confirmed* (counted in
+//! quorums again) after a restart.
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 
@@ -16,19 +17,22 @@ pub(crate) struct Backup {
     /// The highest heartbeat round number received.
     round: u64,
     path: PathToConfirmation,
-    /// What the last `PrepareOk` said, or `None` if a heartbeat has to be answered.
+    /// What the last `PrepareOk` said. It is reset to `None` when a heartbeat arrives, so that the
+    /// next poll answers even if nothing has changed.
     last_sent: Option<Progress>,
     backup_commit: Box<BackupCommit>,
 }
 
-/// How a backup that is suspect after a restart becomes confirmed, so that its acks count again.
+/// How a backup that has restarted becomes confirmed, so that its acks count again. Until then it
+/// is *suspect*, because its disk may have been rolled back.
 enum PathToConfirmation {
-    /// This process took part in the view change, so the starting log has everything that it may
-    /// have forgotten (rule 10).
+    /// This process took part in the view change, so the log that the view started from has every
+    /// entry that the replica may have forgotten (rule 10).
     Counted,
-    /// This process did not take part in the view change, so it sends `Recovery` (rule 11). Enough
-    /// confirmed peers must say that they know no later view, and the primary must say where its
-    /// log ends. That log has everything that this replica may have forgotten.
+    /// This process did not take part in the view change, so it sends `Recovery` to its peers (rule
+    /// 11). Enough confirmed peers must answer that they know of no later view, and the primary
+    /// must say where its log ends. The primary's log up to that point has every entry that this
+    /// replica may have forgotten.
     Recovering {
         agreeing: ReplicaSet,
         primary_head: Option<Head>,
@@ -78,7 +82,8 @@ impl Backup {
             .on_ack(common, common.quorums.owner(self.view), from, head);
     }
 
-    /// Records a confirmed peer's answer to `Recovery`. One from a later view does not count.
+    /// Records a confirmed peer's answer to `Recovery`. An answer from a peer in a later view is
+    /// ignored.
     pub fn on_recovery_response(&mut self, from: ReplicaId, view: View, leading: Option<Head>) {
         if let PathToConfirmation::Recovering {
             agreeing,
@@ -92,8 +97,8 @@ impl Backup {
         }
     }
 
-    /// Installs the view and becomes confirmed as soon as the log allows, and reports any progress
-    /// to the primary.
+    /// Installs the view, and becomes confirmed, as soon as enough of the view's log is on the
+    /// disk. Reports any progress to the primary.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) {
         common.install(self.view, self.start, log_state);
         if !common.confirmed
@@ -152,8 +157,8 @@ impl Backup {
         }
     }
 
-    /// The head of the view's log that this replica must hold to be confirmed after a restart.
-    /// While that is unknown, this returns `None` and keeps sending `Recovery`.
+    /// How much of the view's log this replica must hold to be confirmed after a restart. While
+    /// that is unknown, this returns `None` and keeps sending `Recovery`.
     fn proof(&mut self, common: &mut Common) -> Option<Head> {
         let PathToConfirmation::Recovering {
             agreeing,

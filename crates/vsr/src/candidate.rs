@@ -1,13 +1,13 @@
-//! The candidate's side of a view change. The candidate is the replica that owns the new view, and
-//! will be its primary.
+//! The candidate's side of a view change. The candidate is the replica that will be the new view's
+//! primary, which is determined by the view number.
 //!
-//! 1. It collects `DoViewChange` reports from a majority, until they can be trusted (rules 3 and
-//!    6).
-//! 2. It fetches the best log that they report (rule 8).
-//! 3. In a second round, `ConfirmViewChange`, it asks every voter whether its report still stands
-//!    (rule 7).
+//! 1. It collects `DoViewChange` reports from a majority, and waits for more until the reports can
+//!    be trusted (rules 3 and 6).
+//! 2. It fetches the best log that the reports describe (rule 8).
+//! 3. In a second round, `ConfirmViewChange`, it asks every voter whether the voter's report is
+//!    still true (rule 7).
 //!
-//! Nothing on the candidate's disk changes but its own promise, so it can give up at any point.
+//! The candidate writes only its own promise to its disk, so it can give up at any point.
 //!
 //! "Confirm" has two unrelated meanings here. In `ConfirmViewChange` and `Stage::Confirming` it
 //! names the second round. A *confirmed replica*, as in [`TrustLevel`](crate::TrustLevel), is one
@@ -27,8 +27,8 @@ pub(crate) struct Candidate {
     pub view: View,
     began: Instant,
     reports: BTreeMap<ReplicaId, Report>,
-    /// When the last report arrived. The second round's timeout is extended by the time that this
-    /// slowest voter took to answer the first.
+    /// When the last report arrived. The second round's timeout is extended by the time that the
+    /// slowest voter took to answer the first round.
     last_promise_at: Instant,
     /// The heads of the reported logs of which no intact copy could be fetched.
     unobtainable: Vec<Head>,
@@ -44,12 +44,12 @@ enum Stage {
     Gathering,
     /// Fetching the log that ends at this head.
     Fetching(Head),
-    /// The second round: waiting for the `pending` voters to answer `ConfirmViewChange`. A first
-    /// report that arrives now is ignored.
+    /// The second round: waiting for the `pending` voters to answer `ConfirmViewChange`. `start` is
+    /// the chosen log. A new voter's `DoViewChange` is ignored at this stage.
     Confirming { start: Head, pending: ReplicaSet },
 }
 
-/// Where a view change stands after a poll.
+/// The state of a view change after a poll.
 pub(crate) enum ViewChangeResult {
     Undecided,
     Failed(Reason),
@@ -70,7 +70,7 @@ pub(crate) struct Election {
 }
 
 impl Candidate {
-    /// Starts a view change for the next view that this replica owns.
+    /// Starts a view change for the next view in which this replica would be the primary.
     pub fn campaign(common: &mut Common) -> Self {
         let view = common
             .quorums
@@ -96,8 +96,8 @@ impl Candidate {
         }
     }
 
-    /// Records a voter's answer in the second round. Returns false if its report has changed since
-    /// the first, which ends the attempt.
+    /// Records a voter's answer in the second round. Returns false if the voter's report has
+    /// changed since the first round, in which case the view change must be abandoned.
     pub fn on_confirm_view_change_ok(&mut self, from: ReplicaId, report: Report) -> bool {
         let Stage::Confirming { pending, .. } = &mut self.stage else {
             return true;
@@ -198,8 +198,8 @@ impl Candidate {
         self.retry_timer.next()
     }
 
-    /// The head of the best log that has not been found unobtainable, provided that the remaining
-    /// reports can be trusted (rules 6 and 8).
+    /// Chooses the highest-ranking reported log, leaving out the logs that could not be fetched.
+    /// Returns `None` unless the remaining reports can be trusted (rules 6 and 8).
     fn choose(&self, common: &Common) -> Option<Head> {
         let remaining = self
             .reports
@@ -212,8 +212,9 @@ impl Candidate {
             remaining.map(|report| report.trust_level_beside(best)),
             grace_over,
         );
-        // With the faults that the contract allows, the best log always includes every commit
-        // point. With worse faults it might not, and waiting is better than losing entries.
+        // Choose no log that is shorter than a reported commit point. With the faults that the
+        // contract allows, the best log always includes every commit point. With worse faults it
+        // might not, and waiting is better than losing entries.
         (self.has_majority(common) && trusted && best.head.blocks >= self.commit().blocks)
             .then_some(best.head)
     }

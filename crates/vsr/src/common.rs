@@ -11,12 +11,12 @@ use crate::{BootId, HardState, LogState, Message, Quorums, Reason, Report, Timin
 /// [`Node::hard_state`](crate::Node::hard_state).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Effect {
-    /// Send a message to these replicas. If they include this one, pass it to
+    /// Send a message to these replicas. If the set includes this replica, pass the message to
     /// [`Node::receive`](crate::Node::receive).
     Send(ReplicaSet, Message),
     /// Get an intact copy of the log that ends at this head, from this disk or any peer's, without
-    /// changing this replica's own log. Then call [`Node::fetched`](crate::Node::fetched). It
-    /// replaces any earlier fetch.
+    /// changing this replica's own log. Then call [`Node::fetched`](crate::Node::fetched). This
+    /// request replaces any earlier fetch.
     Fetch(Head),
     /// Make this replica's log match the view's (rule 9), truncating it at the first mismatch. A
     /// backup gets the missing blocks from its peers, and a primary from what it fetched.
@@ -25,8 +25,8 @@ pub enum Effect {
         view: View,
         /// The log that the view started from.
         start: Head,
-        /// Whether the view was installed before a restart. If not, also truncate whatever lies
-        /// beyond `start`.
+        /// Whether this replica had already installed the view, before a restart. If it had not,
+        /// the caller must also truncate any local blocks beyond `start`.
         installed: bool,
     },
     /// The current view's log is committed up to this head.
@@ -38,7 +38,8 @@ pub enum Effect {
         view: View,
         /// The log that the view starts from.
         start: Head,
-        /// Whether the view change had to rely on suspect replicas, as it does after a power cut.
+        /// Whether the view change had to rely on replicas that had restarted and not yet caught
+        /// up, as it does after a power cut to the whole cluster.
         cold_start: bool,
     },
     /// This replica has stopped being the primary.
@@ -50,7 +51,7 @@ pub enum Effect {
     },
     /// This replica has abandoned a view change in which it was the candidate.
     Withdrew {
-        /// The view that it campaigned for.
+        /// The view in which this replica would have become the primary.
         view: View,
         /// Why it gave up.
         reason: Reason,
@@ -69,8 +70,8 @@ pub(crate) struct Common {
     pub boot: BootId,
     pub quorums: Quorums,
     pub timing: Timing,
-    /// The protocol's own clock. It barely advances while the process is paused or starved of CPU,
-    /// so that a replica does not time out its peers for its own silence.
+    /// The protocol's own clock. It barely advances while this process is paused or starved of CPU,
+    /// so that the replica does not time out its peers because of its own stall.
     pub now: Instant,
     pub hard_state: HardState,
     /// Whether this replica has caught up since it started, so that it counts in quorums. It is
@@ -78,13 +79,13 @@ pub(crate) struct Common {
     pub confirmed: bool,
     /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
-    /// How many view changes in a row have failed. It lengthens the timeouts.
+    /// How many view changes in a row have failed. The timeouts grow with this count.
     pub failed_view_changes: u32,
-    /// Added to every timeout. The caller's failure detector sets it while the whole cluster keeps
-    /// stalling.
+    /// An amount that is added to every timeout. The caller's failure detector sets it while the
+    /// whole cluster keeps stalling.
     pub extra_timeout: Duration,
-    /// If set, a backup starts a pre-vote after the primary has been silent this long, which is
-    /// less than the timeout.
+    /// A shorter wait than the full timeout. If it is set, a backup starts a pre-vote once the
+    /// primary has been silent this long.
     pub suspicion_timeout: Option<Duration>,
     pub effects: Vec<Effect>,
 }
@@ -117,7 +118,8 @@ impl Common {
         self.timing.step_timeout(self.failed_view_changes) * steps + self.extra_timeout
     }
 
-    /// Raises the view. The caller flushes it later, and nothing is promised until then.
+    /// Raises the view in the hard state. The caller flushes the hard state later, and the replica
+    /// sends no promise for the view until then.
     pub fn set_view(&mut self, view: View) {
         assert!(view >= self.hard_state.view);
         self.hard_state.view = view;
@@ -136,8 +138,9 @@ impl Common {
         }
     }
 
-    /// This replica's report for a view change. It is `None` until the promise is flushed and no
-    /// write to the log is pending (rule 5), since the head could otherwise still change.
+    /// This replica's report for a view change. Returns `None` until the promise of the view is
+    /// flushed and no write to the log is pending (rule 5), since the reported head could otherwise
+    /// still change.
     pub fn report(&self, log_state: &LogState) -> Option<Report> {
         let trust_level = self.trust_level();
         let log_view = self.hard_state.log_view;
@@ -173,7 +176,8 @@ impl Common {
     }
 
     /// Ends this replica's suspect state once it durably holds the view's log up to `proof` (rules
-    /// 10 and 11). A replica that is marked empty must first flush a superblock without that mark.
+    /// 10 and 11). If the superblock marks the replica as empty, this clears the mark, and the
+    /// replica stays suspect until the cleared mark is flushed.
     pub fn confirm(&mut self, view: View, proof: Head, log_state: &LogState) {
         if self.confirmed
             || !log_state.checked

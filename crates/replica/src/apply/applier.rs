@@ -38,22 +38,23 @@ pub(crate) struct Applier {
     file_gc: FileGc,
     /// While a table is being recomputed: the log length, in blocks, that the replay must reach.
     replay_through: Option<u64>,
-    /// The commit point at startup, in blocks. The state machine is loading until it has applied
-    /// that far. This is cleared if it is reloaded from another checkpoint.
+    /// The commit point at startup, in blocks. The state machine counts as loading until it has
+    /// applied the log that far. The field is cleared if the state machine is reloaded from another
+    /// checkpoint.
     load_through: Option<u64>,
     /// When a job last made progress, or the state machine was last restarted.
     worked_at: Instant,
-    /// Calls for the state hash that must wait for the next scan, because the current one began
-    /// before them.
+    /// State hash calls that arrived after the running scan of the state began. They wait for the
+    /// next scan.
     hash_calls: Vec<CallToken>,
-    /// The calls that the current scan will answer.
+    /// The state hash calls that the running scan of the state will answer.
     hashing_for: Vec<CallToken>,
 }
 
 /// The steps of opening the state machine, in order.
 enum Stage {
-    /// The manifest has not been read. If a damaged block stopped the last attempt, the next waits
-    /// for that block's repair.
+    /// The manifest has not been read. The value is the damaged block that stopped the last read,
+    /// if any. The next read waits for that block's repair.
     Unread(Option<BlockRef>),
     Reading,
     /// The manifest has been read, and the checkpoint's tables may still be being fetched.
@@ -66,8 +67,8 @@ enum Stage {
 struct Opening {
     /// The unfinished parts of the load, by part number. The parts run in parallel.
     parts: BTreeMap<usize, Stepper<Option<StateMachine>>>,
-    /// The loaded state machine, returned by the part that finished last. It is held here until the
-    /// other parts' jobs have returned too.
+    /// The loaded state machine, returned by the part that finished last. It waits here until the
+    /// results of the other parts' jobs have arrived too.
     result: Option<StateMachine>,
 }
 
@@ -82,8 +83,8 @@ struct Open {
 }
 
 impl Applier {
-    /// An applier that will open the checkpoint that the superblock names. `seed` seeds the state
-    /// machine's hash tables.
+    /// Creates an applier that will open the checkpoint named in the superblock. `seed` seeds the
+    /// state machine's hash tables.
     pub fn new(critical: &Critical, log: &Log, seed: u64) -> Self {
         let current = critical.checkpoint;
         let previous = critical.previous;
@@ -104,7 +105,8 @@ impl Applier {
         }
     }
 
-    /// The current generation of the state machine.
+    /// The state machine's generation, which increases at each reload so that results of older jobs
+    /// can be ignored.
     pub fn generation(&self) -> Generation {
         self.generation
     }
@@ -134,13 +136,13 @@ impl Applier {
         self.load_through.is_some_and(is_behind) && !self.is_stuck(cx)
     }
 
-    /// Whether enough of the disk has been verified for this replica to be confirmed, so that it
-    /// counts in quorums again after a restart.
+    /// Whether enough of the disk has been verified for this replica to count in quorums again
+    /// after a restart.
     ///
     /// A replica that is rebuilding, because its disk `was_empty` or a state transfer is under way,
-    /// must verify the whole log after its checkpoint. Any other replica had that log before the
-    /// restart, and verifies only its last blocks. An earlier bad block is ordinary damage, and
-    /// changes nothing that the replica acks or reports.
+    /// must verify the whole log after its checkpoint. Any other replica already had that log
+    /// before the restart, so it verifies only the newest blocks. A bad block further back is
+    /// repaired as ordinary damage, and does not affect what the replica acks or reports.
     pub fn may_count(&self, cx: &Context, was_empty: bool) -> bool {
         let is_rebuilding = was_empty || self.checkpoints.gap.is_some();
         self.checkpoints.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
@@ -225,8 +227,8 @@ impl Applier {
                     .into_finished(generation)
                 });
             }
-            // Wait for any deletion to finish, since the replay may write a file with the same
-            // name.
+            // Do not open the state machine while files are being deleted: the replay may write a
+            // new file with the same name as one that is about to be removed.
             Stage::Read if checkpoints.has_whole_checkpoint() && !self.file_gc.removing => {
                 let manifest = checkpoints.manifest().cloned();
                 let parts = StateMachine::open_in_parts(&cx.store, manifest, self.seed);
@@ -271,8 +273,9 @@ impl Applier {
         }
     }
 
-    /// Deletes obsolete tables once `recorded`, the superblock on the disk, no longer refers to
-    /// them.
+    /// Deletes obsolete tables and pruned history. `recorded` is the superblock on the disk, and no
+    /// file that it refers to is deleted. `removable` is the boundary below which history may be
+    /// deleted.
     pub fn poll_file_gc(
         &mut self,
         cx: &mut Context,
@@ -305,8 +308,8 @@ impl Applier {
         log: &mut Log,
         repairer: &mut Repairer,
     ) -> Vec<Applied> {
-        // Loading and resolving do not count as progress, since they continue even when applying is
-        // stuck.
+        // Loading and resolving batches do not count as progress, since both continue even when
+        // applying is stuck.
         if !matches!(&finished, StateMachineFinished::ApplyPipeline(progress) if !progress.has_applied())
         {
             self.worked_at = cx.now;
@@ -358,8 +361,8 @@ impl Applier {
                 return applied;
             }
             (StateMachineFinished::MaintenanceTask(number, stepped), Stage::Open(open)) => {
-                // Keep only the newest checkpoint. Jobs finish in any order, and an older
-                // checkpoint's tables may already have been deleted.
+                // Keep only the newest checkpoint that has been written. Jobs finish in any order,
+                // so an older checkpoint may arrive late, after its tables have been deleted.
                 let made = open
                     .maintenance
                     .on_stepped(cx, number, stepped, checkpoints, repairer);
@@ -421,8 +424,8 @@ impl Applier {
         self.file_gc.removing = false;
     }
 
-    /// Writes a lost account table again from memory. The repairer will find it when it next
-    /// rereads the local disk.
+    /// Rewrites a lost account table from the accounts in memory. The repairer notices the restored
+    /// blocks when it next rereads the local disk.
     pub fn write_again(&mut self, cx: &mut Context, account_table: TableName) {
         if let Stage::Open(open) = &mut self.stage
             && let Some(task) = open.state_machine.write_again(account_table)
@@ -433,8 +436,8 @@ impl Applier {
         }
     }
 
-    /// Closes the state machine, and starts again from another checkpoint. The log must already
-    /// reach that checkpoint.
+    /// Closes the state machine, and reloads it from the checkpoint that `reload_action` names. The
+    /// log must already reach that checkpoint.
     pub fn start_over(
         &mut self,
         cx: &mut Context,
@@ -470,6 +473,8 @@ impl Applier {
         });
     }
 
+    /// Starts the apply pipeline and the maintenance tasks for a state machine that has just been
+    /// loaded.
     fn open(&mut self, state_machine: StateMachine, commit: Head) {
         if !self.is_recomputing() {
             state_machine.skip_checkpoint_before(Position(
@@ -511,6 +516,7 @@ impl Applier {
         cx.event(Event::Checkpointed(checkpoint.head.position));
     }
 
+    /// Advances the scan that computes the state hash, starting one if calls are waiting.
     fn poll_hash(&mut self, cx: &mut Context, repairer: &Repairer) {
         let Stage::Open(open) = &mut self.stage else {
             return;

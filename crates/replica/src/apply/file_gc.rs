@@ -1,8 +1,8 @@
 //! Deletes the tables that neither of the last two checkpoints needs, and the history below the
 //! prune floor.
 //!
-//! The tables of a checkpoint that a peer is fetching are kept. Otherwise new checkpoints could
-//! keep replacing it before the peer had finished.
+//! The tables of a checkpoint that a peer is fetching are kept. Otherwise each new checkpoint could
+//! delete the tables before the peer had them all, and the peer might never finish.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,19 +17,22 @@ use crate::context::Context;
 use crate::job::Finished;
 use crate::superblock::Critical;
 
-/// The most log files that one job removes. A disk frees their space slowly so as not to delay
-/// commits, and the state machine cannot be opened meanwhile.
+/// The most log files that one job removes. The disk frees their space slowly, so as not to delay
+/// commits, and the state machine cannot be opened until the job ends. The limit keeps that wait
+/// short.
 const LOG_FILES_PER_JOB: usize = 16;
 
 /// Lists the disk after each new checkpoint, and deletes what is obsolete.
 #[derive(Default)]
 pub(super) struct FileGc {
-    /// The segment count of the checkpoint that was current when files were last deleted.
+    /// How many segments the current checkpoint covered when files were last deleted. A different
+    /// count now means that there is a new checkpoint to clean up after.
     after: u32,
     /// The prune floor up to which history has been deleted.
     removed: PruneFloor,
-    /// Maps each horizon (the number of epochs that have left the ID window) to the segment count
-    /// of the first checkpoint seen with that horizon.
+    /// The history of the ID window, which shows what index runs an older checkpoint needs. Each
+    /// key is a number of epochs that have left the window. Its value is the segment count of the
+    /// first checkpoint seen at which that many had left.
     horizons: BTreeMap<u32, u32>,
     listing: bool,
     /// When the files may be listed again, after a listing that failed or left work undone.
@@ -92,8 +95,8 @@ impl FileGc {
             first_seen.or_insert(checkpoints.segments());
         }
         let client_tables: Vec<TableName> = files.iter().filter_map(as_client_table).collect();
-        // If the previous checkpoint's manifest could not be read, it may still be repaired. So
-        // keep every table that it could list.
+        // The previous checkpoint's manifest may be damaged now and repaired later. While the
+        // manifest is unreadable, keep every table that it could list.
         let manifests = checkpoints.manifests.as_ref();
         let unread = checkpoints
             .previous
@@ -114,7 +117,8 @@ impl FileGc {
             removable.covers_file(file, geometry)
                 || matches!(file, FileName::Table(name) if is_obsolete(cx, checkpoints, name) && !is_wanted(name))
         });
-        // Tables go first. If the superblock is then lost, their absence shows where the floor was.
+        // Delete tables before log files. If the superblock is lost afterwards, the next start can
+        // tell where the prune floor was from which tables are missing.
         let is_log = |file: &mut FileName| matches!(file, FileName::LogFile(_));
         let log_files: Vec<FileName> = files.extract_if(.., is_log).collect();
         files.extend(log_files.iter().take(LOG_FILES_PER_JOB));
@@ -159,12 +163,15 @@ fn is_unmerged(name: TableName, segments: u32, all: &[TableName]) -> bool {
 }
 
 /// Whether files may be deleted: the state machine is open, and the superblock on the disk names
-/// the current checkpoints. Until it does, a restart would need the older checkpoints' tables.
+/// the current checkpoints. Until the superblock is updated, a restart would need the older
+/// checkpoints' tables.
 fn is_safe(checkpoints: &CheckpointSet, recorded: Option<&Critical>) -> bool {
     checkpoints.state_machine.is_some()
         && recorded.is_some_and(|critical| checkpoints.is_recorded(critical))
 }
 
+/// Whether a table is no longer needed by the state machine, by either checkpoint, or by a
+/// checkpoint that is still being written.
 fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bool {
     let previous = checkpoints
         .manifests
@@ -188,8 +195,8 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
     !(may_be_listed || checkpoints.is_in_use(name) || is_previous)
 }
 
-/// Whether a run, snapshot or manifest may belong to the checkpoint that covers `segments`
-/// segments.
+/// Whether a table (an index run, a snapshot or a manifest) may belong to the checkpoint that
+/// covers `segments` segments.
 fn is_part(name: TableName, segments: u32, geometry: Geometry) -> bool {
     match name.kind {
         TableKind::Run => schedule::is_listed(&(name.first..name.end), segments, geometry),
@@ -201,8 +208,8 @@ fn is_part(name: TableName, segments: u32, geometry: Geometry) -> bool {
 mod tests {
     use super::*;
 
-    /// Enumerating the runs of such a huge checkpoint once for each file would block the replica
-    /// for many seconds.
+    /// A peer may claim to be fetching a checkpoint of billions of segments. Listing that
+    /// checkpoint's index runs for each file would block the replica for many seconds.
     #[test]
     fn a_peer_that_claims_to_be_fetching_billions_of_segments_costs_no_more_than_any_other() {
         let run = TableName {

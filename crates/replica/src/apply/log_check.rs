@@ -1,8 +1,9 @@
-//! Verifies the committed log after a restart, back to the checkpoint. It learns the hashes that
-//! the replay needs, and has each damaged block repaired as it reaches it.
+//! Verifies the committed log after a restart, from the commit point back to the checkpoint. The
+//! check learns the block hashes that the replay needs, and starts a repair of each damaged block
+//! that it meets.
 //!
-//! It goes newest first, `Tuning::window_blocks` blocks at a time. A restarted replica needs only
-//! the first such window verified before it can count in quorums again.
+//! The check reads the newest blocks first, `Tuning::window_blocks` at a time. A restarted replica
+//! can count in quorums again as soon as the first such group is verified.
 
 use mendlog_base::{Hash, Head};
 use mendlog_store::BlockRef;
@@ -31,8 +32,8 @@ pub(crate) struct Check {
 }
 
 impl Check {
-    /// Creates a check that goes backward from the commit point. With `spare_history` it never goes
-    /// back past the checkpoint, since state transfer may not have fetched the older log yet.
+    /// Creates a check that goes backward from the commit point. If `spare_history` is set, the
+    /// check stops at the checkpoint, since state transfer may not have fetched the older log yet.
     pub fn new(commit: Head, tail: &Tail, spare_history: bool) -> Self {
         let floor = tail.base().min(if spare_history {
             u64::MAX

@@ -2,8 +2,8 @@
 //! (merging its runs), and writing checkpoints.
 //!
 //! `mendlog_state` decides which tasks there are. This module runs them a step at a time, at the
-//! rate that the [`Budget`] allows. For each segment that the flushes are behind, it runs them four
-//! times faster.
+//! rate that the [`Budget`] allows. The rate is multiplied by four for each finished segment that
+//! is still waiting to be flushed.
 
 use std::collections::BTreeMap;
 
@@ -84,8 +84,8 @@ impl MaintenanceRunner {
             };
             let backlog = state_machine.backlog();
             let cost = cost >> (2 * backlog).min(8);
-            // The rate limit exists to protect payments. Once applying is blocked on this flush,
-            // the limit would only delay payments, so it is ignored.
+            // Ignore the rate limit when the apply pipeline is blocked on this flush. The limit
+            // exists to protect payments, and here it would only delay them.
             let blocks_apply =
                 *kind == MaintenanceKind::SegmentIndex && backlog >= MAX_UNFLUSHED_SEGMENTS;
             if stepper.is_ready(cx, repairer) && (blocks_apply || pacer.spend(cx, cost)) {
@@ -104,7 +104,8 @@ impl MaintenanceRunner {
         }
     }
 
-    /// Takes the result of a step. Returns the manifest if that finished a checkpoint.
+    /// Takes the result of a step. Returns the new checkpoint's manifest if the step finished
+    /// writing a checkpoint.
     pub fn on_stepped(
         &mut self,
         cx: &mut Context,

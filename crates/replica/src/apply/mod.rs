@@ -45,8 +45,8 @@ use crate::walk::Walked;
 #[derive(Default)]
 pub(crate) struct Manifests {
     pub current: Option<Manifest>,
-    /// The previous checkpoint's manifest. It is `None` if there is none, and also if it is
-    /// damaged, since nothing depends on it.
+    /// The previous checkpoint's manifest. It is `None` if there is no previous checkpoint, or if
+    /// the manifest is damaged: the replica can run without it.
     pub previous: Option<Manifest>,
 }
 
@@ -54,12 +54,13 @@ pub(crate) struct Manifests {
 pub(crate) struct Unread {
     /// The damaged blocks. There is at least one.
     pub damage: Vec<Damage>,
-    /// The current manifest, without its list of each epoch's segments. It is set if the manifest
-    /// itself is intact and only the epoch tables are damaged.
+    /// The current manifest without its list of segments, which is stored in the epoch tables. This
+    /// is set if the manifest itself is intact and only the epoch tables are damaged.
     pub listing: Option<Manifest>,
 }
 
 impl Manifests {
+    /// Reads both manifests. Only damage to the current one is an error.
     fn read(
         store: &Store,
         current: Option<Checkpoint>,
@@ -75,9 +76,9 @@ impl Manifests {
         })
     }
 
-    /// Collects every damaged block in a checkpoint's manifest or, if that is intact, in its epoch
-    /// tables. It starts with `first`, the one that stopped the read. After a state transfer all
-    /// these blocks are missing, and would otherwise be fetched one at a time.
+    /// Collects every damaged block in a checkpoint's epoch tables. `first` is the damage that
+    /// stopped the manifest from being read. At the start of a state transfer all these blocks are
+    /// missing, and listing them together lets them be fetched in parallel.
     fn all_damage(store: &Store, checkpoint: Option<Checkpoint>, first: Damage) -> Box<Unread> {
         let mut found = vec![first];
         let listing = checkpoint.and_then(|it| Manifest::read_listing(store, it).ok());
@@ -99,8 +100,8 @@ impl Manifests {
     }
 }
 
-/// A checkpoint's tables, except the segment indexes. Those that peers will delete soonest come
-/// first.
+/// A checkpoint's tables, except the segment indexes. They are ordered so that a state transfer
+/// first fetches the tables that peers will delete soonest.
 pub(crate) fn tables_of(manifest: &Manifest) -> impl Iterator<Item = Table> {
     manifest
         .tables()
@@ -127,13 +128,13 @@ fn segments_in(checkpoint: Option<Checkpoint>) -> u32 {
 pub(crate) struct CheckpointSet {
     /// The newest checkpoint, or `None` if the state starts from the empty log.
     pub current: Option<Checkpoint>,
-    /// The checkpoint before `current`. It is kept for peers that are fetching it, and for
-    /// recomputing the current one.
+    /// The checkpoint before `current`. It is kept because peers may be fetching it, and because a
+    /// lost table of `current` can be recomputed by replaying from it.
     pub previous: Option<Checkpoint>,
     /// What a state transfer has yet to fetch.
     pub gap: Option<Gap>,
-    /// The *prune floor*: history before it has been pruned, and is only in the archive. It is
-    /// never past either checkpoint.
+    /// The *prune floor*: history before this point has been pruned, and is only in the archive.
+    /// The floor is never later than `current` or `previous`.
     pub floor: PruneFloor,
     /// See [`Unread::listing`].
     listing: Option<Manifest>,
@@ -164,22 +165,24 @@ impl CheckpointSet {
         }
     }
 
-    /// The epochs that had ended at the checkpoint, as far as that is known.
+    /// The epochs that ended at or before the current checkpoint. The list is empty until the
+    /// manifest has been read.
     pub fn epochs(&self) -> &[Epoch] {
         self.manifest()
             .or(self.listing.as_ref())
             .map_or(&[], |manifest| &manifest.epochs)
     }
 
-    /// The head of the log at the prune floor. It is the log's start if nothing is pruned, or if no
-    /// manifest has been read yet.
+    /// The log's head at the prune floor, which is the end of the last pruned epoch. Returns the
+    /// start of the log if nothing is pruned, or if no manifest has been read yet.
     pub fn head_at_floor(&self) -> Head {
         let is_pruned = |epoch: &Epoch| epoch.end.blocks <= self.floor.blocks;
         let pruned = &self.epochs()[..self.epochs().partition_point(is_pruned)];
         pruned.last().map_or(Head::GENESIS, |epoch| epoch.end)
     }
 
-    /// The epoch that a log block, or a table of one epoch's history, belongs to.
+    /// The epoch that contains `address`, which is a log block or a block of one of the epoch's
+    /// history tables.
     pub fn epoch_of(&self, address: Address) -> Option<&Epoch> {
         let is_earlier = |epoch: &Epoch| match address {
             Address::Log(index) => epoch.end.blocks <= index,
@@ -197,7 +200,8 @@ impl CheckpointSet {
             .is_some_and(|epoch| epoch.number < accepted)
     }
 
-    /// The epochs that the log had declared archived, as of the checkpoint.
+    /// The epochs that an `Archived` log entry had marked as archived by the time of the current
+    /// checkpoint.
     pub fn archived_epochs(&self) -> &[Epoch] {
         let count = self
             .manifest()
@@ -206,7 +210,8 @@ impl CheckpointSet {
         &self.epochs()[..self.epochs().len().min(count as usize)]
     }
 
-    /// The segment counts of the newest archived base checkpoint and of all later ones.
+    /// The base checkpoints (those that end an epoch) from the newest archived one onward, each
+    /// identified by its segment count.
     pub fn unarchived_bases(&self) -> impl Iterator<Item = u32> {
         self.epochs()
             .iter()
@@ -214,7 +219,7 @@ impl CheckpointSet {
             .map(|epoch| epoch.span().end)
     }
 
-    /// How many epochs the log had declared archived, as of the older of the two checkpoints.
+    /// How many epochs both the current and the previous checkpoint record as archived.
     pub fn archived_in_both(&self) -> u32 {
         let previous = self
             .manifests
@@ -225,8 +230,8 @@ impl CheckpointSet {
             .min(self.archived_epochs().len() as u32)
     }
 
-    /// The first segment that this replica lacks, or cannot locate because it lacks its epoch's
-    /// table.
+    /// The number of the first segment that this replica lacks, if any. A segment also counts as
+    /// lacking if the epoch table that lists it is unreadable.
     pub fn first_lacking(&self) -> Option<u32> {
         let unlisted = self.listing.is_some().then_some(self.floor.segments);
         unlisted.or(self
@@ -235,14 +240,15 @@ impl CheckpointSet {
             .map(|gap| gap.from))
     }
 
-    /// Whether the superblock on the disk names the same checkpoints and floor.
+    /// Whether `critical`, from the superblock on the disk, names the same two checkpoints and
+    /// prune floor as this set.
     pub fn is_recorded(&self, critical: &Critical) -> bool {
         (critical.checkpoint, critical.previous, critical.floor)
             == (self.current, self.previous, self.floor)
     }
 
-    /// Whether a block is one that this replica no longer keeps, and that the archive has: history
-    /// below the prune floor, or an index run that has left the ID window.
+    /// Whether a block is now kept only in the archive. That is true of history below the prune
+    /// floor, and of an index run whose IDs have left the ID window.
     pub fn is_pruned(&self, address: Address) -> bool {
         let is_old_run = |name: TableName| {
             let is_it = |epoch: &Epoch| epoch.run.is_some_and(|run| run.name == name);
@@ -258,8 +264,8 @@ impl CheckpointSet {
         assert!(floor > self.floor && floor.segments <= self.segments());
         self.floor = floor;
         self.gap = self.gap.map(|gap| gap.above(floor));
-        // Drop a previous checkpoint that is below the prune floor. Nothing could be recomputed
-        // from it, since the log after it is being deleted.
+        // Drop the previous checkpoint if it is below the prune floor. A replay could not start
+        // from it, since the log that follows it is being deleted.
         if self
             .previous
             .take_if(|previous| previous.head.blocks < floor.blocks)
@@ -296,7 +302,8 @@ impl CheckpointSet {
         self.log_checked && self.manifests.is_some()
     }
 
-    /// Whether the hashes of the log after the checkpoint have been learned, as far as possible.
+    /// Whether the log check has finished learning the hashes of the blocks after the checkpoint,
+    /// or has stopped at a lost block.
     pub fn knows_tail(&self) -> bool {
         self.log_checked
     }
@@ -343,7 +350,8 @@ impl CheckpointSet {
         }
     }
 
-    /// Starts an urgent repair of a block that something is waiting for.
+    /// Starts an urgent repair of a bad block that has stopped a read or a job. Does nothing if the
+    /// block is pruned or no longer in use.
     pub fn report(&self, cx: &mut Context, repairer: &mut Repairer, damage: Damage) {
         if let Some(cause) = self.cause(damage.block.address, true) {
             repairer.repair(cx, damage, cause, 0);
@@ -429,6 +437,8 @@ impl CheckpointSet {
         segment.filter(|segment| segment.start.blocks <= index)
     }
 
+    /// The tables in use, other than the indexes of the checkpoint's segments. Pruned tables are
+    /// left out.
     fn other_tables(&self) -> Vec<Table> {
         let whole = self.manifest().filter(|_| self.has_whole_checkpoint());
         let mut tables: Vec<Table> = whole.into_iter().flat_map(tables_of).collect();
@@ -448,8 +458,8 @@ impl CheckpointSet {
     }
 }
 
-/// A scan range of the blocks in `indexes` that come after the checkpoint, and are committed and
-/// flushed.
+/// A scan range of the log blocks in `indexes`, limited to those that come after the checkpoint and
+/// are both committed and flushed.
 fn tail_range(log: &Log, indexes: Range<u64>) -> ScanRange {
     let indexes = indexes.start.max(log.tail().base())
         ..indexes.end.min(log.commit().min(log.flushed()).blocks);

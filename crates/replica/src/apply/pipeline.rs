@@ -42,8 +42,9 @@ pub(super) struct ApplyPipeline {
 pub(crate) enum Need {
     /// Callers are waiting for the results.
     Answers,
-    /// No caller is waiting. A backup's ack is more urgent than applying, so a batch is not
-    /// resolved until it is flushed (up to `durable`) or committed.
+    /// No caller is waiting, as on a backup. Acking a batch is then more urgent than applying it,
+    /// so a batch is not resolved until it is flushed or committed. `durable` is the end of the
+    /// flushed log.
     ToKeepUp { durable: Head },
 }
 
@@ -53,8 +54,8 @@ struct Slot {
 }
 
 impl Slot {
-    /// Whether this batch may be added to a job that already has `taken` blocks, out of at most
-    /// `limit`. An empty job takes any batch.
+    /// Whether this batch may be added to a job that already has `taken` blocks, without exceeding
+    /// `limit` blocks. An empty job takes a batch of any size.
     fn fits(&self, taken: usize, limit: usize) -> bool {
         taken == 0 || taken + self.batch.blocks().len() <= limit
     }
@@ -66,7 +67,8 @@ enum State {
     Resolved(Arc<Resolved>),
 }
 
-/// An applied batch's head, and its requests' results if they were needed.
+/// The log's head after an applied batch, and the results of the batch's requests. The results are
+/// empty if no caller was waiting.
 pub(crate) type Applied = (Head, Vec<RequestResult>);
 
 /// What a job did, and the damage that stopped it, if any.
@@ -81,8 +83,8 @@ impl Progress {
 
 enum Step {
     Loaded(Vec<Batch>),
-    /// For each batch: its first block's index, its hash, and the resolved batch, or `None` if a
-    /// damaged block prevented that.
+    /// For each batch: the index of its first block, its hash, and the resolved batch. The resolved
+    /// batch is `None` if a damaged block stopped the look-ups.
     Resolved(Vec<(u64, Hash, Option<Resolved>)>),
     Applied(Vec<Applied>),
 }
@@ -107,8 +109,8 @@ impl ApplyPipeline {
         self.applied
     }
 
-    /// The position of an entry that this version cannot apply, if its batch is committed and is
-    /// next.
+    /// The position of an entry of a kind that this version does not know, if the next batch to
+    /// apply is committed and contains one.
     pub fn unknown_entry(&self, commit: Head) -> Option<Position> {
         match self
             .slots
@@ -197,6 +199,8 @@ impl ApplyPipeline {
             .map_or(self.applied, |slot| slot.batch.head())
     }
 
+    /// Adds a batch if it directly follows the last one in the pipeline, and returns whether it
+    /// did.
     fn push(&mut self, batch: Batch) -> bool {
         let follows = batch.follows(self.fed());
         if follows {
@@ -229,6 +233,7 @@ impl ApplyPipeline {
         }
     }
 
+    /// Starts a job to read committed batches from the disk, beginning at block `from`.
     fn load(&mut self, cx: &mut Context, log: &Log, from: u64) {
         let end = log.commit().blocks.min(from + MAX_BATCH_BLOCKS as u64);
         let names = log.tail().names(from..end);
@@ -244,6 +249,7 @@ impl ApplyPipeline {
         });
     }
 
+    /// Starts jobs to look up the IDs of the waiting batches in the index.
     fn resolve(&mut self, cx: &mut Context) {
         let mut waiting = self
             .slots
@@ -282,6 +288,7 @@ impl ApplyPipeline {
         }
     }
 
+    /// Starts a job to apply the next batches that are both resolved and committed.
     fn apply(&mut self, cx: &mut Context, commit: Head, wants_results: bool) {
         if self.applying {
             return;
@@ -327,8 +334,9 @@ impl ApplyPipeline {
                     ))
                 };
                 let done: Vec<_> = batches.iter().map(Arc::as_ref).map_while(apply).collect();
-                // Once one batch has been applied inline, the job must not run as well. The
-                // remaining batches go in the next job.
+                // Return a result if any batch was applied inline. Returning `None` would run the
+                // full job, which would apply those batches again. The remaining batches go in the
+                // next job.
                 (!done.is_empty()).then(|| finished(generation, Step::Applied(done), None))
             });
         }

@@ -2,19 +2,19 @@
 //!
 //! | Problem | Action |
 //! |---|---|
-//! | The log is so far behind that fetching a checkpoint is quicker than pulling it | State transfer from a peer's checkpoint |
+//! | The log is so far behind that fetching a checkpoint is quicker than pulling the log | State transfer from a peer's checkpoint |
 //! | The local checkpoint differs from a majority's | Fetch the majority's, and verify all history against it |
-//! | A block of a snapshot or run is lost, and the peers have a newer checkpoint | State transfer from that checkpoint |
+//! | A block of a snapshot or index run is lost, and the peers have a newer checkpoint | State transfer from that checkpoint |
 //! | A block of an account table is lost, and the state machine works | Rewrite the table from memory |
 //! | Any other block of a table is lost | Replay the log from before the table was written |
 //!
-//! A replay starts at a local checkpoint if it can. Otherwise it starts at the beginning of the log
-//! or, if that has been pruned, at a base checkpoint from the archive. The prune floor is lowered
-//! to that checkpoint if necessary.
+//! A replay starts at a local checkpoint if possible, and otherwise at the beginning of the log. If
+//! the beginning has been pruned, the replay starts at a base checkpoint (one that ends an epoch)
+//! from the archive. The prune floor is lowered to that checkpoint if necessary.
 //!
-//! Replaying writes the same tables again, so recomputing needs no code of its own. The replica
-//! still acks meanwhile, but answers no reads. So only one replica replays, and the others repair
-//! their copies from it.
+//! Replaying writes the same tables again, so recomputing needs no code of its own. A replica still
+//! acks while it replays, but answers no reads. To keep reads available, only one replica replays,
+//! and the others then copy the table from it.
 
 use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_state::Checkpoint;
@@ -66,8 +66,8 @@ impl ReloadAction {
         }
     }
 
-    /// The checkpoint set to restart with: what is kept of the `old` one, and what has to be
-    /// fetched.
+    /// Builds the checkpoint set to restart with. It keeps what is still usable from `old`, and
+    /// records in its gap what must be fetched.
     pub(super) fn applied_to(self, old: &CheckpointSet) -> CheckpointSet {
         let checkpoint = self.checkpoint();
         let until = segments_in(self.checkpoint());
@@ -114,8 +114,9 @@ impl ReloadAction {
                     until,
                     tail: 0,
                 });
-                // A checkpoint that is neither the current nor the previous one is a base
-                // checkpoint. It must be fetched from the archive, as must any pruned log after it.
+                // A checkpoint that is neither the current nor the previous one is an archived base
+                // checkpoint. Its tables must be fetched from the archive, and so must any pruned
+                // log that follows it.
                 gap.lacks_checkpoint_tables =
                     checkpoint.is_some() && checkpoint != old.current && checkpoint != old.previous;
                 let floor = old.floor.min(PruneFloor {
@@ -136,20 +137,20 @@ impl ReloadAction {
 /// Chooses each [`ReloadAction`], and remembers what has been tried.
 #[derive(Default)]
 pub(crate) struct ReloadActions {
-    /// When a peer last said that it was recomputing.
+    /// When a peer last reported that it was replaying the log to recompute a table.
     peer_recomputed_at: Instant,
-    /// The last lost block that a state transfer was started to get rid of, and the local
-    /// checkpoint's segment count at that time. Only one state transfer is tried for each lost
-    /// block.
+    /// The last lost block for which this replica started a state transfer to a newer checkpoint,
+    /// and the local checkpoint's segment count at the time. Only one state transfer is tried for
+    /// each lost block.
     transferred_for: Option<(BlockRef, u32)>,
     /// The account table that was last rewritten, and when.
     rewrote: Option<(TableName, Instant)>,
-    /// The archived base checkpoints, oldest first, saved when a table is lost. If a replay finds
-    /// its base checkpoint missing from the archive, this list names the one before, which no
-    /// readable manifest would.
+    /// The archived base checkpoints, oldest first, saved when a table is lost. If the checkpoint
+    /// that a replay starts from turns out to be missing from the archive, this list supplies the
+    /// previous one. By then there is no readable manifest to look it up in.
     bases: Vec<Checkpoint>,
-    /// A lost block whose recomputation the last decision postponed, because the archive is not
-    /// answering.
+    /// A lost block whose table has not been recomputed yet, because the replay would need the
+    /// archive and the archive is not answering.
     pub awaiting_archive: Option<BlockRef>,
 }
 
@@ -159,17 +160,18 @@ pub(crate) struct Situation {
     pub has_working_state_machine: bool,
     /// Whether this replica is already replaying the log to recompute a table.
     pub is_recomputing: bool,
-    /// How much of the local log is both committed and flushed. The state machine cannot be
-    /// reloaded from a checkpoint beyond this point yet.
+    /// How much of the local log is both committed and flushed. The state machine cannot yet be
+    /// reloaded from a checkpoint beyond this point.
     pub held: Head,
 }
 
 impl ReloadActions {
-    /// For a backup: chooses a state transfer if a peer's checkpoint is so far ahead that fetching
-    /// it is quicker than pulling the log, or if no peer can supply the log (`starved`).
+    /// Chooses a state transfer for a backup that has fallen behind. It does so if a peer's
+    /// checkpoint is so far ahead that fetching it is quicker than pulling the log, or if no peer
+    /// can supply the log (`starved`).
     ///
-    /// `is_ours` says whether a peer's log extends this replica's. Peers in a later view are not
-    /// used, since they may have committed entries that this view does not have.
+    /// `is_ours` says whether a peer's log extends this replica's log. Peers in a later view are
+    /// not used, since they may have committed entries that this view does not have.
     pub fn for_lag(
         cx: &Context,
         peers: &Peers,
@@ -201,7 +203,8 @@ impl ReloadActions {
             .map(ReloadAction::StateTransfer)
     }
 
-    /// Replaces a local checkpoint if a majority has a different one at the same head.
+    /// Chooses to replace a local checkpoint if a majority of replicas has a different checkpoint
+    /// at the same log head.
     pub fn for_divergence(
         cx: &Context,
         peers: &Peers,
@@ -215,8 +218,8 @@ impl ReloadActions {
             let mut ours = [checkpoints.current, checkpoints.previous]
                 .into_iter()
                 .flatten();
-            // Compare only equal heads. If the heads differ it is the log that has forked, and a
-            // forked log is never overwritten.
+            // Compare only checkpoints with the same log head. Different heads at the same position
+            // would mean that the log itself has forked, and a forked log is never overwritten.
             ours.any(|own| own.head == other.head && own != *other)
         };
         let agreed = |other: &Checkpoint| {
@@ -229,9 +232,11 @@ impl ReloadActions {
             .map(ReloadAction::ReplaceDiverged)
     }
 
-    /// Returns a lost account table that should be rewritten from memory. It is usually older than
-    /// both checkpoints, so a replay would have to start from the beginning of the log. Each loss
-    /// gets only one attempt, in case it is the memory that is wrong.
+    /// Returns the name of a lost account table that should be rewritten from memory.
+    ///
+    /// Rewriting avoids a long replay: an account table is usually older than both checkpoints, so
+    /// the replay would have to start from the beginning of the log. Each loss gets only one
+    /// rewrite, because a second would not help if the accounts in memory are wrong.
     pub fn for_lost_account_table(
         &mut self,
         cx: &Context,
@@ -294,8 +299,9 @@ impl ReloadActions {
             has_working_state_machine,
         };
         if is_recomputing {
-            // Keep recomputing. The other replicas are waiting for this one's result, and a newer
-            // checkpoint would still lack the table that was lost first.
+            // Keep recomputing instead of starting a state transfer. The other replicas are waiting
+            // for this replica's result, and a peer's newer checkpoint would still lack the table
+            // whose loss started the replay.
             return self.recompute(checkpoints, block, name, risk);
         }
         let tried = self
@@ -307,8 +313,9 @@ impl ReloadActions {
             .gossip(cx)
             .filter(|&(peer, _)| !peers.detector.unresponsive(cx).contains(peer));
         let offers = sources.filter_map(|(_, gossip)| gossip.checkpoints[0]);
-        // Prefer a checkpoint within `held`. A later one must wait for the commit point to reach
-        // it, and commits may stall until this replica counts in quorums again.
+        // Prefer a checkpoint that is no later than `held`. A later checkpoint cannot be used until
+        // the commit point reaches it, and commits may stall until this replica counts in quorums
+        // again.
         let newer = offers
             .filter(|&offer| segments_in(Some(offer)) > checkpoints.segments())
             .max_by_key(|offer| (offer.head.blocks <= held.blocks, offer.head.blocks));
@@ -324,11 +331,12 @@ impl ReloadActions {
         let since = rewrote.map_or(since, |(_, at)| {
             since.max(at + cx.tuning.table_rewrite_timeout())
         });
-        // Replicas take turns to recompute, with the primary last. The delay also leaves time to
-        // fetch the table from a peer that has just finished.
+        // Replicas take turns to recompute, each after a longer delay, with the primary last. The
+        // delay also leaves time to copy the table from a peer that has just recomputed it.
         let turn = u32::from(cx.quorums.turn(primary, cx.me));
-        // If the local state machine is not working anyway, wait only briefly for a peer. The
-        // cluster may need this replica sooner than that peer will finish.
+        // While a peer is recomputing, wait for its result. But limit the wait if the local state
+        // machine is not working anyway, since the cluster may need this replica before the peer
+        // finishes.
         let longest = if has_working_state_machine {
             Instant(u64::MAX)
         } else {
@@ -341,12 +349,15 @@ impl ReloadActions {
         self.recompute(checkpoints, block, name, risk)
     }
 
-    /// Chooses a replay that recreates a lost table, unless the replay must wait for the archive.
+    /// Chooses a replay that recreates a lost table. Returns `None` if the replay must wait for the
+    /// archive.
     ///
-    /// The replay starts at a local checkpoint if it can, and otherwise at the beginning of the
-    /// log. If that is pruned, it starts at an archived base checkpoint. While a bucket is not
-    /// answering, such a replay would stall, and the bucket may well have the table anyway. So the
-    /// replay is postponed if it would close a working state machine or lower the prune floor.
+    /// The replay starts at a local checkpoint if possible, and otherwise at the beginning of the
+    /// log. If the beginning is pruned, the replay starts at an archived base checkpoint.
+    ///
+    /// A replay from the archive would stall while a bucket is not answering, and that bucket may
+    /// have the lost table anyway. So during an outage the replay is postponed if starting it would
+    /// close a working state machine or lower the prune floor.
     fn recompute(
         &mut self,
         checkpoints: &CheckpointSet,
@@ -361,8 +372,9 @@ impl ReloadActions {
         if own.is_some() || checkpoints.floor == PruneFloor::default() {
             return Some(ReloadAction::Recompute(own));
         }
-        // An account table's name does not say when it was written, so each attempt goes back one
-        // epoch further.
+        // Choose a base checkpoint from before the table was written. An account table's name does
+        // not say when it was written, so for those each attempt starts one epoch earlier than the
+        // last.
         let made_at = if name.kind == TableKind::AccountTable {
             u32::MAX
         } else {

@@ -2,12 +2,13 @@
 //! whole log.
 //!
 //! A replica that is empty or far behind chooses the newest checkpoint that a peer gossips
-//! (`ReloadActions::for_lag`) and moves its head there (`Log::skip_to_checkpoint`). It records what
-//! it has yet to fetch in its superblock, as a [`Gap`]. This module then fills the gap: first the
-//! checkpoint's tables, so that the state machine can open, and then the history.
+//! (`ReloadActions::for_lag`) and moves its head there (`Log::skip_to_checkpoint`). The replica
+//! records what it has yet to fetch in its superblock, as a [`Gap`]. This module then fills the
+//! gap: first the checkpoint's tables, so that the state machine can open, and then the history.
 //!
-//! It is a [`Sweep`] that finds blocks missing and has the repairer fetch them. So every block is
-//! verified by hash, any peer can supply it, and the transfer resumes after a crash.
+//! The transfer is implemented as a [`Sweep`], which finds the blocks missing from the disk and has
+//! the repairer fetch them. So every block is verified by hash, any peer can supply it, and the
+//! transfer resumes after a crash.
 
 use mendlog_base::Instant;
 use mendlog_state::Manifest;
@@ -27,8 +28,8 @@ pub(super) struct StateTransfer {
     sweep: Option<Sweep>,
     /// The checkpoint's tables that have yet to be fetched, with the next one last.
     tables: Vec<Table>,
-    /// The tables that have been fetched completely. If the transfer restarts with a newer
-    /// checkpoint, that will share many of them, and they are not checked again.
+    /// The tables that have been fetched completely. A newer checkpoint shares many tables with an
+    /// older one, so if the transfer restarts with a newer checkpoint, these are not checked again.
     whole: Vec<Table>,
     began: Option<Instant>,
     fetched: u64,
@@ -48,7 +49,8 @@ impl StateTransfer {
         self.unswept = 0;
     }
 
-    /// How many blocks have yet to be fetched. It is at least 1 while there is a gap.
+    /// How many blocks have yet to be fetched. The count is at least 1 until the transfer has
+    /// finished.
     pub fn missing_blocks(&self, checkpoints: &CheckpointSet) -> u64 {
         let left = self.unswept + self.sweep.as_ref().map_or(0, Sweep::blocks_left);
         checkpoints.gap.map_or(0, |_| left.max(1))
@@ -87,8 +89,8 @@ impl StateTransfer {
         }
         let Some(sweep) = &mut self.sweep else { return };
         sweep.poll(cx, repairer, checkpoints, MAX_STATE_TRANSFER_JOBS, pacer);
-        // Missing log blocks after the checkpoint (`gap.tail`) are fetched by `log_check`. Here it
-        // is enough to wait for that to finish.
+        // Missing log blocks after the checkpoint (`gap.tail`) are fetched by `log_check`, so the
+        // transfer only waits for that check to finish.
         if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep
                 .segment()

@@ -1,5 +1,6 @@
 //! Runs a long piece of the state machine's work, such as a compaction, as a series of short jobs.
-//! It waits for a repair if a step meets damage, and retries if a write fails.
+//! If a step meets a damaged block, the next step waits for the repair. If a write fails, the step
+//! is retried.
 
 use mendlog_base::Instant;
 use mendlog_state::BoxedWork;
@@ -13,14 +14,15 @@ use crate::{Effect, Job, Lane};
 
 /// A resumable task that produces a `T`, and the state of its steps.
 pub(super) struct Stepper<T> {
-    /// `None` while a job is running a step.
+    /// The work to continue. It is `None` while a job has taken it to run a step.
     work: Option<BoxedWork<T>>,
     /// The damaged block that stopped the last step.
     blocked: Option<BlockRef>,
     not_before: Instant,
 }
 
-/// The result of one step. Unfinished work comes back, with the fault that stopped it, if any.
+/// The result of one step. If the work is unfinished, it is handed back together with the fault
+/// that stopped the step, if any.
 pub(crate) enum Stepped<T> {
     Done(T),
     Unfinished(BoxedWork<T>, Option<Fault>),

@@ -1,7 +1,7 @@
 //! A sweep reads stored blocks in order, and starts a repair of each one that is not intact.
 //!
-//! A scrub is a sweep that expects every block to be intact. A state transfer is a sweep that
-//! expects them all to be missing.
+//! Scrubbing and state transfer are both sweeps. A scrub expects to find every block intact, and a
+//! state transfer expects to find every block missing.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -31,7 +31,8 @@ pub(crate) enum ScanRange {
 }
 
 impl ScanRange {
-    /// A segment's index and its log. The index comes first, since it has the log's hashes.
+    /// The two ranges of a segment: its index and its log blocks. The index comes first, since it
+    /// holds the log blocks' hashes.
     pub fn of_segment(segment: SegmentIndex) -> [Self; 2] {
         [Self::Table(segment.table), Self::History(segment)]
     }
@@ -45,8 +46,8 @@ impl ScanRange {
         }
     }
 
-    /// Reads the blocks at `indexes` from the disk, and returns the damaged ones. It fails if their
-    /// expected hashes cannot be read.
+    /// Reads the blocks at `indexes` from the disk, and returns the damaged ones. Fails if the
+    /// blocks' expected hashes cannot be read.
     pub fn check(&self, store: &Store, indexes: Range<u64>) -> Swept {
         Ok(store
             .check(&self.names(store, indexes)?)
@@ -55,8 +56,8 @@ impl ScanRange {
             .collect())
     }
 
-    /// Like `check`, but also flushes the blocks. A state transfer may find blocks that an earlier
-    /// process wrote and never flushed.
+    /// Like `check`, but also flushes the blocks to the disk. A state transfer needs this because
+    /// it may find blocks that were written before a restart and never flushed.
     fn check_durable(&self, store: &Store, indexes: Range<u64>) -> Swept {
         Ok(store
             .check_durable(&self.names(store, indexes)?)
@@ -65,6 +66,7 @@ impl ScanRange {
             .collect())
     }
 
+    /// The address and expected hash of each block at `indexes`.
     fn names(&self, store: &Store, indexes: Range<u64>) -> Result<Vec<BlockRef>, Damage> {
         match self {
             Self::Table(table) => table.names(store, indexes),
@@ -73,6 +75,7 @@ impl ScanRange {
         }
     }
 
+    /// The number of the segment that this range belongs to, if it is a segment's index or log.
     fn segment(&self) -> Option<u32> {
         self.table()
             .filter(|table| table.name.kind == TableKind::SegmentIndex)
@@ -113,8 +116,9 @@ struct Step {
 
 enum State {
     Running(StepId),
-    /// The step is waiting for the repairs in `wants`. `again` is set if the damage hid the
-    /// expected hashes, so that the step must be repeated afterwards.
+    /// The step is waiting for the repairs in `wants`. `again` is set if the damaged block holds
+    /// the expected hashes of the step's blocks, so that the step must be repeated after the
+    /// repair.
     Waiting {
         wants: Vec<(BlockRef, Cause)>,
         again: bool,
@@ -143,7 +147,8 @@ impl Sweep {
         sweep
     }
 
-    /// Makes the sweep wait for every block however long that takes, as a state transfer must.
+    /// Makes the sweep wait for lost blocks instead of skipping them. A state transfer needs this,
+    /// since it cannot finish without every block.
     pub fn waiting_for_lost_blocks(self) -> Self {
         Self {
             waits_for_lost: true,
@@ -172,8 +177,8 @@ impl Sweep {
         self.passed
     }
 
-    /// The number of the first unfinished segment. It is `None` if the sweep is done, or is working
-    /// on a table that is not a segment's.
+    /// The number of the first segment that the sweep has not finished. Returns `None` if the sweep
+    /// is done, or is working on a table other than a segment index.
     pub fn segment(&self) -> Option<u32> {
         let open = self
             .steps
@@ -183,8 +188,8 @@ impl Sweep {
         open.map(ScanRange::segment).min()?
     }
 
-    /// Starts as many steps as the rate limit allows. It keeps `width` full-sized steps running.
-    /// When throttled, it runs the same number of blocks as smaller steps.
+    /// Starts as many steps as the rate limit allows, up to `width` full-sized steps at once. Under
+    /// a rate limit it uses smaller steps and proportionally more of them.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -201,8 +206,8 @@ impl Sweep {
             full
         };
         let width = width * (full / blocks) as usize;
-        // Steps that wait for lost blocks do not count toward `width`, but the total is limited to
-        // four times `width`.
+        // Steps that are waiting for lost blocks do not count toward `width`, so the sweep can
+        // continue past them. But no more than four times `width` steps exist in total.
         while self
             .steps
             .iter()
@@ -303,8 +308,8 @@ impl Sweep {
             }
             let blocks = step.indexes.end - step.indexes.start;
             if *again {
-                // Put the step back in segment order. `Sweep::segment` assumes that every segment
-                // before the front of the queue is finished.
+                // Queue the step again, keeping the queue in segment order. `Sweep::segment`
+                // assumes that every segment before the front of the queue is finished.
                 let earlier = todo
                     .iter()
                     .take_while(|(range, _)| range.segment() < step.range.segment());

@@ -1,5 +1,5 @@
-//! Tracks how long committed blocks have been waiting for upload. That decides when the next upload
-//! is due, and is the reported lag.
+//! Tracks how long committed blocks have been waiting for upload. The wait decides when the next
+//! upload is due, and is reported as the archive's lag.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,16 +12,16 @@ use crate::message::LogEnd;
 /// A bounded history of the commit point.
 #[derive(Default)]
 pub(super) struct Backlog {
-    /// Samples of the commit point, oldest first. Each has the time at which the blocks since the
-    /// previous sample were first seen to be committed.
+    /// Samples of the commit point, oldest first. A sample's time is when the blocks between the
+    /// previous sample and this one were first seen to be committed.
     samples: VecDeque<(Instant, Head)>,
-    /// The commit point when this process first looked.
+    /// The first commit point that this process observed.
     at_start: Option<Head>,
 }
 
 impl Backlog {
-    /// Records the commit point, and drops the samples below `uploaded_blocks`, the log length that
-    /// every bucket has.
+    /// Records the commit point, and drops the samples that every bucket has caught up with.
+    /// `uploaded_blocks` is the length of the shortest log in any bucket.
     pub fn observe(&mut self, now: Instant, commit: Head, uploaded_blocks: u64) {
         self.at_start.get_or_insert(commit);
         if self
@@ -42,7 +42,8 @@ impl Backlog {
         }
     }
 
-    /// When a block was first seen committed. `None` if it has not been.
+    /// When the log block at `index` was first seen to be committed, or `None` if it is not
+    /// committed yet.
     pub fn waiting_since(&self, index: u64) -> Option<Instant> {
         let first = self
             .samples

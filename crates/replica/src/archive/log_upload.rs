@@ -1,9 +1,10 @@
 //! Uploads the committed log to one bucket.
 //!
-//! The replica whose turn it is uploads whatever has waited for [`UPLOAD_PERIOD`], or a whole part
-//! as soon as there is one. If the end of the bucket's log stops advancing, the next replica in
-//! rank uploads too, and so on. A backlog, after an outage or on a ledger that had no archive, is
-//! uploaded in the same way.
+//! Replicas take turns to upload. The replica whose turn it is uploads a full part (an aligned
+//! range of blocks) as soon as one is committed, and fewer blocks once they have waited for
+//! [`UPLOAD_PERIOD`]. If the bucket's log stops growing, the next replica in the turn order starts
+//! uploading too, and then the next. A backlog, after an outage or on a ledger that had no archive,
+//! is uploaded in the same way.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -29,8 +30,8 @@ pub(super) struct LogUpload {
     /// The uploads in flight, in block order. A finished upload stays here until all earlier ones
     /// have finished too.
     puts: Vec<Put>,
-    /// How long this replica's last upload took. The estimate is halved at each probe of the
-    /// bucket.
+    /// An estimate of the upload latency: how long this replica's last upload took, halved at each
+    /// later probe of the bucket.
     latency: Duration,
 }
 
@@ -52,8 +53,8 @@ impl LogUpload {
         self.end
     }
 
-    /// Resets the state when the bucket has a new ID, which means that it was emptied. Uploads
-    /// still in flight were for the old contents, and are forgotten.
+    /// Resets the state because the bucket has a new ID, which means that it was emptied. Uploads
+    /// still in flight were for the old contents, so they are forgotten.
     pub fn reset(&mut self, now: Instant, end: LogEnd) {
         *self = Self {
             end,
@@ -81,11 +82,14 @@ impl LogUpload {
         }
     }
 
+    /// Whether an upload has finished and adjoins or overlaps the bucket's known log, so that it
+    /// can be merged into `end`.
     fn is_absorbed(&self, put: &Put) -> bool {
         put.finished.is_some() && put.blocks.start <= self.end.blocks
     }
 
-    /// Whether an upload has taken so long that others should take over.
+    /// Whether one of this replica's uploads has taken so long that another replica should take
+    /// over.
     pub fn is_overdue(&self, cx: &Context) -> bool {
         self.puts.iter().any(|put| {
             put.finished.is_none() && cx.now - put.started_at > self.takeover_timeout(cx)
@@ -98,15 +102,15 @@ impl LogUpload {
         self.latency /= 2;
     }
 
-    /// How long another replica gets to upload before this one takes over. It grows with the upload
-    /// latency. Otherwise, if a bucket were slow for everyone, every replica would upload every
-    /// block.
+    /// How long the bucket's log may stall before the next replica in the turn order takes over.
+    /// The timeout grows with the upload latency. With a fixed timeout, a bucket that is slow for
+    /// everyone would make every replica upload every block.
     fn takeover_timeout(&self, cx: &Context) -> Duration {
         cx.tuning.gossip_period() + MIN_UPLOAD_TAKEOVER.max(self.latency * 2)
     }
 
-    /// The next object that this replica should upload now, if any. The caller must start the
-    /// upload. `running` is how many uploads it already has in flight.
+    /// The next object that this replica should upload now, if any. The upload is recorded as in
+    /// flight, so the caller must start it. `running` is how many upload jobs are already running.
     pub fn next(
         &mut self,
         cx: &Context,
@@ -163,7 +167,8 @@ impl LogUpload {
         start..u64::MAX
     }
 
-    /// Takes the result of the upload that began at block `first`. `None` means that it failed.
+    /// Takes the result of the upload that began at block `first`. `end` is where the uploaded
+    /// blocks end, or `None` if the upload failed.
     pub fn on_finished(&mut self, now: Instant, first: u64, end: Option<LogEnd>) {
         let Some(nth) = self.puts.iter().position(|put| put.blocks.start == first) else {
             return;
@@ -179,8 +184,8 @@ impl LogUpload {
 }
 
 impl Upload {
-    /// The longest prefix of these committed blocks whose hashes are all in the tail, or all in one
-    /// segment index.
+    /// An upload of as many of the committed `blocks`, from the first, as have their hashes in one
+    /// place: the log's tail, or a single segment index.
     fn find(replica: ReplicaContext, blocks: Range<u64>) -> Option<Self> {
         if blocks.start >= replica.log.tail().base() {
             let names = replica.log.tail().names(blocks);
@@ -203,8 +208,9 @@ impl Upload {
         }
     }
 
-    /// Reads the blocks, uploads them and reads them back. A restore stops at the first bad block,
-    /// so corruption in the bucket must be found now, and not only when the epoch is read back.
+    /// Reads the blocks from the disk, uploads them, and downloads them again to verify them.
+    /// Verifying at once matters because a restore stops at the first bad block, and the epoch's
+    /// own read-back may be a long time away.
     pub fn run(self, store: &Store, archive: &Archive) -> Result<LogEnd, Failure> {
         let end = self.blocks().end;
         let names = match self {

@@ -77,7 +77,8 @@ struct Connected {
     backlog: Backlog,
     /// Archived entries that are lost, unless the operator has accepted their loss.
     loss: Option<ArchiveLoss>,
-    /// A block that a read could not find in any bucket, and the number of its epoch.
+    /// A block that a client's read could not find in any bucket, and the number of its epoch. It
+    /// is waiting to be checked.
     suspect: Option<(u32, Address)>,
     /// When this replica may next look for a block that is missing from the archive.
     inspect_at: Instant,
@@ -97,11 +98,11 @@ pub(crate) struct ReplicaContext<'a> {
     pub checkpoints: &'a CheckpointSet,
     pub peers: &'a Peers,
     pub primary: Option<ReplicaId>,
-    /// Whether this replica's log has been shown to be the cluster's. Until then it writes nothing
-    /// to a bucket.
+    /// Whether this replica counts in quorums, and its log has been shown not to have forked from
+    /// the cluster's. Until both are true, it writes nothing to a bucket.
     pub is_trusted: bool,
-    /// The rate limit for passes and for uploading a backlog, in bytes a second. It is `None`
-    /// without client traffic.
+    /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
+    /// (`None`) while there is no client traffic.
     pub rate: Option<f64>,
 }
 
@@ -115,7 +116,8 @@ impl<'a> ReplicaContext<'a> {
     }
 }
 
-/// What the log says about the archive, as far as it has been applied.
+/// The archive's state according to the applied log: how many epochs are marked as archived, and
+/// for how many the operator has accepted losses.
 fn marks(checkpoints: &CheckpointSet) -> ArchiveMarks {
     let applied = checkpoints.state_machine().map(|it| it.stats().archive);
     applied
@@ -139,7 +141,7 @@ pub(crate) enum Discovery {
 }
 
 impl Archiver {
-    /// Creates the archiver. It makes no calls to the buckets until it is polled.
+    /// Creates the archiver, which makes no calls to the buckets until it is polled.
     pub fn new(config: ArchiveConfig, cluster: Cluster) -> Self {
         assert!(config.buckets.len() <= ArchiveConfig::MAX_BUCKETS);
         Self {
@@ -160,8 +162,8 @@ impl Archiver {
         self.config.keep
     }
 
-    /// A store that reads through to the buckets. `None` while none of them is answering, so that
-    /// reads of old history fail at once.
+    /// A block store that falls back to the buckets for blocks that are not on the disk. Returns
+    /// `None` while no bucket is answering, so that reads of pruned history fail at once.
     pub fn reads(&self) -> Option<&Store> {
         let is_answering = self.targets().iter().any(|target| !target.is_failing());
         let connected = self.connected.as_ref().filter(|_| is_answering)?;
@@ -175,8 +177,9 @@ impl Archiver {
             .map(|target| (target.archive(), !target.is_failing()))
     }
 
-    /// How many epochs this replica itself sees as sealed and read back in every one of its
-    /// buckets. It is zero while any bucket is failing. No more than these may be deleted locally.
+    /// How many epochs are sealed and read back in every bucket, according to this replica's own
+    /// listings. The count is zero while any bucket is failing. Only these epochs may be deleted
+    /// from the local disk.
     pub fn verified_epochs(&self) -> u32 {
         self.targets()
             .iter()
@@ -185,7 +188,8 @@ impl Archiver {
             .unwrap_or(0)
     }
 
-    /// Archived entries of which no copy is left. Writes are refused while there are any.
+    /// The archived entries that have no intact copy left anywhere, if any. Writes are refused
+    /// until the entries are found or the operator accepts the loss.
     pub fn loss(&self) -> Option<ArchiveLoss> {
         self.connected.as_ref()?.loss
     }
@@ -193,9 +197,9 @@ impl Archiver {
     /// The `Archived` entry that a primary should log, if more epochs have been verified in the
     /// buckets than the log records.
     ///
-    /// A peer's report counts too, so that the disks do not fill just because the primary cannot
-    /// reach a bucket. That is safe, because each replica checks the buckets itself before it
-    /// deletes anything.
+    /// The primary also accepts a peer's report of verified epochs. Otherwise a primary that cannot
+    /// reach a bucket would stop all pruning, and the disks would fill. Trusting the report is
+    /// safe, because each replica checks the buckets itself before it deletes anything.
     pub fn control(
         &self,
         cx: &Context,
@@ -343,6 +347,7 @@ impl Connected {
         }
     }
 
+    /// Updates the backlog, polls each bucket, and reports any newly lost entries.
     fn review(&mut self, cx: &mut Context, replica: ReplicaContext) {
         let uploaded = self
             .targets
@@ -371,16 +376,17 @@ impl Connected {
         self.loss = loss;
     }
 
-    /// A block that this replica needs for a pass, has deleted, and cannot find in any bucket.
+    /// The epoch number and address of a block that one of this replica's passes needs, that this
+    /// replica has pruned, and that no bucket has.
     fn missing(&self) -> Option<(u32, Address)> {
         self.targets
             .iter()
             .find_map(|target| target.passes.missing())
     }
 
-    /// Checks a block that a read or a peer could not find in the archive. If this replica still
-    /// has the block, it uploads it again. Otherwise this replica records the loss as well, so that
-    /// the loss is not forgotten when the peer that reported it restarts.
+    /// Schedules a check of a block that a read or a peer could not find in the archive. If this
+    /// replica still has the block, the check uploads it again. If not, this replica records the
+    /// loss too, so that the loss is still known after the peer that reported it restarts.
     fn inspect_missing(&mut self, cx: &Context, replica: ReplicaContext) {
         let missing = replica
             .peers
@@ -402,7 +408,7 @@ fn pruned_epochs(cx: &Context) -> u32 {
     cx.store.floor().epochs(cx.store.geometry())
 }
 
-/// A pseudo-random number, which differs between replicas, starts, times and values of `salt`.
+/// A pseudo-random number, derived from this process's boot ID, the current time and `salt`.
 fn draw(cx: &Context, salt: usize) -> u64 {
     Hash::of(
         [cx.boot.0, cx.now.0, salt as u64]

@@ -1,5 +1,5 @@
-//! One pass over the history between two base checkpoints: a queue of [`Task`]s, and what to do
-//! when one fails.
+//! One pass over the history between two base checkpoints, to upload it to a bucket or to verify it
+//! there. A pass is a queue of [`Task`]s, with retries for those that fail.
 
 use std::collections::VecDeque;
 
@@ -14,17 +14,18 @@ use crate::config::{CONCLUSIVE_TRIES, MAX_PASS_RETRY_WAIT, PASS_RETRY_STEP, PASS
 pub(super) struct Pass {
     /// Identifies this pass, so that late results from an abandoned pass are ignored.
     pub id: u64,
-    /// The pass ends with the base checkpoint that covers this many epochs.
+    /// How many epochs are covered by the base checkpoint at which this pass ends.
     pub epochs: u32,
-    /// If set, the pass checks only the part that contains this block, and writes no seal or
-    /// read-back statement.
+    /// If set, the pass checks only the part (aligned range of blocks) that contains this address,
+    /// and writes no seal or read-back statement.
     pub only: Option<Address>,
-    /// Whether the pass covers only log blocks that no seal covers yet. `epochs` then identifies
-    /// the next seal, whose arrival makes the pass unnecessary.
+    /// Whether the pass covers only log blocks that are newer than the last seal. If so, `epochs`
+    /// is the epoch count of the next seal, and the pass is dropped once that seal exists.
     pub is_for_unsealed_log: bool,
     tasks: VecDeque<Task>,
     running: usize,
-    /// Steps that have failed. Nothing else starts until they have been retried, one at a time.
+    /// The steps that have failed. They are retried one at a time, and no other step starts until
+    /// all have succeeded or been skipped.
     failed: VecDeque<Task>,
     /// Whether the running step is the retry of a failed one.
     is_retrying: bool,
@@ -48,8 +49,8 @@ pub(super) struct Obstacle {
 }
 
 impl Obstacle {
-    /// Whether the block has been looked for `CONCLUSIVE_TRIES` times, which is enough to consider
-    /// it lost.
+    /// Whether the block has been looked for `CONCLUSIVE_TRIES` times without success, after which
+    /// it may be considered lost.
     pub fn is_conclusive(&self) -> bool {
         self.tries >= CONCLUSIVE_TRIES
     }
@@ -60,8 +61,8 @@ impl Pass {
     pub fn new(id: u64, now: Instant, me: ReplicaId, epochs: &[Epoch], from: u32) -> Self {
         let base: Checkpoint = epochs[epochs.len() - 1].base;
         let earlier = from.checked_sub(1).map(|last| epochs[last as usize].base);
-        // The checkpoint's tables come first, so that little work is wasted if they have been
-        // deleted and the pass must give up.
+        // Handle the base checkpoint's own tables first. If they have already been deleted, the
+        // pass must give up, and finding that out early wastes the least work.
         let list_base = Task {
             epoch: None,
             work: Work::ListBase { base, earlier },
@@ -81,8 +82,8 @@ impl Pass {
         }
     }
 
-    /// Creates a pass over log blocks that no seal covers yet. `epochs` identifies the next seal,
-    /// which will cover them. The pass itself writes no seal.
+    /// Creates a pass over log blocks that are newer than the last seal. `epochs` is the epoch
+    /// count of the next seal, which will cover those blocks. This pass writes no seal itself.
     pub fn over_unsealed_log(id: u64, now: Instant, epochs: u32, tasks: Vec<Task>) -> Self {
         Self {
             id,
@@ -142,7 +143,8 @@ impl Pass {
         self.obstacle
     }
 
-    /// Takes the next step, if one may start now. `is_affordable` applies the rate limit to it.
+    /// Takes the next step from the queue, if one may start now. `is_affordable` says whether the
+    /// rate limit allows a given step.
     pub fn next(
         &mut self,
         now: Instant,
@@ -162,7 +164,8 @@ impl Pass {
         task
     }
 
-    /// Records a step that succeeded, and queues the further steps that it found.
+    /// Records that a step succeeded. `found` holds the further steps that it listed, which go to
+    /// the front of the queue.
     pub fn on_success(&mut self, now: Instant, mut found: Vec<Task>) {
         self.running -= 1;
         self.progressed_at = now;
@@ -204,8 +207,9 @@ impl Pass {
                     tries,
                 })
             }
-            // An outage does not show that a block is lost, but it does not clear a loss that is
-            // already established.
+            // Keep an obstacle only if it is already conclusive. A failure such as a bucket outage
+            // says nothing about whether a block is lost, so it neither establishes a loss nor
+            // clears one.
             None => self.obstacle.filter(Obstacle::is_conclusive),
         };
         self.failed.push_front(task);

@@ -1,9 +1,9 @@
-//! Decides which passes this replica makes over one bucket: to seal an epoch, to read one back, and
-//! to scrub.
+//! Decides which passes this replica makes over one bucket: to seal an epoch (upload all of it), to
+//! read an epoch back, and to scrub.
 //!
-//! A base checkpoint is sealed by one replica and read back by two. A replica starts a pass when
-//! its turn comes and too few others say that they are making it. So one that dies or stalls is
-//! replaced without any explicit handover.
+//! Each base checkpoint is sealed by one replica and read back by two. A replica starts a pass when
+//! its turn comes, unless enough other replicas gossip that they are already making that pass. So a
+//! replica that dies or stalls is replaced without any explicit handover.
 
 use std::ops::Range;
 
@@ -23,7 +23,7 @@ const GOALS: [Goal; 3] = [Goal::Seal, Goal::ReadBack, Goal::Scrub];
 
 /// This replica's passes over one bucket.
 pub(super) struct Passes {
-    /// One for each [`Goal`].
+    /// The state of this replica's pass for each [`Goal`], indexed by goal.
     slots: [Slot; 3],
     numbered: u64,
     /// The epoch count of the seal that was scrubbed last. The scrub continues with the next seal.
@@ -49,8 +49,8 @@ struct Slot {
     pass: Option<Pass>,
     /// How many steps are in flight, including those of abandoned passes.
     jobs: usize,
-    /// When this goal began to need another replica to work on it. This replica's wait for its turn
-    /// is measured from then.
+    /// When this replica first saw that a pass for this goal was needed and that too few replicas
+    /// were making it. The wait for this replica's turn is measured from this time.
     needed_since: Option<Instant>,
     /// The epoch count of the newest base checkpoint whose pass was abandoned, because the
     /// checkpoint's own tables could not be found.
@@ -73,7 +73,8 @@ pub(super) struct BucketState<'a> {
     pub bucket_peers: &'a BucketPeers,
     /// How many blocks the bucket's log has.
     pub log_blocks: u64,
-    /// Whether `seals` may be missing something that a peer has announced.
+    /// Whether a peer has announced a seal or a read-back statement that `seals` may not include
+    /// yet.
     pub is_stale: bool,
 }
 
@@ -122,7 +123,8 @@ impl Passes {
         }
     }
 
-    /// Uploads again whichever of these log blocks the bucket no longer lists.
+    /// Schedules a pass that uploads again any of these log blocks that are missing from the
+    /// bucket's listing.
     pub fn patch(&mut self, blocks: Range<u64>) {
         self.to_patch = Some(blocks);
     }
@@ -143,7 +145,8 @@ impl Passes {
         self.missing
     }
 
-    /// Entries that a pass has found to be lost, and that the operator has not accepted.
+    /// The entries that a pass has found to have no copy anywhere, unless the operator has accepted
+    /// their loss.
     pub fn loss(&self, cx: &Context, replica: ReplicaContext) -> Option<ArchiveLoss> {
         let obstacles = self
             .slots
@@ -163,8 +166,8 @@ impl Passes {
     /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
     pub fn plan(&mut self, cx: &mut Context, replica: ReplicaContext, bucket_state: BucketState) {
         self.retire(cx, replica, bucket_state.seals);
-        // A replica that is still fetching history makes no passes. It would read the history from
-        // the archive, and so only check the archive against itself.
+        // A replica in state transfer makes no passes. It lacks some history, so it would read
+        // those blocks from the archive, and merely compare the archive with itself.
         if bucket_state.is_stale
             || replica.checkpoints.gap.is_some()
             || replica.epochs().len() < bucket_state.seals.sealed() as usize
@@ -183,6 +186,8 @@ impl Passes {
         self.plan_scrub(cx, replica, bucket_state);
     }
 
+    /// Ends the passes that are finished, overtaken or hopeless, and skips the blocks whose loss is
+    /// tolerated.
     fn retire(&mut self, cx: &mut Context, replica: ReplicaContext, seals: &Seals) {
         self.missing = None;
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
@@ -214,7 +219,8 @@ impl Passes {
         }
     }
 
-    /// The seal that this replica could write next, if no other replica is working on one.
+    /// The pass that would write the next seal, if one is due and no other replica is working on
+    /// it.
     fn seal_wanted(&self, replica: ReplicaContext, bucket_state: BucketState) -> Option<Wanted> {
         let BucketState {
             seals,
@@ -239,8 +245,8 @@ impl Passes {
             } else {
                 1
             };
-        // Wait until the log upload has passed the epoch, or the pass would send the same blocks
-        // again.
+        // Wait until the log upload has passed the end of the last epoch to seal. Otherwise this
+        // pass and the log upload would both send the same blocks.
         if replica.epochs()[epochs as usize - 1].end.blocks > bucket_state.log_blocks {
             return None;
         }
@@ -251,8 +257,8 @@ impl Passes {
         })
     }
 
-    /// The seal that this replica could read back next, if one still needs a reader. It prefers a
-    /// seal that another replica has read or is reading, since a seal is verified only when two
+    /// The pass that would read back a seal, if a seal still needs a reader. A seal that another
+    /// replica has read or is reading is preferred, since a seal counts as verified only when two
     /// replicas have read that same seal.
     fn read_back_wanted(&self, cx: &Context, bucket_state: BucketState) -> Option<Wanted> {
         let BucketState {
@@ -286,8 +292,8 @@ impl Passes {
         let needed = Seals::readers_needed(cx)
             .checked_sub(readers.len())
             .filter(|&needed| needed > 0)?;
-        // Rank for the turn after the one used for sealing, so that the first reader is not the
-        // replica that wrote the seal.
+        // Use turn `epochs + 1`, whereas sealing used turn `epochs`. That way the replica that
+        // wrote the seal is not the first to read it back.
         let rank = bucket_peers.rank(u64::from(epochs) + 1, readers);
         Some(Wanted {
             from,
@@ -296,6 +302,8 @@ impl Passes {
         })
     }
 
+    /// Starts the `wanted` pass once the replicas earlier in the turn order have had time to start
+    /// it and have not done so.
     fn begin_in_turn(
         &mut self,
         cx: &Context,
@@ -315,9 +323,9 @@ impl Passes {
         }
     }
 
-    /// Starts the next pass of the scrub. Each replica cycles through the verified seals and the
-    /// log after them, from a random starting point. So nothing has to be remembered across
-    /// restarts, and no epoch depends on one replica.
+    /// Starts the next pass of the archive scrub, if one is due. Each replica cycles through all
+    /// the verified seals and then the log that follows them, starting at a random seal. So no
+    /// progress has to be saved across restarts, and every replica eventually scrubs every epoch.
     fn plan_scrub(&mut self, cx: &Context, replica: ReplicaContext, bucket_state: BucketState) {
         let seals = bucket_state.seals;
         let current = self.slots[Goal::Scrub as usize].pass.as_ref();
@@ -399,7 +407,8 @@ impl Passes {
         )
     }
 
-    /// The next step that may start now. The caller must start it.
+    /// The next step of any pass that may start now. The step is counted as running, so the caller
+    /// must start it.
     pub fn next_step(
         &mut self,
         cx: &Context,
@@ -467,18 +476,20 @@ struct Wanted {
     from: u32,
     /// The epoch count of the seal to write or read back.
     epochs: u32,
-    /// How many takeover timeouts to wait before starting, so that replicas earlier in the turn can
-    /// start first.
+    /// How many takeover timeouts to wait before starting, so that replicas earlier in the turn
+    /// order can start first.
     waits: u32,
 }
 
-/// Whether the missing block is one that this replica has not pruned, and which its repairer will
-/// therefore fetch.
+/// Whether the missing block should be on this replica's own disk, because it has not been pruned.
+/// The repairer will fetch such a block.
 fn is_local(replica: ReplicaContext, obstacle: &Obstacle) -> bool {
     !replica.checkpoints.is_pruned(obstacle.damage.block.address)
 }
 
-/// Whether no bucket has the block, and every reachable replica has pruned its epoch.
+/// Whether a pruned block is lost: repeated attempts have not found it in any bucket, and a
+/// majority of replicas is reachable. If log entries are missing, every reachable peer must also
+/// have pruned their epoch.
 fn is_lost(cx: &Context, replica: ReplicaContext, obstacle: &Obstacle) -> bool {
     let is_kept = replica
         .peers

@@ -1,5 +1,5 @@
-//! The job that probes a bucket. It checks which ledger the bucket belongs to, claims it if it is
-//! unused, and lists its new seals.
+//! The job that probes a bucket. A probe checks which ledger the bucket belongs to, claims the
+//! bucket if it is unused, and lists any new seals.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -21,14 +21,14 @@ pub(super) enum Probed {
     Superseded(u64),
     Ours {
         id: BucketId,
-        /// The epoch count at which the listing in `seals` starts.
+        /// The listing in `seals` includes only the seals that cover at least this many epochs.
         from: u32,
         seals: Vec<SealedEpoch>,
         /// How far the bucket's log goes. It is looked up only if the bucket's ID has changed since
         /// the last probe.
         log_end: Option<LogEnd>,
-        /// Uploaded log blocks to check again, starting with the first that the bucket no longer
-        /// lists.
+        /// Log blocks that were uploaded earlier but must be checked again. The range starts at the
+        /// first block that is missing from the bucket's listing.
         unlisted: Option<Range<u64>>,
     },
 }
@@ -45,7 +45,8 @@ pub(super) struct ProbeRequest {
     pub verified: u32,
     /// Log blocks that were uploaded earlier. The probe checks that the bucket still lists them.
     pub relist: Option<Range<u64>>,
-    /// This replica's base checkpoints, oldest first, if the bucket is not known yet.
+    /// This replica's base checkpoints, oldest first, for finding the parent incarnation. The list
+    /// is empty once the bucket's ID is known.
     pub bases: Vec<Checkpoint>,
 }
 
@@ -106,12 +107,12 @@ impl ProbeRequest {
         })
     }
 
-    /// Finds the newest seal of an earlier incarnation that matches one of this replica's base
-    /// checkpoints.
+    /// Finds where this incarnation forked from an earlier one: the newest seal of any earlier
+    /// incarnation that matches one of this replica's base checkpoints.
     ///
-    /// `mendlog recover` starts a new incarnation without touching the archive. Unless it inherits
-    /// the archived history, it would have to upload all of it again before any more could be
-    /// pruned.
+    /// `mendlog recover` starts a new incarnation without touching the archive. Recording the
+    /// parent lets the new incarnation inherit the archived history. Otherwise all of that history
+    /// would have to be uploaded again before any more could be pruned.
     fn find_parent(
         &self,
         archive: &Archive,
@@ -150,8 +151,8 @@ fn find_log_end(store: &Store, archive: &Archive, seals: &[SealedEpoch]) -> Resu
         _ => Head::GENESIS,
     };
     let blocks = archive.log_end(sealed.blocks.max(store.floor().blocks))?;
-    // These blocks need no verification, since they only supply the position and time for the
-    // status.
+    // Read these local blocks without verifying their hashes. They supply only the position and
+    // time that the status reports.
     let own = |index| {
         store
             .survey(Address::Log(index), 1)

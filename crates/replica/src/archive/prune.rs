@@ -1,19 +1,23 @@
 //! Decides how much archived history this replica deletes from its own disk.
 //!
-//! There are two separate decisions. The *prune floor*, which is kept in the superblock, says what
-//! the replica no longer repairs, scrubs or fetches. The files below the floor are *removed* only
-//! once that superblock is durable, and only while this replica itself sees their epochs verified
-//! in every bucket. So a peer's report alone never causes a file to be deleted.
+//! There are two separate decisions. The first is to raise the *prune floor*, which is kept in the
+//! superblock. The replica no longer repairs, scrubs or fetches history below the floor. The second
+//! is to *remove* the files below the floor. That happens only once the superblock is durable, and
+//! only while this replica itself sees the files' epochs verified in every bucket. So a peer's
+//! report alone never causes a file to be deleted.
 //!
-//! | The floor rises past an epoch that the log has declared archived, when | [`PruneReason`] |
+//! The floor rises past an epoch only after a log entry has marked the epoch as archived, and then
+//! for one of three reasons:
+//!
+//! | Condition | [`PruneReason`] |
 //! |---|---|
-//! | The buckets have it, both checkpoints record that, and it is older than `--keep` | `Age` |
-//! | The buckets have it, both checkpoints are past it, and the disk is short of room | `Room` |
-//! | This replica lacks some of it, and every peer has pruned it | `Peers` |
+//! | The buckets have the epoch, both local checkpoints record it as archived, and it is older than `--keep` | `Age` |
+//! | The buckets have the epoch, both local checkpoints are past it, and the disk is short of room | `Room` |
+//! | This replica lacks some of the epoch, and every peer has pruned it | `Peers` |
 //!
-//! `Room` does not wait for the checkpoints to record it, since a full disk makes no more
-//! checkpoints. `Peers` lets a replica that is empty or far behind finish catching up without the
-//! archive.
+//! `Room` does not wait for the checkpoints to record the epoch as archived, since a replica with a
+//! full disk makes no more checkpoints. `Peers` lets a replica that is empty or far behind finish
+//! catching up without the archive.
 
 use std::time::Duration;
 
@@ -26,30 +30,32 @@ use crate::apply::{Applier, CheckpointSet};
 use crate::cluster::gossip::Peers;
 use crate::context::Context;
 
-/// The disk is short of room if its free space is less than the reserve plus this many times the
-/// size of one epoch's log. With its tables, an epoch takes about 1.5 times the size of its log,
-/// and its largest compaction needs a third more. So this margin starts pruning about one epoch
-/// before the disk would fill.
+/// The disk counts as short of room if its free space is less than the reserve plus this many times
+/// the size of one epoch's log.
+///
+/// An epoch with its tables takes about 1.5 times the size of its log, and its largest compaction
+/// temporarily needs a third more. So with this margin, pruning starts about one epoch before the
+/// disk would fill.
 const SPARE_EPOCH_LOGS: u64 = 4;
 
 /// What pruning depends on, apart from the checkpoints and the peers.
 #[derive(Clone, Copy)]
 pub(crate) struct Conditions {
-    /// How many epochs this replica sees as verified in all of its buckets, at present. Zero if it
-    /// has none.
+    /// How many epochs this replica currently sees as verified in all of its buckets. It is zero if
+    /// no bucket is configured.
     pub verified_epochs: u32,
     /// The disk's free space, or `None` until it has been measured.
     pub free_bytes: Option<u64>,
-    /// The time by this replica's own clock. A wrong clock can only make archived history be pruned
-    /// earlier or later than was asked.
+    /// The time by this replica's own clock. A wrong clock is safe here: it only makes archived
+    /// history be pruned earlier or later than `--keep` asks.
     pub time: Timestamp,
 }
 
 /// Decides when the prune floor rises.
 pub(crate) struct Pruner {
     keep: Duration,
-    /// The last time at which pruned files were still waiting to be deleted. A measurement of free
-    /// space from before then is too low.
+    /// The last time at which pruned files were still waiting to be deleted. Free space measured
+    /// before this time does not include those files' space, so it must not trigger more pruning.
     removing_at: Instant,
 }
 
@@ -91,6 +97,7 @@ impl Pruner {
         rising.find(|(epoch, _)| epoch.floor_after() > checkpoints.floor)
     }
 
+    /// The newest safely archived epoch that is older than `--keep`, if any.
     fn for_age<'a>(
         &self,
         checkpoints: &'a CheckpointSet,
@@ -131,8 +138,8 @@ pub(crate) fn removable(checkpoints: &CheckpointSet, verified_epochs: u32) -> Pr
         .min(checkpoints.floor)
 }
 
-/// The epochs before the checkpoint that the committed log calls archived, and that this replica
-/// sees in the buckets.
+/// The epochs that are safe to delete: they end before the checkpoint, the committed log marks them
+/// as archived, and this replica sees them verified in the buckets.
 fn safe_epochs(checkpoints: &CheckpointSet, verified_epochs: u32) -> &[Epoch] {
     let logged = checkpoints.state_machine().map_or(0, |state_machine| {
         state_machine.stats().archive.archived_epochs
@@ -142,6 +149,9 @@ fn safe_epochs(checkpoints: &CheckpointSet, verified_epochs: u32) -> &[Epoch] {
     &epochs[..safe.min(epochs.len())]
 }
 
+/// The newest archived epoch that every reachable peer has pruned, if this replica still lacks a
+/// segment up to that epoch's end. No peer can supply such a segment, so this replica prunes it
+/// too.
 fn epoch_pruned_by_all_peers<'a>(
     cx: &Context,
     checkpoints: &'a CheckpointSet,
@@ -150,7 +160,8 @@ fn epoch_pruned_by_all_peers<'a>(
     let first_lacking = checkpoints
         .first_lacking()
         .filter(|_| peers.detector.has_majority(cx))?;
-    // Ignore peers that are catching up too, since they cannot supply the history either.
+    // Skip peers without a complete checkpoint: they cannot supply the segments that this replica
+    // lacks.
     let sources = peers
         .gossip(cx)
         .filter(|(_, gossip)| gossip.checkpoints[0].is_some());

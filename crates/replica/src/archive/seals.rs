@@ -1,10 +1,11 @@
-//! Which base checkpoints one bucket holds, and which of them have been read back.
+//! Tracks which base checkpoints one bucket holds, and which of them have been read back.
 //!
-//! A seal says that a base checkpoint and all the history before it have been uploaded. It is
-//! *verified* once two different replicas have each read all of that back against their own hashes.
-//! Each block should be checked by a replica that did not upload it. Replicas take turns to upload,
-//! so one reader may have uploaded some blocks itself, but two readers cannot both be a block's
-//! uploader.
+//! A *seal* is an object which says that a base checkpoint and all the history before it have been
+//! uploaded. A seal is *verified* once two different replicas have each downloaded all of that data
+//! and checked it against their own hashes.
+//!
+//! Two readers are needed so that each block is checked by a replica that did not upload it.
+//! Replicas take turns to upload, so either reader may have uploaded a given block, but not both.
 
 use std::collections::BTreeMap;
 
@@ -22,8 +23,9 @@ pub(super) struct Seals {
     /// The seals that match this replica's own base checkpoints, each with the replicas that have
     /// read it back.
     matched: BTreeMap<u32, ReplicaSet>,
-    /// The seals of epochs that this replica has not reached yet, by number of epochs and root
-    /// hash.
+    /// The seals that have not been compared with this replica's base checkpoints yet, usually
+    /// because it has not reached their epochs. The key is the seal's epoch count and root hash,
+    /// and the value is its readers.
     ahead: BTreeMap<(u32, Hash), ReplicaSet>,
     verified: u32,
     /// How many listings in a row have left out the newest verified seal.
@@ -31,13 +33,13 @@ pub(super) struct Seals {
 }
 
 impl Seals {
-    /// How many readers a seal needs.
+    /// How many different replicas must read a seal back for it to count as verified.
     pub fn readers_needed(cx: &Context) -> usize {
         EPOCH_READERS.min(cx.quorums.everyone().len())
     }
 
-    /// Takes a listing of the seals that cover at least `from` epochs. `from` was the newest
-    /// verified seal when the listing began.
+    /// Takes a listing of the seals that cover at least `from` epochs. `from` is the epoch count of
+    /// the newest verified seal when the listing began, so that seal should be in the listing.
     pub fn on_listed(&mut self, cx: &Context, from: u32, listed: &[SealedEpoch]) {
         let per_epoch = cx.store.geometry().epoch_segments();
         let is_there = from == 0 || listed.iter().any(|seal| seal.segments / per_epoch == from);
@@ -56,8 +58,9 @@ impl Seals {
         *known = known.iter().chain(readers.iter()).collect();
     }
 
-    /// Compares the new seals with this replica's own base checkpoints. A seal with another hash is
-    /// ignored: it was written by a copy of the cluster, or by a replica whose state had diverged.
+    /// Compares the new seals with this replica's own base checkpoints. A seal whose root hash
+    /// differs from the local checkpoint's is ignored: it was written by a copy of the cluster, or
+    /// by a replica whose state had diverged.
     pub fn match_with(&mut self, cx: &Context, own: &[Epoch]) {
         while let Some(entry) = self
             .ahead

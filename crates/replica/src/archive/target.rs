@@ -1,9 +1,10 @@
-//! This replica's state for one bucket: its health, its log upload and its passes.
+//! This replica's state for one bucket: the bucket's health, the log upload to it, and the passes
+//! over it.
 //!
-//! A periodic *probe* reads the bucket's identity and lists its seals. Nothing is written until a
-//! probe has shown that the bucket belongs to this ledger. A bucket that has been emptied gets an
-//! identity with a new ID. Everything known about the old one is then dropped, so it is filled
-//! again like a new bucket.
+//! A periodic *probe* reads the bucket's identity object and lists its seals. Nothing is written
+//! until a probe has shown that the bucket belongs to this ledger. If a bucket has been emptied,
+//! the next probe writes an identity object with a new bucket ID. Each replica that sees the new ID
+//! forgets what it knew of the old contents, and so fills the bucket again.
 
 use std::time::Duration;
 
@@ -40,22 +41,24 @@ pub(super) struct Target {
     probe: Probing,
     relist_at: Instant,
     probes: Streak,
-    /// The consecutive failures of uploads and of passes' steps.
+    /// The consecutive failures of log uploads and of the steps of passes.
     writes: Streak,
     health: BucketHealth,
     is_fit: bool,
     log: LogUpload,
     /// How many log uploads are in flight, including any that began before the bucket's ID changed.
     log_jobs: usize,
-    /// Set while the bucket lacks history that this replica has pruned. It holds the end of the
-    /// bucket's sealed log, and when the hole was noticed.
+    /// Set while the bucket's seals do not cover all the history that this replica has pruned. The
+    /// value is the end of the log that the seals do cover, and the time when the shortfall was
+    /// noticed.
     hole: Option<(LogEnd, Instant)>,
     seals: Seals,
     pub passes: Passes,
     pacer: Pacer,
     /// How many markers (seals and read-back statements) this replica has written.
     markers: u32,
-    /// The total number of markers that the peers say they have written.
+    /// The total number of markers that the peers report having written. A change in the total
+    /// triggers a probe.
     peers_markers: u64,
     counters: BucketCounters,
 }
@@ -66,7 +69,8 @@ struct Probing {
     started_at: Option<Instant>,
     /// Whether a peer has announced a new seal or read-back statement since the last probe began.
     has_news: bool,
-    /// Whether the probe in flight was started because of such an announcement by a peer.
+    /// Whether the probe in flight was started because a peer announced a new seal or read-back
+    /// statement.
     is_for_news: bool,
 }
 
@@ -79,6 +83,7 @@ struct Streak {
 }
 
 impl Streak {
+    /// Records another failure, and schedules the retry with a delay that grows with the count.
     fn fail(&mut self, now: Instant, outage: Option<Outage>) {
         self.count = self.count.saturating_add(1);
         self.last = outage;
@@ -88,8 +93,8 @@ impl Streak {
                 .min(MAX_BUCKET_RETRY_WAIT);
     }
 
-    /// The outage to report, once it has lasted for several calls or the bucket is another
-    /// ledger's.
+    /// The outage to report, if any. An outage is reported once several calls in a row have failed,
+    /// or at once if the bucket belongs to another ledger.
     fn outage(&self) -> Option<&Outage> {
         let outage = self.last.as_ref()?;
         (self.count >= BUCKET_FAILURES_TO_REPORT || outage.cause == OutageCause::Foreign)
@@ -225,10 +230,11 @@ impl Target {
         }
     }
 
+    /// Recomputes the bucket's health from the recent failures, and reports a change as an event.
     fn update_health(&mut self, cx: &mut Context) {
-        // Forget old write failures. A write that is still needed would have been retried by now,
-        // and failed again. If another replica has done the write meanwhile, nothing retries it,
-        // and the bucket would stay marked as failing forever.
+        // Forget write failures that are old enough to have been retried. If the write were still
+        // needed and still failing, it would have failed again by now. Without this, a write that
+        // another replica completed instead would leave the bucket marked as failing forever.
         if self.log_jobs == 0 && cx.now >= self.writes.retry_at + BUCKET_PROBE_PERIOD {
             self.writes = Streak::default();
         }
@@ -241,8 +247,9 @@ impl Target {
             .or(is_hung.then(|| Outage::new(OutageCause::Unreachable, "it does not answer")))
         {
             Some(outage) => BucketHealth::Failing(outage),
-            // Keep the previous health while probes are failing. A hung call has just timed out,
-            // and the next may hang as well.
+            // Keep the previous health while probes are failing but have not yet failed often
+            // enough to report. If a hung probe has just timed out, the next may hang too, so the
+            // bucket must not appear to recover.
             None if self.probes.count > 0 => return,
             None if self.id.is_some() => BucketHealth::Healthy,
             None => BucketHealth::Unknown,
@@ -262,6 +269,8 @@ impl Target {
         self.health = health;
     }
 
+    /// Updates what is known of the bucket from the peers' gossip and from this replica's prune
+    /// floor.
     fn hear_peers(&mut self, cx: &Context, replica: ReplicaContext, bucket_peers: &BucketPeers) {
         for (_, peer) in &bucket_peers.peers {
             self.log.advance(cx.now, peer.log_end);
@@ -273,8 +282,9 @@ impl Target {
             .sum();
         self.probe.has_news |= std::mem::replace(&mut self.peers_markers, markers) != markers;
 
-        // The log upload skips history that this replica has pruned. A pass uploads that instead,
-        // since it can read it from the other bucket.
+        // Move the log upload past the history that this replica has pruned, since it reads only
+        // the local disk. If this bucket lacks that history, a sealing pass copies it from the
+        // other bucket.
         let end_of = |epochs: u32| {
             replica
                 .epochs()
@@ -290,9 +300,11 @@ impl Target {
         self.hole = (sealed < pruned).then(|| (end_of(sealed).unwrap_or_default(), since));
     }
 
+    /// Starts a probe if one is due, or if a peer has announced a new seal or read-back statement.
     fn poll_probe(&mut self, cx: &mut Context, replica: ReplicaContext) {
-        // The first probe that writes must know this replica's epochs, to find the parent
-        // incarnation's matching seal.
+        // Do not let a probe write until this replica has read its manifest. The first write
+        // records the parent incarnation, which is found by comparing the manifest's base
+        // checkpoints with the bucket's seals.
         let knows_epochs =
             replica.checkpoints.current.is_none() || replica.checkpoints.manifest().is_some();
         let may_write = replica.is_trusted && knows_epochs;
@@ -334,6 +346,7 @@ impl Target {
         });
     }
 
+    /// Starts the log uploads that are due.
     fn poll_log(
         &mut self,
         cx: &mut Context,
@@ -342,7 +355,8 @@ impl Target {
         id: BucketId,
         bucket_peers: &BucketPeers,
     ) {
-        // While uploads fail, one at a time is enough to find out when they work again.
+        // While uploads are failing, run only one at a time. One is enough to detect that the
+        // bucket has recovered.
         while (self.writes.count == 0 || self.log_jobs == 0)
             && let Some(upload) = self.log.next(
                 cx,
@@ -363,6 +377,7 @@ impl Target {
         }
     }
 
+    /// Plans the passes over this bucket, and starts their next steps.
     fn poll_passes(
         &mut self,
         cx: &mut Context,
@@ -397,6 +412,7 @@ impl Target {
         }
     }
 
+    /// Runs `work` as a job on the archive lane, and tags its result with this bucket's index.
     fn spawn(
         &self,
         cx: &mut Context,
@@ -458,8 +474,8 @@ impl Target {
                     }
                     self.forget();
                     self.id = Some(id);
-                    // List the log again soon, since a peer's stale gossip may claim that it goes
-                    // further than it now does.
+                    // Relist the bucket's log objects soon: a peer's stale gossip may report more
+                    // archived blocks than the bucket now holds.
                     self.relist_at = cx.now;
                     self.log.reset(cx.now, log_end);
                 }
@@ -566,6 +582,7 @@ impl Target {
         }
     }
 
+    /// Records and reports the seal or read-back statement that this replica has just written.
     fn on_marker_written(&mut self, cx: &mut Context, goal: Goal, manifest: Table) {
         let epochs = manifest.name.end / cx.store.geometry().epoch_segments();
         let bucket = self.name();

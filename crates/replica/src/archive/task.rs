@@ -1,9 +1,10 @@
-//! The steps of a [pass](super::pass). Each is one job, which handles at most one part.
+//! The steps of a [pass](super::pass). Each step is one job, and handles at most one part (an
+//! aligned range of blocks).
 //!
-//! Sealing, reading back and scrubbing use the same steps. A step learns the hashes that some
-//! blocks must have from this replica's own checkpoint, finds which of them the bucket lacks, and
-//! uploads those from the local disk or the other bucket. Sealing relies on the bucket's listing.
-//! The other two download and verify every block.
+//! Sealing, reading back and scrubbing use the same steps. A step takes the expected hashes of its
+//! blocks from this replica's own checkpoint, finds which blocks the bucket lacks, and uploads
+//! those from the local disk or the other bucket. To find the lacking blocks, sealing relies on the
+//! bucket's listing, whereas reading back and scrubbing download and verify every block.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -31,8 +32,8 @@ pub(super) enum Goal {
 /// One step of a pass.
 #[derive(Clone, Debug)]
 pub(super) struct Task {
-    /// The epoch that this step's blocks belong to. `None` for the files of a base checkpoint, and
-    /// for the log that no seal covers yet.
+    /// The epoch that this step's blocks belong to. It is `None` for a base checkpoint's own
+    /// tables, and for log blocks that are newer than the last seal.
     pub epoch: Option<Epoch>,
     pub work: Work,
 }
@@ -40,8 +41,8 @@ pub(super) struct Task {
 /// What one step of a pass does.
 #[derive(Clone, Debug)]
 pub(super) enum Work {
-    /// Lists the tables of the `base` checkpoint, except those that it shares with `earlier`, which
-    /// a previous pass has covered.
+    /// Lists the tables of the `base` checkpoint. Tables that also belong to the `earlier`
+    /// checkpoint are left out, since a previous pass has covered them.
     ListBase {
         base: Checkpoint,
         earlier: Option<Checkpoint>,
@@ -76,7 +77,8 @@ pub(super) struct Progress {
 pub(super) enum Failure {
     /// The bucket did not answer.
     Outage(Outage),
-    /// A block could not be read. For a pass, it is neither on the local disk nor in any bucket.
+    /// A block could not be read. In a pass, this means that the block is neither on the local disk
+    /// nor in any bucket.
     Damage(Damage),
     /// A block could not be read, and log entries are lost with it. Unlike a table, entries cannot
     /// be recomputed.
@@ -116,8 +118,8 @@ impl Task {
         }
     }
 
-    /// Whether this step handles a base checkpoint's own tables. If those are lost, a later
-    /// checkpoint can be sealed instead.
+    /// Whether this step handles a base checkpoint's own tables. If those tables are lost, the pass
+    /// may be abandoned and a later checkpoint sealed instead.
     pub fn is_for_base(&self) -> bool {
         self.epoch.is_none() && matches!(self.work, Work::ListBase { .. } | Work::Table(..))
     }
@@ -160,7 +162,8 @@ impl Task {
             )?,
             Work::Tail(names) => fill(goal, tools, names, progress)?,
             &Work::Finish(Checkpoint { head, manifest }, me) => {
-                // After a read-back or a scrub this repairs the seal, if it has been damaged.
+                // Write the seal for every goal. After a read-back or a scrub, doing so repairs a
+                // seal that has been damaged.
                 archive.put_seal(Seal { head, manifest })?;
                 if goal == Goal::ReadBack {
                     archive.put_read_back(Seal { head, manifest }, me)?;
@@ -170,8 +173,9 @@ impl Task {
         Ok(())
     }
 
-    /// Distinguishes a lost table from lost entries. Without an epoch's tables its log cannot be
-    /// verified by hash, so this relies on whether any bucket still lists that log.
+    /// Decides whether an unreadable block means lost log entries, or only a lost table. When a
+    /// table is unreadable, the epoch's log cannot be verified by hash. The entries are then
+    /// assumed to exist if any bucket still lists the epoch's whole log.
     fn classify(&self, damage: Damage, tools: &Tools) -> Failure {
         let Some(epoch) = self.epoch else {
             return Failure::Damage(damage);
@@ -196,6 +200,7 @@ impl Task {
     }
 }
 
+/// The steps that check the tables of `base`, except those that `earlier` also has.
 fn list_base(
     tools: &Tools,
     base: Checkpoint,
@@ -207,7 +212,7 @@ fn list_base(
             .into_iter()
             .map(|(table, _)| (table.name, table.root))
             .collect(),
-        // If the earlier manifest cannot be read, no table is skipped. That is slower, but just as
+        // If the earlier manifest cannot be read, check every table. That is slower, but just as
         // safe.
         _ => BTreeSet::new(),
     };
@@ -219,9 +224,9 @@ fn list_base(
         .collect())
 }
 
-/// The tables that a checkpoint refers to, other than those of its epochs' segments. An epoch's
-/// merged index run is made long after the epoch ends, so it is archived with the first base
-/// checkpoint that lists it.
+/// The tables that a checkpoint refers to, other than its epoch tables and segment indexes. Each
+/// epoch's merged index run is included, paired with its epoch. Such a run is written long after
+/// its epoch ends, so it is archived with the first base checkpoint that lists it.
 fn tables(manifest: &Manifest) -> Vec<(Table, Option<Epoch>)> {
     let merged_runs = manifest
         .epochs
@@ -240,6 +245,7 @@ fn tables(manifest: &Manifest) -> Vec<(Table, Option<Epoch>)> {
     own.map(|table| (table, None)).chain(merged_runs).collect()
 }
 
+/// The steps that check an epoch's table, its segment indexes and its log.
 fn list_epoch(tools: &Tools, epoch: &Epoch) -> Result<Vec<Task>, Damage> {
     let mut tasks: Vec<Task> = table_tasks(tools, epoch.table, Some(*epoch)).collect();
     for segment in epoch.segments(&tools.store)? {
@@ -267,7 +273,7 @@ fn table_tasks(
     })
 }
 
-/// The steps for a stretch of committed log that is on this replica's disk.
+/// The steps that check a range of committed log blocks that are on this replica's disk.
 pub(super) fn list_log(replica: ReplicaContext, part_blocks: u64, blocks: Range<u64>) -> Vec<Task> {
     let within = |start: u64, end: u64| {
         let overlap = blocks.start.max(start)..blocks.end.min(end);
@@ -291,8 +297,8 @@ fn parts(size: u64, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> + us
     numbers.map(move |part| blocks.start.max(part * size)..blocks.end.min((part + 1) * size))
 }
 
-/// Uploads whichever of some consecutive blocks the bucket lacks. If some cannot be read, it still
-/// uploads the rest.
+/// Uploads each of the consecutive blocks in `names` that the bucket lacks. If some blocks cannot
+/// be read, the rest are still uploaded before the damage is returned.
 fn fill(
     goal: Goal,
     tools: &Tools,

@@ -1,9 +1,9 @@
 //! Shares the archive's work among the replicas without an election.
 //!
-//! Each replica ranks those that say they are fit, in an order that rotates from turn to turn. The
-//! first does the work, and each later one takes over after a longer wait. Replicas may rank
-//! differently, since they hear different peers. That causes only a delay or a duplicate upload, so
-//! safety does not depend on this gossip.
+//! Each replica ranks the replicas that gossip that they are fit to upload, in an order that
+//! rotates from turn to turn. The first in the order does the work, and each later one takes over
+//! after a longer wait. Two replicas may compute different orders, since they hear different peers.
+//! The result is only a delay or a duplicate upload, so safety does not depend on this gossip.
 
 use mendlog_archive::BucketId;
 use mendlog_base::{ReplicaId, ReplicaSet};
@@ -12,7 +12,7 @@ use super::ReplicaContext;
 use crate::context::Context;
 use crate::message::BucketGossip;
 
-/// The other replicas that use one bucket, and this replica's place among them.
+/// The peers that use a given bucket, and what is needed to rank this replica among them.
 pub(super) struct BucketPeers {
     /// The latest gossip about this bucket from each reachable peer.
     pub peers: Vec<(ReplicaId, BucketGossip)>,
@@ -50,9 +50,9 @@ impl BucketPeers {
         }
     }
 
-    /// How many replicas come before this one in the given `turn`, not counting those in `excused`.
-    /// Backups that are fit to upload come first. The primary comes next, since it has the least
-    /// time to spare. If this replica is not fit, it comes after all of them.
+    /// This replica's place in the order for the given `turn`, from 0, ignoring the replicas in
+    /// `excused`. Backups that are fit to upload come first. The primary comes next, since it has
+    /// the least time to spare. Replicas that are not fit come last.
     pub fn rank(&self, turn: u64, excused: ReplicaSet) -> u32 {
         let fit = self.fit.minus(excused);
         let backups = self.primary.map_or(fit, |primary| fit.without(primary));

@@ -1,15 +1,18 @@
-//! The cluster's clock, which times holds even when a minority of the replicas' clocks are wrong.
+//! The cluster's clock, which times holds correctly even when a minority of the replicas' clocks
+//! are wrong.
 //!
-//! A hold expires early if it is stamped too early, or if it is found due too soon. No single
-//! estimate of the time prevents both, so this module computes two bounds. If two of six clocks may
-//! be wrong, one of any three is right. So the time is no earlier than the third fastest clock
-//! says, and no later than the third slowest. Holds are stamped with the upper bound, and expire by
-//! the lower.
+//! A hold would expire too soon if its entry were stamped with too early a time, or if its expiry
+//! were checked against too late a time. No single estimate of the time prevents both errors, so
+//! this module computes two bounds. Holds are stamped with the upper bound, and expired by the
+//! lower bound.
 //!
-//! With five clocks known, the bounds meet. With four, they are apart if two are wrong in the same
-//! direction, and nothing may show which two. Stamping with the upper bound could then move the
-//! log's time into the future for good. So holds wait, and other entries are stamped with the lower
-//! bound. See `docs/design/time.md`.
+//! If at most two of six clocks are wrong, any three clocks include a right one. So the true time
+//! is no earlier than the third fastest clock says, and no later than the third slowest says.
+//!
+//! With five clocks known, the two bounds meet. With four, the bounds are apart if two clocks are
+//! wrong in the same direction, and there may be no way to tell which two. Stamping with the upper
+//! bound could then move the log's time permanently into the future. So in that case holds wait,
+//! and other entries are stamped with the lower bound. See `docs/design/time.md`.
 
 use std::time::Duration;
 
@@ -35,18 +38,19 @@ pub(crate) struct Time {
 /// This replica's own clocks, and its readings of each peer's.
 pub(crate) struct Clocks {
     own: Now,
-    /// When the wall clock last jumped against the monotonic clock, which may mean that the machine
-    /// was suspended. Echoes of earlier pings are ignored.
+    /// When the wall clock last jumped relative to the monotonic clock, which may mean that the
+    /// machine was suspended. Replies to pings sent before this time are ignored.
     steady_since: Instant,
     peers: [PeerClock; REPLICAS],
 }
 
 /// The last few readings of a peer's clock. A message can be delayed by any amount, so each reading
-/// bounds the clock on only one side.
+/// gives only a lower bound or only an upper bound on the peer's time.
 ///
-/// This replica's wall and monotonic clocks may both have been suspended, which it cannot detect.
-/// Lower bounds stay true in that case, but upper bounds do not. So an upper bound counts only
-/// while it is recent, its peer is reachable, and no later reading contradicts it.
+/// Readings are advanced by this replica's own clocks, which may both have been suspended without
+/// its knowing. After such a suspension the lower bounds are still true, but the upper bounds are
+/// too low. So an upper bound is used only while it is recent, the peer is reachable, and no lower
+/// bound contradicts it.
 #[derive(Default)]
 struct PeerClock {
     /// The peer's last ping and the local wall time at which it arrived, to be echoed back.
@@ -57,7 +61,7 @@ struct PeerClock {
     /// Upper bounds: the peer's wall time when it received a ping, and the local instant at which
     /// that ping was sent.
     at_most: [Option<Now>; 8],
-    /// The round trip and offset, which are only for metrics.
+    /// The last measured round trip and clock offset, which are used only for metrics.
     status: Option<PeerClockStatus>,
 }
 
@@ -71,8 +75,8 @@ impl Clocks {
         }
     }
 
-    /// Takes the local time. If the wall clock has jumped, the upper bounds can no longer be
-    /// trusted and are dropped.
+    /// Records the local time. If the wall clock has jumped, the upper bounds on the peers' clocks
+    /// can no longer be trusted, and are dropped.
     pub fn tick(&mut self, now: Now) {
         let expected = self.own.wall + (now.instant - self.own.instant);
         if now.wall - expected > CLOCK_JUMP_THRESHOLD || expected - now.wall > CLOCK_JUMP_THRESHOLD
@@ -167,8 +171,8 @@ impl Clocks {
 }
 
 impl PeerClock {
-    /// Bounds the peer's clock now, by advancing each reading by the local monotonic clock, with an
-    /// allowance for its drift.
+    /// Bounds on the peer's clock at the present moment. Each reading is advanced by the local
+    /// monotonic time that has passed since, with an allowance for drift.
     fn read(&self, cx: &Context, reachable: bool) -> Option<Time> {
         let run_on = |reading: &Now, drift: fn(u64, u64) -> u64| {
             let age = cx.now.0.saturating_sub(reading.instant.0);
@@ -201,15 +205,15 @@ fn seconds_ahead(time: Timestamp, reference: Timestamp) -> f64 {
     (time - reference).as_secs_f64() - (reference - time).as_secs_f64()
 }
 
-/// Combines the bounds of several clocks, of which at most `wrong` are wrong. There must be more
-/// clocks than that.
+/// Combines the bounds of several `clocks`, of which at most `wrong` are wrong, into bounds on the
+/// true time. `clocks` must have more than `wrong` elements.
 fn bound(mut clocks: Vec<Time>, wrong: usize, logged: Timestamp) -> Time {
     let mut latest: Vec<_> = clocks.iter().filter_map(|clock| clock.latest).collect();
     latest.sort_unstable();
 
-    // The log's last timestamp is never far ahead of the true time, so a clock far behind it is
-    // wrong and is left out. If more than `wrong` clocks are that far behind, the timestamp must be
-    // at fault, and all the clocks are kept.
+    // Leave out any clock that is far behind the log's last timestamp. That timestamp is never far
+    // ahead of the true time, so such a clock must be wrong. But if more than `wrong` clocks are
+    // that far behind, the timestamp is at fault instead, and all the clocks are kept.
     let floor = Timestamp(
         logged
             .0

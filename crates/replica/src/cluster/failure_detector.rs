@@ -37,14 +37,15 @@ const PEERS: usize = ReplicaId::LIMIT as usize;
 #[derive(Default)]
 pub(crate) struct FailureDetector {
     peers: [Peer; PEERS],
-    /// The active view, and since when it has been active.
+    /// The active view, and when it became active.
     view: Option<(View, Instant)>,
     /// When this replica was last the primary.
     led_at: Instant,
-    /// The last time by which this replica had heard from a majority, counting itself.
+    /// The latest time since which this replica has heard from enough peers to make a majority,
+    /// counting itself.
     majority_heard_at: Option<Instant>,
-    /// When this process last woke up late. Its peers are not blamed for a silence that began
-    /// before then.
+    /// When this process last resumed after a stall of its own. A gap in a peer's messages that
+    /// began before this time is not counted as a false alarm.
     resumed_at: Instant,
     /// Recent false alarms as a backup: times when the primary was briefly silent, and then turned
     /// out to be alive.
@@ -52,8 +53,8 @@ pub(crate) struct FailureDetector {
     /// Recent false alarms as the primary: times when a majority was briefly silent, and then
     /// turned out to be alive.
     majority_silences: Silences,
-    /// The timeout for a silent primary, combined from the [`WantedTimeouts`] of all replicas. It
-    /// is zero until the first [`update`](Self::update).
+    /// How long to wait for a silent primary, combined from the [`WantedTimeouts`] of all replicas.
+    /// It is zero until the first [`update`](Self::update).
     agreed: Duration,
 }
 
@@ -90,7 +91,8 @@ struct RequestHistory {
     /// Whether a request has timed out with no response of any kind since it was sent.
     unresponsive: bool,
     /// The number of the newest request that had been sent, to any peer, when this peer last
-    /// responded.
+    /// responded. If a later request to this peer times out, the peer has sent nothing since that
+    /// request.
     responded_after: u64,
 }
 
@@ -101,8 +103,8 @@ impl RequestHistory {
     }
 }
 
-/// Recent periods in which no message arrived, and after which messages resumed: when each ended,
-/// and how long it was.
+/// Recent gaps in a stream of messages that later resumed. Each item is when a gap ended, and how
+/// long it lasted.
 #[derive(Default)]
 struct Silences(Vec<(Instant, Duration)>);
 
@@ -118,8 +120,8 @@ impl Silences {
 }
 
 impl FailureDetector {
-    /// Updates the detector when time has passed. `due` is when the replica had asked to be woken,
-    /// which shows whether this process itself has stalled.
+    /// Updates the detector when time has passed. `due` is when the replica had asked to be woken.
+    /// Waking much later than that shows that this process itself has stalled.
     pub fn tick(&mut self, cx: &Context, due: Instant, active_view: Option<View>) {
         if cx.now - due > cx.tuning.tolerated_lateness() {
             self.resumed_at = cx.now;
@@ -137,8 +139,9 @@ impl FailureDetector {
     /// Records that a message of any kind has arrived from a peer.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         let tuning = &cx.tuning;
-        // A silence is a false alarm if it lasted long enough for a heartbeat to be overdue while
-        // heartbeats were still expected, and yet ended within the configured timeout.
+        // A gap between messages is a *false alarm* if it could have made a live sender look
+        // failed. That is, a heartbeat became overdue while heartbeats were still expected, yet
+        // messages resumed within the configured timeout.
         let overdue = tuning.heartbeat_overdue();
         let is_false_alarm = |began: Instant, expected_until: Instant| {
             (overdue..tuning.timeout).contains(&(cx.now - began))
@@ -171,8 +174,8 @@ impl FailureDetector {
         }
     }
 
-    /// Records that a peer's connection has closed. It is unreachable until it is heard again, and
-    /// that silence does not count as a stall.
+    /// Records that a peer's connection has closed. The peer is unreachable until its next message,
+    /// and the gap before that message does not count as a stall.
     pub fn disconnected(&mut self, peer: ReplicaId) {
         self.peers[peer.index()].connected = false;
     }
@@ -221,8 +224,8 @@ impl FailureDetector {
         (is_settled && has_been_listening && self.agreed < cx.tuning.timeout).then_some(self.agreed)
     }
 
-    /// The timeouts that this replica asks for: twice the length of the silences that keep
-    /// recurring, and no less than a view change would take.
+    /// The timeouts that this replica asks for. They are twice the length of the message gaps that
+    /// keep recurring and, on a primary, no less than a view change would take.
     fn wanted(&self, cx: &Context, round_trip: Duration) -> WantedTimeouts {
         let stalls = self
             .peers
@@ -250,8 +253,9 @@ impl FailureDetector {
         self.heard_within(cx, cx.tuning.peer_timeout())
     }
 
-    /// The reachable peers, and also those whose connection is reported to have closed. Such a
-    /// report may be about an older connection.
+    /// The peers that have been heard within the peer timeout, even if their connection has since
+    /// been reported closed. Such a report may be about an older connection, so the peer may still
+    /// be reachable.
     pub fn possibly_reachable(&self, cx: &Context) -> ReplicaSet {
         self.select(cx, |peer| peer.heard_at.is_some_and(|at| is_recent(cx, at)))
     }
@@ -341,16 +345,17 @@ impl FailureDetector {
         })
     }
 
-    /// Whether so many peers have let requests time out after `since` that this replica's own links
-    /// must be at fault.
+    /// Whether requests to so many peers have timed out after `since` that the fault is probably in
+    /// this replica's own links.
     pub fn suspects_own_links(&self, cx: &Context, since: Instant) -> bool {
         let timed_out = self.select(cx, |peer| peer.requests.timed_out_at > Some(since));
         timed_out.len() >= cx.quorums.witnesses()
     }
 }
 
-/// Whether a message that arrived at `heard_at` is within the peer timeout. It is for modules that
-/// track peers unknown to the failure detector, such as those of another founding.
+/// Whether a message that arrived at `heard_at` is within the peer timeout. This is for modules
+/// that track peers which the failure detector ignores, such as replicas whose disks hold another
+/// ledger.
 pub(crate) fn is_recent(cx: &Context, heard_at: Instant) -> bool {
     cx.now - heard_at < cx.tuning.peer_timeout()
 }

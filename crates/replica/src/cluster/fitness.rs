@@ -30,8 +30,8 @@ pub(crate) struct Condition {
     pub is_disk_full: bool,
     /// Writes are halted because too few of the reachable replicas have disk space.
     pub is_cluster_full: bool,
-    /// This replica is the primary, and its round trip to a majority has long been greater than the
-    /// timeout.
+    /// This replica is the primary, and its round trip to a majority has exceeded the configured
+    /// timeout for a long time.
     pub is_remote: bool,
     /// The highest commit point that this replica has heard of.
     pub commit: Head,
@@ -50,19 +50,19 @@ pub(crate) struct Fitness {
     outpaced_since: Option<Instant>,
     /// The last time at which the state machine had been behind for a whole call timeout.
     overdue_at: Option<Instant>,
-    /// Since when every flush of the log has finished more than `SLOW_DISK_LATENESS` after its
-    /// blocks were committed.
+    /// The start of the current run of late flushes. A flush of the log is late if it finishes more
+    /// than `SLOW_DISK_LATENESS` after the cluster committed its blocks.
     late_since: Option<Instant>,
     /// The commit point at the last poll, in blocks.
     commit: u64,
-    /// For a primary: a running total that rises with the time for which batches commit slowly, and
-    /// falls with the time for which they commit quickly.
+    /// On a primary, a measure of how long batches have been committing slowly. Time with slow
+    /// batches is added to it, and time with quick batches is subtracted.
     slow_batch_score: Duration,
     /// When `slow_batch_score` was last updated.
     scored_at: Instant,
     pull_rate: PullRate,
-    /// Since when this replica's disk has been full, or writes have been halted by other replicas'
-    /// full disks.
+    /// When this replica's disk became full, or writes were halted by other replicas' full disks.
+    /// It is `None` if neither is the case now.
     disk_full_since: Option<Instant>,
     /// Whether this replica has abandoned a view change because its own disk or links stalled its
     /// fetch of the log. It is cleared when a view becomes active.
@@ -78,8 +78,8 @@ impl Fitness {
         if condition.is_retiring {
             Some(Reason::Shutdown)
         } else if condition.is_disk_full || condition.is_cluster_full {
-            // Even if this replica's own disk has room, another primary may reach more replicas
-            // that have room.
+            // Resign even if only other replicas' disks are full. A different primary may be able
+            // to reach more replicas that have room.
             Some(Reason::DiskFull)
         } else if !condition.applied.is_some_and(keeps_up) {
             Some(Reason::Lagging)
@@ -90,8 +90,8 @@ impl Fitness {
         }
     }
 
-    /// Whether to let other replicas campaign first, given the verdict that this replica last
-    /// gossiped.
+    /// Whether to let other replicas campaign first. `is_unfit` is whether this replica last
+    /// gossiped that it is unfit to lead.
     pub fn should_delay_campaign(
         &self,
         cx: &Context,
@@ -99,7 +99,8 @@ impl Fitness {
         is_unfit: bool,
         is_cluster_full: bool,
     ) -> bool {
-        // If full disks have made every replica unfit, a delay would only hold up reads.
+        // Do not delay if full disks have made every replica unfit. No better candidate exists, and
+        // reads cannot be served until some replica leads.
         let all_are_unfit = || {
             peers
                 .gossip(cx)
@@ -108,7 +109,8 @@ impl Fitness {
         self.fetch_stalled || is_unfit && !(is_cluster_full && all_are_unfit())
     }
 
-    /// For a primary that has led since `view_began`: why it should resign now, if it should.
+    /// Why this replica, the primary since `view_began`, should resign now. Returns `None` if it
+    /// should keep leading.
     pub fn reason_to_resign(
         &self,
         cx: &Context,
@@ -127,9 +129,9 @@ impl Fitness {
         if is_just_outpaced && !condition.is_retiring {
             return None;
         }
-        // Do not resign just after the disk fills. The backups store the same data, so they are
-        // probably full too, and a new primary with a full disk cannot start its view. Reads would
-        // then fail as well.
+        // Do not resign just after the disk fills. The backups store the same data, so their disks
+        // are probably about to fill too. A new primary with a full disk cannot start its view, and
+        // then reads would fail as well as writes.
         if self
             .disk_full_since
             .is_some_and(|since| cx.now - since < cx.tuning.disk_full_settle())
@@ -167,6 +169,8 @@ impl Fitness {
             .is_some_and(|at| cx.now - at < cx.tuning.overdue_memory())
     }
 
+    /// Whether batches, reads, log flushes or the state machine are persistently slow on this
+    /// replica.
     fn is_slow(&self, cx: &Context, condition: Condition) -> bool {
         if self.slow_batch_score.max(condition.read_lane_wait) > cx.tuning.call_timeout {
             return true;
@@ -210,8 +214,9 @@ impl Fitness {
         }
     }
 
-    /// Forgets late flushes. Call it while this replica leads a saturated cluster: the fastest
-    /// majority of disks then sets the pace, and the others finish late however healthy they are.
+    /// Forgets the current run of late flushes. Call this while this replica leads a saturated
+    /// cluster. The fastest majority of disks then sets the commit rate, so the other disks finish
+    /// late even if they are healthy.
     pub fn excuse_lateness(&mut self) {
         self.late_since = None;
     }
@@ -240,9 +245,9 @@ impl Fitness {
         self.fetch_stalled = false;
     }
 
-    /// Updates the scores at the end of a gossip period. `latency` is that of the primary's slowest
-    /// batch, zero if none was answered, and `None` on a backup. This latency is the only sign of
-    /// slow links, since acks still arrive over them.
+    /// Updates the scores at the end of a gossip period. On a primary, `latency` is the latency of
+    /// the period's slowest batch, or zero if no batch was answered. On a backup it is `None`.
+    /// Batch latency is the only sign of slow links, since acks still arrive over them.
     pub fn end_period(&mut self, cx: &Context, latency: Option<Duration>) {
         self.pull_rate.end_period(cx.quorums.witnesses());
         let Some(latency) = latency else {
@@ -252,8 +257,8 @@ impl Fitness {
         if latency.is_zero() {
             return;
         }
-        // On flapping links a few batches are quick between the stalls, so a quick one lowers the
-        // score and does not reset it.
+        // A quick batch lowers the score but does not reset it. On flapping links a few batches are
+        // quick between the stalls, and a reset would hide the problem.
         let elapsed = cx.now - self.scored_at;
         self.scored_at = cx.now;
         self.slow_batch_score = if latency > cx.tuning.slow_batch_latency() {
@@ -283,8 +288,8 @@ struct Lag {
 }
 
 impl Lag {
-    /// Records progress. If it reaches the commit point that was being waited for, returns how long
-    /// the wait was.
+    /// Records progress. If `reached` has caught up with the commit point that was being waited
+    /// for, returns how long the wait was.
     fn observe(&mut self, now: Instant, reached: u64, commit: u64) -> Option<Duration> {
         let caught_up = self.behind.take_if(|(blocks, _)| reached >= *blocks);
         if reached != self.reached {
@@ -297,15 +302,15 @@ impl Lag {
         caught_up.map(|(_, since)| now - since)
     }
 
-    /// Whether one commit point has gone unreached for the lag timeout, even if there is some
-    /// progress.
+    /// Whether the commit point that is being waited for has not been reached within the lag
+    /// timeout, even if there has been some progress.
     fn is_stuck(&self, cx: &Context) -> bool {
         self.behind
             .is_some_and(|(_, since)| cx.now - since > cx.tuning.lag_timeout())
     }
 
-    /// Whether the commit point is unreached, and there has been no progress at all for the lag
-    /// timeout.
+    /// Whether the commit point has not been reached, and there has been no progress at all for the
+    /// lag timeout.
     fn has_stopped(&self, cx: &Context) -> bool {
         self.is_stuck(cx) && cx.now - self.reached_at > cx.tuning.lag_timeout()
     }

@@ -1,21 +1,22 @@
-//! Founding a cluster, joining one, and detecting a disk of another ledger (rule 16). See
+//! Founding a cluster, joining one, and detecting a disk of another ledger (rule 16). A
+//! [`Founding`] identifies one creation of a cluster, by its ledger ID and incarnation. See
 //! `docs/design/foundings.md`.
 //!
-//! | The superblock says | The replica hears | So it |
+//! | The superblock says | The replica hears that | So the replica |
 //! |---|---|---|
-//! | Formatted | Every peer say, since it started, that it belongs to no founding | Records replica 0's proposal for a [`Founding`] |
-//! | Proposed | That all have recorded the proposal, or that one is a member of it | Becomes a founding member |
-//! | Anything but member | From enough members of one founding to rebuild from | Joins it, and counts as empty |
-//! | Member | From a majority of another founding, and too few of its own | Stops, having written nothing |
+//! | Formatted | Every peer belongs to no founding, in messages sent since this replica started | Records the founding that replica 0 proposes |
+//! | Proposed | Every peer has recorded the same proposal, or one is already a member of it | Becomes a founding member |
+//! | Anything but member | Enough peers to rebuild from are members of one founding | Joins that founding, and counts as empty |
+//! | Member | A majority belongs to another founding, and too few to its own | Stops, having written nothing |
 //!
-//! Founding takes every replica, so a single survivor keeps mistakenly formatted ones from starting
-//! a second ledger. The recorded proposal distinguishes a founder that crashed halfway from a disk
-//! that was formatted later.
+//! Founding a cluster needs every replica. So if replicas are formatted by mistake, a single
+//! survivor keeps them from starting a second ledger. Recording the proposal distinguishes a
+//! replica that crashed during the founding from one whose disk was formatted later.
 //!
 //! A copy of the cluster has the same founding, and may be given a real replica's address by
-//! mistake. It can then send to that replica, but receives nothing from it. So announcements also
-//! serve as a handshake: a process is *verified* once it has echoed this replica's boot ID, and all
-//! other messages from an unverified process are dropped.
+//! mistake. The copy can then send to that replica, but receives nothing from it. So announcements
+//! also serve as a handshake: a process is *verified* once it has echoed this replica's boot ID,
+//! and all other messages from an unverified process are dropped.
 //!
 //! [`Founder`] only decides. `replica/standby.rs` applies its decisions, and keeps the rest of the
 //! replica idle until it may run.
@@ -34,15 +35,15 @@ use crate::{Event, Founding, Message, StopReason};
 /// The replica that generates the random identity of a new founding.
 const PROPOSER: ReplicaId = ReplicaId(0);
 
-/// How many verified boot IDs are remembered for each peer. With only one, a delayed announcement
-/// from before a peer's restart would cause its new process's messages to be dropped for a round
-/// trip.
+/// How many verified boot IDs are remembered for each peer. If only one were kept, a delayed
+/// announcement from before a peer's restart would replace the new process's ID, and the new
+/// process's messages would be dropped for a round trip.
 const VERIFIED_BOOTS: usize = 4;
 
 /// What [`Founder::poll`] has decided.
 pub(crate) enum Decision {
-    /// The replica is now a member of `founding`. Unless it helped to found the cluster, `empty` is
-    /// set, and it must rebuild before it counts in quorums.
+    /// The replica is now a member of `founding`. `empty` is set if the replica did not help to
+    /// found the cluster, and so must rebuild before it counts in quorums.
     Join {
         founding: Founding,
         empty: bool,
@@ -59,7 +60,7 @@ struct Peer {
     is_fresh: bool,
     /// The boot ID of the process that last announced itself under this peer's number.
     boot: Option<BootId>,
-    /// The processes that have echoed this replica's boot ID, newest first.
+    /// The boot IDs of this peer's processes that have echoed this replica's boot ID, newest first.
     verified: [Option<BootId>; VERIFIED_BOOTS],
     /// When an unverified process may next be asked to echo this replica's boot ID.
     next_challenge_at: Instant,
@@ -84,21 +85,22 @@ impl Peer {
 pub(crate) struct Founder {
     /// The membership that should be recorded in the superblock.
     membership: Membership,
-    /// Which ledger and founding the log's blocks belong to. It is used only for a disk that has no
-    /// superblock.
+    /// The ledger and founding that the log blocks on this disk belong to. This is used only if the
+    /// disk has no superblock.
     logged: LogOrigin,
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// Whether the replica has left standby, and takes part in the protocol.
     running: bool,
     announced: Option<Claim>,
     announce_at: Instant,
-    /// Since when a majority of the replicas has belonged to another founding.
+    /// When a majority of the replicas was first seen to belong to another founding. It is `None`
+    /// if no majority does now.
     foreign_majority_since: Option<Instant>,
 }
 
 impl Founder {
-    /// A founder for a replica on standby. `logged` describes the log of a disk that has no
-    /// superblock, and is otherwise the default.
+    /// Creates the state for a replica that starts on standby. If the disk has no superblock,
+    /// `logged` says which ledger its log belongs to. Otherwise `logged` is the default value.
     pub fn new(membership: Membership, logged: LogOrigin) -> Self {
         Self {
             membership,
@@ -199,8 +201,9 @@ impl Founder {
         }
     }
 
-    /// Announces this replica, and decides whether it joins a founding, leaves standby or stops.
-    /// `recorded` is what its flushed superblock says, and `empty` whether it counts as empty.
+    /// Announces this replica to its peers, and decides whether it joins a founding, leaves standby
+    /// or stops. `recorded` is the membership in the flushed superblock. `empty` says whether the
+    /// replica must rebuild because its disk was blank or lost its superblock.
     pub fn poll(
         &mut self,
         cx: &mut Context,
@@ -246,10 +249,11 @@ impl Founder {
             .collect()
     }
 
-    /// Explains to an operator why no view can form, if the replicas' foundings are the cause.
+    /// A message for the operator that explains why no view can form, if the cause is that replicas
+    /// are blank or hold different ledgers.
     ///
     /// The text must never suggest formatting. A disk that is not mounted looks empty, and
-    /// formatting the last such replica would let a second ledger be founded.
+    /// formatting the last replica that holds the ledger would let a second ledger be founded.
     pub fn obstacle(&self, cx: &Context, empty: bool) -> Option<String> {
         let foreign: ReplicaSet = self
             .members(cx)
@@ -310,9 +314,9 @@ impl Founder {
         }
     }
 
-    /// The founding to propose or accept. There is one only once every peer has said, since this
-    /// replica started, that it belongs to no founding. That also shows that this replica cannot
-    /// have acknowledged anything before it was formatted.
+    /// The founding to propose or accept. Returns `None` until every peer has said, since this
+    /// replica started, that it belongs to no founding. Those replies also prove that no cluster
+    /// has run yet, so this replica cannot have acknowledged anything before it was formatted.
     fn proposal(&self, cx: &Context) -> Option<Founding> {
         let is_unfounded = |&(peer, claim): &(ReplicaId, Claim)| {
             self.peers[peer.index()].is_fresh
@@ -328,7 +332,8 @@ impl Founder {
         }
     }
 
-    /// The founding to become a member of, and whether to count as empty in it.
+    /// The founding that this replica should join, if any, and whether it joins as an empty replica
+    /// that must rebuild.
     fn founding_to_join(&self, cx: &Context) -> Option<(Founding, bool)> {
         if let Membership::Proposed(proposal) = self.membership
             && (self.claiming(cx, Claim::Proposed(proposal)) == cx.peers()
@@ -336,14 +341,16 @@ impl Founder {
         {
             return Some((proposal, false));
         }
-        // Require `witnesses` members. Fewer could be disks mounted by mistake, and would be too
-        // few to rebuild this replica from. Two foundings cannot both have this many.
+        // Join only a founding that has at least `witnesses` members, enough to intersect every
+        // majority. Fewer members could be disks mounted by mistake, and would be too few to
+        // rebuild this replica from. Two foundings cannot both have this many.
         let (founding, _) = self.founding_with(cx, cx.quorums.witnesses())?;
         (!self.excludes(founding)).then_some((founding, true))
     }
 
-    /// Whether a member may leave standby. It first waits for peers of its own founding, so that a
-    /// disk mounted by mistake is not written to.
+    /// Whether a member may leave standby. It first waits to hear from peers of its own founding,
+    /// so that nothing is written to a disk that was mounted by mistake. If no peer of another
+    /// founding is heard, the wait ends after the standby timeout.
     fn may_run(&self, cx: &mut Context) -> bool {
         let matched = self
             .peers
@@ -387,8 +394,9 @@ impl Founder {
         matches!(self.claim_of(cx, peer), Some((Claim::Member(founding), _)) if self.excludes(founding))
     }
 
-    /// A peer's latest claim. If two processes use its number, the claim of the one in this
-    /// replica's founding wins.
+    /// A peer's latest claim about its founding, and when the claim arrived. If two processes use
+    /// the same replica number, the claim of the process in this replica's founding takes
+    /// precedence.
     fn claim_of(&self, cx: &Context, peer: ReplicaId) -> Option<(Claim, Instant)> {
         let Peer {
             claim, matched_at, ..

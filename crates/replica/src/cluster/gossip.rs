@@ -1,8 +1,8 @@
 //! Gossip: each replica regularly tells every peer its condition, outside the VSR protocol.
 //!
-//! This module times the sending, and keeps each peer's latest gossip. That decides which peer to
-//! ask for data, when to halt writes and when to resign. Safety never depends on gossip being fresh
-//! or true. The contents are in `message/gossip.rs`.
+//! This module decides when to send gossip, and keeps each peer's latest gossip. Other modules use
+//! the gossip to decide which peer to ask for data, when to halt writes and when to resign. Safety
+//! never depends on gossip being fresh or true. The message is defined in `message/gossip.rs`.
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
 
@@ -14,15 +14,16 @@ use crate::message::{Alarms, Body, Gossip};
 /// What this replica knows about its peers.
 #[derive(Default)]
 pub(crate) struct Peers {
-    /// Says which peers are alive. Only their gossip counts.
+    /// The failure detector. Only gossip from the peers that it considers reachable is used.
     pub detector: FailureDetector,
     peers: [Peer; ReplicaId::LIMIT as usize],
-    /// The failure detector. Only gossip from the peers that it considers reachable is used.
+    /// The alarms in the last gossip that this replica sent.
     sent_alarms: Alarms,
     /// When the next gossip is due.
     gossip_due_at: Instant,
-    /// The checkpoints in the last three gossip messages sent, each identified by its segment
-    /// count. A peer may have started to fetch any of them without having said so yet.
+    /// The newest checkpoint in each of the last three gossip messages that this replica sent,
+    /// identified by its segment count. A peer may have started to fetch any of these checkpoints
+    /// without having said so yet.
     offered: [Option<u32>; 3],
 }
 
@@ -36,8 +37,9 @@ impl Peers {
     /// Records that a message of any kind has arrived from a peer.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         if !self.detector.reachable(cx).contains(from) {
-            // The peer was unreachable, so it may have missed this replica's gossip. Send it now,
-            // since the peer cannot lead without clock samples from a majority.
+            // Send gossip now, because the peer was unreachable and may have missed the last
+            // rounds. The peer cannot lead until it has clock samples from a majority, and those
+            // travel in gossip.
             self.gossip_due_at = cx.now;
         }
         self.detector.hear(cx, from);

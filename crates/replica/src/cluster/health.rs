@@ -69,15 +69,15 @@ impl Health {
         self.free_bytes
     }
 
-    /// Whether free space is below the reserve. New writes should then not rely on this replica,
-    /// but those in progress can finish.
+    /// Whether free space is below the reserve. If so, the primary should not rely on this replica
+    /// to store new writes, though writes in progress can finish.
     pub fn is_full(&self, cx: &Context) -> bool {
         self.free_bytes
             .is_some_and(|free| free < cx.tuning.reserve_bytes)
     }
 
-    /// Whether free space is below half the reserve. The log and the tables then stop growing,
-    /// which leaves the rest for repairs and view changes.
+    /// Whether free space is below half the reserve. If so, the log and the tables stop growing,
+    /// which leaves the remaining space for repairs and view changes.
     pub fn must_not_grow(&self, cx: &Context) -> bool {
         self.free_bytes
             .is_some_and(|free| free < cx.tuning.hard_reserve_bytes())

@@ -1,8 +1,8 @@
-//! Detects that a primary's batches keep failing to arrive.
+//! Detects that a primary's batches keep failing to reach its backups.
 //!
-//! Links that flap faster than the timeout look alive. A primary behind them looks merely busy,
-//! though it achieves a fraction of what another could. The symptom is that its backups keep
-//! pulling batches that it has already sent.
+//! Links that flap faster than the timeout look alive. A primary behind such links looks merely
+//! busy, though its throughput is a fraction of what another replica could achieve. The symptom is
+//! that the backups keep pulling batches that the primary has already sent.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 
@@ -15,8 +15,9 @@ pub(crate) struct PullRate {
     pulling: ReplicaSet,
     bad_periods: u32,
     chronic: bool,
-    /// How many times batch loss has been judged chronic. The threshold rises each time, since
-    /// resigning only adds view changes if every replica's links are as bad.
+    /// How many times the loss of batches has been judged chronic. Each time, the threshold for the
+    /// next judgement rises. If every replica's links are equally bad, resigning does not help and
+    /// only adds view changes.
     chronic_count: u32,
     good_in_a_row: u32,
 }
@@ -27,8 +28,8 @@ impl PullRate {
         self.pulling.insert(from);
     }
 
-    /// Ends a gossip period. The period was bad if at least `witnesses` backups had to pull
-    /// batches. With fewer, a majority still got its batches directly.
+    /// Ends a gossip period. The period counts as bad if at least `witnesses` backups had to pull
+    /// batches. If fewer had to, a majority still received the batches directly.
     pub fn end_period(&mut self, witnesses: usize) {
         let is_bad = std::mem::take(&mut self.pulling).len() >= witnesses;
         self.bad_periods = if is_bad {

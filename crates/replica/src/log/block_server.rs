@@ -1,7 +1,9 @@
 //! Serves peers' requests for blocks, and their pulls of the log.
 //!
-//! Even a suspect or empty replica serves blocks, because the requester verifies each against its
-//! hash. A request for a block by name never starts a repair here, so repairs cannot cascade.
+//! Even a replica that has just restarted or is rebuilding serves blocks, because the requester
+//! verifies each block against its hash. If a block that was requested by address and hash is
+//! damaged here too, the request does not start a repair on this replica. So repairs cannot cascade
+//! from peer to peer.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -59,10 +61,13 @@ impl BlockServer {
     /// Queues a peer's pull of the log of `view`, from block `from` on. `ours` is this replica's
     /// own view.
     ///
-    /// Only blocks that are known to be in that view's log are served: those matched in the same
-    /// view, or else committed ones. A replica in a later view serves nothing, since the requester
-    /// would then ack later commits to a deposed primary. Nor does a replica whose log may have
-    /// forked (rule 17).
+    /// Only blocks that are known to be in the log of `view` are served. If this replica is in that
+    /// view, those are the blocks that it has matched with the primary's. If it is in an earlier
+    /// view, they are its committed blocks.
+    ///
+    /// A replica in a later view serves nothing, since the requester would then ack the later
+    /// view's entries to a deposed primary. A replica whose log may have forked also serves nothing
+    /// (rule 17).
     #[allow(
         clippy::too_many_arguments,
         reason = "three are the request, and the rest describe this replica"
@@ -79,8 +84,8 @@ impl BlockServer {
     ) {
         let end = match log.matched() {
             _ if !log.is_proven_unforked() => 0,
-            // The requester must get pruned history from another peer, or skip it by state
-            // transfer.
+            // Serve nothing below the prune floor. The requester must get that history from another
+            // peer, or skip it by state transfer.
             _ if from < floor.blocks => 0,
             Some(matched) if matched.view == view => matched.head.blocks,
             _ if ours <= view => log.commit().blocks,
@@ -182,7 +187,8 @@ impl Request {
     }
 }
 
-/// Reads the requested blocks, with their ancestors or damaged copies if those are wanted.
+/// Builds the response to a request: the blocks that are intact here, and, if requested, the
+/// preceding log blocks or the damaged copies.
 fn response(store: &Store, request: &RequestBlocks) -> Blocks {
     let mut response = Blocks {
         asker: request.asker,
@@ -226,8 +232,8 @@ fn response(store: &Store, request: &RequestBlocks) -> Blocks {
     response
 }
 
-/// Reads the whole batches at the start of a range. Also returns the damage that stopped it, if
-/// any.
+/// Reads as many whole batches as possible from the start of `range`. Also returns the damage that
+/// stopped the read, if any.
 fn read_log(
     store: &Store,
     range: &Range<u64>,

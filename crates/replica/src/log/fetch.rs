@@ -1,8 +1,9 @@
-//! Fetches the log that a candidate has chosen in a view change, by hash, from its own disk or any
-//! peer's (rule 8).
+//! Fetches the log that a candidate has chosen in a view change, by hash, from the local disk or
+//! from any peer (rule 8).
 //!
 //! The blocks are gathered in memory, newest first, back to this replica's commit point. The local
-//! log is not changed until the view starts, since the choice may still be set aside.
+//! log is not changed until the view starts, since the fetch may fail and the candidate may then
+//! choose another log.
 
 use std::time::Duration;
 
@@ -33,11 +34,11 @@ pub(crate) struct Fetch {
 
 enum Stage {
     Ready,
-    /// A job has been reading the local disk since this time.
+    /// A job is reading the local disk. The value is when the job started.
     Reading(Instant),
     /// The repairer is asking the peers for `next`.
     Asking,
-    /// The fetch has ended. It holds the batches if it succeeded.
+    /// The fetch has ended. The value holds the batches if the fetch succeeded.
     Over(Option<Vec<Batch>>),
 }
 
@@ -58,8 +59,8 @@ impl Fetch {
         }
     }
 
-    /// Advances the fetch. The call that ends it returns the head, and whether the whole log was
-    /// obtained. All other calls return `None`.
+    /// Advances the fetch. When the fetch ends, this returns, once, the chosen log's head and
+    /// whether the whole log was obtained. Otherwise it returns `None`.
     pub fn poll(&mut self, cx: &mut Context, repairer: &mut Repairer) -> Option<(Head, bool)> {
         if let Stage::Asking = self.stage {
             match repairer.collect(&self.next) {
@@ -91,8 +92,8 @@ impl Fetch {
         None
     }
 
-    /// Takes what a job read from the local disk, and asks the peers for the block at which it
-    /// stopped.
+    /// Takes the blocks that a job read from the local disk. If the job stopped at a missing or
+    /// damaged block, asks the peers for that block.
     pub fn on_walked(
         &mut self,
         cx: &mut Context,
@@ -126,7 +127,8 @@ impl Fetch {
         }
     }
 
-    /// Whether the fetched log has a different block at the index of `head`'s last block.
+    /// Whether the fetched log conflicts with the log that ends at `head`, by having a different
+    /// block at the index of `head`'s last block.
     pub fn contradicts(&self, head: Head) -> bool {
         let Stage::Over(Some(batches)) = &self.stage else {
             return false;

@@ -55,26 +55,27 @@ pub(crate) struct Log {
     tail: Tail,
     uncommitted: Uncommitted,
     install: Option<Install>,
-    /// Whether some view's log has been shown, since this process started, to extend the local
-    /// committed log, and no view's log has been shown to contradict it.
+    /// Whether the local committed log has been shown not to have forked (rule 17). It is set when
+    /// a view's log is proved to extend the local committed log, and cleared when a view's log
+    /// contradicts it. It is false at startup.
     was_anchored: bool,
     /// Accepted batches, which are kept until they are both flushed and applied.
     recent: VecDeque<Recent>,
     /// How many of the `recent` batches are flushed.
     written: usize,
     writing: bool,
-    /// The index of the block after the end of the most recently started write.
+    /// The index just past the last block of the most recently started write.
     writing_end: u64,
     writing_since: Instant,
-    /// A moving average of how long a write takes, once there has been one.
+    /// A moving average of how long a write takes, or `None` before the first write has finished.
     write_time: Option<Duration>,
     not_before: Instant,
     truncations: u64,
-    /// Between the head and this index, the files may hold *debris*: damaged blocks, or what an
-    /// interrupted write left.
+    /// The log files may hold *debris* between the head and this block index: damaged blocks, or
+    /// the remains of an interrupted write.
     debris_end: u64,
-    /// Whether the last write failed. Its blocks may then read back intact without being on the
-    /// disk.
+    /// Whether the last write failed. If so, its blocks may read back intact from the page cache
+    /// without being on the disk.
     failed: bool,
 }
 
@@ -83,30 +84,32 @@ enum Uncommitted {
     Unchecked,
     Intact,
     /// The last block of this range is damaged, so the hashes of the blocks before it are unknown.
-    /// The range may have been acknowledged, so it is neither truncated nor trusted until a view's
-    /// log shows what belongs there.
+    /// This replica may have acknowledged the range, so the range is neither truncated nor trusted
+    /// until a view's log shows what belongs there.
     Hole(Range<u64>, Damage),
 }
 
+/// The progress of matching the local log to the log of one view.
 struct Install {
     view: View,
     matched: Head,
-    /// The view's starting log. It is cleared once the local log has reached it, and anything
-    /// beyond has been truncated.
+    /// The head of the log that the view started from. This is cleared once the local log matches
+    /// that far, and any local blocks beyond it have been truncated.
     start: Option<Head>,
-    /// A head that is known to be in the view's log. If the local log has it too, nothing before it
-    /// need be copied.
+    /// A head that is known to be in the view's log. If the local log contains the same head, the
+    /// two logs match up to it, and those blocks need not be copied.
     shortcut: Option<Head>,
     ancestry: Ancestry,
-    /// A head that is known to be in the view's log. Once the matched prefix reaches it, it is
-    /// compared with the local log to check for a fork.
+    /// A head that is known to be in the view's log, for detecting a fork. When the matched prefix
+    /// is as long as this head, the head's hash is compared with the local log's.
     expected: Option<Head>,
 }
 
 /// Whether the view's log is known to extend this replica's committed log (rule 17).
 ///
-/// The protocol guarantees that it does, but not for a disk from a copy of the cluster that has run
-/// on its own. Until a hash proves it, nothing is truncated, committed, acked or read.
+/// The protocol normally guarantees this. The exception is a disk taken from a copy of the cluster
+/// that has run on its own. So until a hash proves the ancestry, nothing is truncated, committed,
+/// acked or read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Ancestry {
     Unproven,
@@ -172,8 +175,8 @@ impl Log {
             cx.counters.found_damaged_blocks += 1;
             cx.event(Event::Damaged(damage));
         } else if walked.next.hash != self.commit.hash {
-            // A crash interrupted the filling of a hole, and the remaining blocks do not chain to
-            // the commit point.
+            // Truncate to the commit point, because the uncommitted blocks do not chain to it. That
+            // happens if a crash interrupted the rewriting of a damaged range.
             self.tail.learn_head(self.commit);
             self.truncate(cx, self.commit);
         }
@@ -211,7 +214,8 @@ impl Log {
         self.truncations
     }
 
-    /// The damaged block beyond the commit point, if there is one.
+    /// The damaged block beyond the commit point, if there is one. The uncommitted blocks up to and
+    /// including it are called a *hole*.
     pub fn hole(&self) -> Option<Damage> {
         if let Uncommitted::Hole(_, damage) = self.uncommitted {
             Some(damage)
@@ -227,8 +231,8 @@ impl Log {
             .map_or(self.head, |recent| recent.parent)
     }
 
-    /// The head to record in the superblock. It covers what is flushed, and also any damaged range
-    /// that is still being rewritten.
+    /// The head to record in the superblock. It covers the flushed blocks, and also any damaged
+    /// range that is still being rewritten, since that range may have been acknowledged.
     pub fn recordable(&self) -> Head {
         self.recent
             .range(self.written..)
@@ -300,9 +304,12 @@ impl Log {
         found.ok().map(|nth| &self.recent[nth].batch)
     }
 
-    /// For a new primary: marks its uncommitted log as damaged (a *hole*) up to the newest of these
-    /// damaged blocks, so that it is rewritten from the log fetched in the view change. Nothing
-    /// else repairs uncommitted blocks, and the backups must be able to pull them from the primary.
+    /// For a new primary: marks its uncommitted log as damaged (a *hole*), up to the newest block
+    /// in `newest_first` that belongs to the local log. The hole is then rewritten from the log
+    /// that was fetched in the view change.
+    ///
+    /// This is needed because nothing else repairs uncommitted blocks, and the backups must be able
+    /// to pull those blocks from the primary.
     pub fn mark_hole(&mut self, cx: &mut Context, newest_first: &[Damage]) {
         let is_ours =
             |damage: &&Damage| self.tail.name(damage.block.address.index()) == Some(damage.block);
@@ -321,7 +328,9 @@ impl Log {
     }
 
     /// Starts matching the local log to the log of `view` (rule 9). Every view's log contains all
-    /// committed entries, so matching starts at the commit point.
+    /// committed entries, so matching starts at the commit point. `start` is the log that the view
+    /// started from, and `installed` says whether the local log is already known to be a log of
+    /// this view.
     pub fn begin_install(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
         let shortcut = Some(if installed { self.head } else { start });
         self.install = Some(Install {
@@ -339,7 +348,8 @@ impl Log {
         self.advance(cx);
     }
 
-    /// Takes the end of the primary's log, to be compared with the local log.
+    /// Records the head of the primary's log, so that its hash can be compared with the local log's
+    /// to detect a fork.
     pub fn on_primary_head(&mut self, cx: &mut Context, head: Head) {
         if let Some(install) = &mut self.install
             && install.expected.is_none()
@@ -388,14 +398,16 @@ impl Log {
                 .is_some_and(|ours| ours != theirs)
     }
 
-    /// Takes a commit point from the protocol, and commits as much of it as has been matched.
+    /// Takes a commit point from the protocol. The local commit point advances toward it, as far as
+    /// the local log is known to match the view's.
     pub fn on_commit(&mut self, cx: &mut Context, commit: Head) {
         self.heard_commit = self.heard_commit.max(commit);
         self.advance(cx);
     }
 
-    /// Accepts the next batch of the view's log, and truncates the local log first if it differs.
-    /// Returns false if the batch is not the next one.
+    /// Accepts the next batch of the view's log. If the local log has different blocks there, it is
+    /// truncated first. Returns false, and does nothing, if the batch does not directly follow the
+    /// matched prefix.
     pub fn accept(&mut self, cx: &mut Context, batch: &Batch) -> bool {
         let Some(parent) = self
             .matched()
@@ -413,8 +425,8 @@ impl Log {
             Ancestry::Disproven => return false,
             ancestry => *ancestry = Ancestry::Proven,
         }
-        // Truncate only where a known hash differs. Truncating at damage could drop an acknowledged
-        // entry.
+        // Truncate only if a local block's hash is known and differs. A damaged local block is not
+        // a reason to truncate, since that could drop an acknowledged entry.
         let differs = |name: BlockRef| {
             self.tail
                 .name(name.address.index())
@@ -465,8 +477,9 @@ impl Log {
         true
     }
 
-    /// Moves the head forward to a peer's checkpoint, for a state transfer. Each block that this
-    /// replica held is then either part of that checkpoint's history or was never committed.
+    /// Moves the head forward to a peer's checkpoint, for a state transfer. This loses nothing:
+    /// each block that this replica held is either part of the checkpoint's history or was never
+    /// committed.
     pub fn skip_to_checkpoint(&mut self, cx: &mut Context, to: Head) {
         assert!(self.is_idle() && to.blocks >= self.head.blocks);
         self.forget(cx, u64::MAX);
@@ -482,20 +495,20 @@ impl Log {
         self.advance(cx);
     }
 
-    /// Starts a write if one is due. `recorded_truncations` is the count in the superblock on the
-    /// disk. It is `None` until this process has written a superblock, and while one is being
-    /// written.
+    /// Starts a write if one is due. `recorded_truncations` is the truncation count in the
+    /// superblock on the disk. It is `None` until this process has written a superblock, and while
+    /// a superblock is being written. `applied` is how many blocks the state machine has applied.
     pub fn poll(&mut self, cx: &mut Context, recorded_truncations: Option<u64>, applied: u64) {
-        // If the state machine is far behind, drop old batches from memory anyway. It will read
-        // them from the disk.
+        // Drop the applied batches from memory. If the state machine is far behind, drop old
+        // unapplied batches too. The state machine will read those from the disk.
         let keep_from = self
             .commit
             .blocks
             .saturating_sub(cx.tuning.max_lag_blocks());
         self.forget(cx, applied.max(keep_from));
 
-        // After a truncation, wait until the superblock records it. Until then the superblock's
-        // head refers to the blocks that this write would overwrite.
+        // After a truncation, do not write until the superblock records the truncation. Until then,
+        // the head in the superblock refers to blocks that this write would overwrite.
         let may_write = !self.writing && recorded_truncations == Some(self.truncations);
         if !may_write || self.written == self.recent.len() || !cx.due(self.not_before) {
             return;
@@ -544,7 +557,8 @@ impl Log {
         self.write_time = Some((usual * (WRITE_TIME_SMOOTHING - 1) + took) / WRITE_TIME_SMOOTHING);
         self.failed = result.is_err();
         match result {
-            // Some of these batches may have been truncated during the write.
+            // Count a batch as flushed only if it is still in the log. Some of the written batches
+            // may have been truncated while the write was in flight.
             Ok(hashes) => {
                 let pairs = self.recent.range(self.written..).zip(hashes);
                 self.written += pairs
@@ -585,8 +599,8 @@ impl Log {
         }
     }
 
-    /// Advances the matched prefix and the commit point after any change. Once the view's starting
-    /// log is matched, it truncates whatever lies beyond.
+    /// Advances the matched prefix and the commit point after any change. Once the log that the
+    /// view started from is matched, any local blocks beyond the matched prefix are truncated.
     fn advance(&mut self, cx: &mut Context) {
         let intact = match &self.uncommitted {
             Uncommitted::Unchecked => return,
@@ -631,9 +645,9 @@ impl Log {
         }
     }
 
-    /// Compares a head of the view's log with the local log, to prove or disprove that the view's
-    /// log extends the local one. After a state transfer there may be no local hash to compare
-    /// with.
+    /// Compares `expected`, a head of the view's log, with the local block at the same index. This
+    /// proves or disproves that the view's log extends the local log. Nothing is concluded if the
+    /// local hash is unknown, as it may be after a state transfer.
     fn compare(&mut self, expected: Head) {
         let theirs = last_block(expected);
         let (Some(ours), Some(install)) = (self.name(theirs.address.index()), &mut self.install)
@@ -648,6 +662,7 @@ impl Log {
         }
     }
 
+    /// Drops the uncommitted blocks after `to`.
     fn truncate(&mut self, cx: &mut Context, to: Head) {
         assert!(
             to.blocks >= self.commit.blocks,
@@ -677,6 +692,7 @@ impl Log {
         cx.event(Event::Truncated(to.position));
     }
 
+    /// Queues an accepted batch to be written, and keeps its blocks in the cache meanwhile.
     fn queue(&mut self, cx: &mut Context, recent: Recent) {
         for block in recent.batch.blocks() {
             self.tail.learn(block.block().name());

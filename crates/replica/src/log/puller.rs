@@ -1,5 +1,6 @@
-//! Keeps a backup's log up with the primary's. It accepts the batches that are pushed to it, and
-//! pulls any that it missed. Long pulls go to other backups, to spare the primary.
+//! Keeps a backup's log up to date with the primary's. The backup accepts the batches that are
+//! pushed to it, and pulls any that it missed. If it is far behind, it pulls from other backups, to
+//! reduce the load on the primary.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +19,7 @@ pub(crate) struct LogPuller {
     /// Batches that have not been accepted yet, by the index of their first block.
     early: BTreeMap<u64, Batch>,
     early_blocks: u64,
-    /// The batches that a relay is expected to bring.
+    /// The batches that another backup is expected to relay to this one.
     pub expected: PendingRelays,
     pull: Option<Pull>,
     pulls: usize,
@@ -34,7 +35,8 @@ struct Pull {
 }
 
 impl LogPuller {
-    /// Whether every peer has been asked for the next block, and none has supplied it.
+    /// Whether pulls have failed so many times in a row that no peer seems able to supply the next
+    /// block.
     pub fn is_starved(&self, cx: &Context) -> bool {
         self.failures as usize > 2 * cx.peers().len()
     }
@@ -107,6 +109,8 @@ impl LogPuller {
         }
     }
 
+    /// Asks a peer for the log from block `from` on, unless the log has reached `target`, a relay
+    /// is bringing that block, or a pull is still outstanding.
     fn pull(&mut self, cx: &mut Context, peers: &Peers, view: View, from: u64, target: Head) {
         if self.expected.is_coming(cx, peers, from) {
             self.pull = None;
@@ -126,8 +130,8 @@ impl LogPuller {
         }
         let primary = cx.quorums.owner(view);
         let far = target.blocks - from > cx.tuning.long_pull_blocks();
-        // After one failed long pull from a backup, ask the primary next. The primary might
-        // otherwise resign because this backup is making no progress.
+        // After the first failure of a long pull from a backup, ask the primary next. If this
+        // backup went on making no progress, the primary might resign for lack of acks.
         let may_ask_backups = if far {
             self.failures != 1
         } else {

@@ -1,13 +1,13 @@
 //! Relaying, which gets a large batch to all the backups while the primary sends it only once.
 //!
-//! The primary's link would otherwise limit the cluster's throughput. So it sends the batch to one
-//! backup, chosen in turn, and that *relay* passes it on. The others are told to expect it, so that
-//! they do not pull it when later batches overtake it. Small batches go directly to every backup,
-//! which saves a hop.
+//! Without relaying, the primary's network link would limit the cluster's throughput. The primary
+//! sends the batch to one backup, chosen in turn, and that *relay* passes it on. The other backups
+//! are told to expect the batch, so that they do not pull it when later batches overtake it. Small
+//! batches go directly to every backup, which saves a hop.
 //!
 //! Safety does not depend on the relay: a batch is accepted only if its hash chains to the log, and
-//! acks go directly to the primary. A backup that waits too long pulls the batch instead. Commits
-//! then leave a dead or slow relay behind, and it is not chosen again until it has caught up.
+//! acks go directly to the primary. A backup that waits too long pulls the batch instead. A dead or
+//! slow relay then falls behind the commit point, and is not chosen again until it has caught up.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -73,8 +73,8 @@ impl RelayPicker {
         });
     }
 
-    /// Picks the next relay in rotation. Returns it with the backups that can hear it, or `None` if
-    /// the batch should be sent directly.
+    /// Picks the next relay in rotation. Returns the relay and the backups that can hear it, or
+    /// `None` if the batch should be sent directly.
     fn choose(
         &mut self,
         cx: &Context,
@@ -136,8 +136,8 @@ impl PendingRelays {
     /// Records that a relay will bring the batch that starts at this block.
     pub fn add(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
         self.batches.insert(start, (relay, cx.now));
-        // Keep entries for a while after they time out, so that a late arrival still lengthens the
-        // timeout.
+        // Drop only the entries that are far behind `start`. An entry that has timed out is kept
+        // for a while, so that a late arrival is still measured and lengthens the timeout.
         self.batches = self
             .batches
             .split_off(&start.saturating_sub(cx.tuning.max_lag_blocks()));
@@ -153,8 +153,9 @@ impl PendingRelays {
         }
     }
 
-    /// Whether the batch that starts at this block is still worth waiting for. If the links are
-    /// only saturated, pulling it would add to their load.
+    /// Whether the batch that starts at block `start` is still expected from a relay. Waiting is
+    /// better than pulling when the links are merely saturated, since a pull would add to their
+    /// load.
     pub fn is_coming(&mut self, cx: &mut Context, peers: &Peers, start: u64) -> bool {
         let Some(&(relay, announced_at)) = self.batches.get(&start) else {
             return false;

@@ -1,4 +1,4 @@
-//! The expected hashes of the log's tail, which is its blocks from the checkpoint to the head.
+//! The expected hashes of the log's *tail*: the blocks between the newest checkpoint and the head.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -11,9 +11,9 @@ use crate::walk::{Walked, last_block};
 /// How many hashes are allocated at a time.
 const PAGE: u64 = 512;
 
-/// The hashes of the tail, by block index. After a start they are learned by walking back from the
-/// head, so some are unknown for a while. Only pages with known hashes take memory, however long
-/// the superblock says that the log is.
+/// The hashes of the log blocks after the checkpoint, by block index. After a restart they are
+/// learned by walking back from the head, so some are unknown for a while. Only pages that contain
+/// a known hash take memory, so a very long log in the superblock costs nothing up front.
 pub(crate) struct Tail {
     base: u64,
     /// The hashes, in pages of [`PAGE`] keyed by page number. A zero hash stands for an unknown

@@ -23,10 +23,11 @@ pub(crate) struct Gossip {
     /// The peers whose committed log the sender has found to differ from its own.
     pub diverged: ReplicaSet,
     pub commit: Head,
-    /// The sender's log view and its log's length in blocks, by which a view change would rank its
-    /// log.
+    /// The sender's log view (the last view whose log it installed) and its log's length in blocks.
+    /// A view change ranks logs by this pair.
     pub rank: (View, u64),
-    /// Whether a view has shown that the sender's committed log has not forked (rule 17).
+    /// Whether the sender has proved, by comparing hashes with a view's log, that its committed log
+    /// has not forked (rule 17).
     pub is_proven_unforked: bool,
     pub applied: Position,
     /// The complete checkpoints that the sender holds, newest first.
@@ -38,7 +39,8 @@ pub(crate) struct Gossip {
     pub damaged_blocks: u64,
     pub missing_blocks: u64,
     pub clock_sample: ClockSample,
-    /// From a primary: the latency of its slowest batch in the last gossip period.
+    /// The latency of the sender's slowest batch in the last gossip period, in microseconds. It is
+    /// zero unless the sender is the primary.
     pub latency_micros: u64,
     /// The timeouts for a silent primary that the sender asks the cluster to use.
     pub timeouts: WantedTimeouts,
@@ -48,7 +50,7 @@ pub(crate) struct Gossip {
 /// The conditions that are gossiped at once when they change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Alarms {
-    /// The sender can get no intact copy of a committed entry.
+    /// The sender has a damaged committed entry, and cannot find an intact copy anywhere.
     pub lost: bool,
     /// A committed entry is missing from every replica that the sender can reach, and the sender is
     /// waiting for the archive to answer.
@@ -60,13 +62,13 @@ pub(crate) struct Alarms {
     pub full: bool,
     /// The sender is replaying the log to recreate a table that no replica has.
     pub recomputing: bool,
-    /// The segment count of a checkpoint that the sender is fetching. Peers keep that checkpoint's
-    /// tables until it is done.
+    /// The checkpoint that the sender is fetching, identified by its segment count. Peers keep that
+    /// checkpoint's tables until the sender has finished.
     pub fetching: Option<u32>,
     /// The sender would make a poor primary.
     pub unfit_to_lead: bool,
-    /// The sender is loading its state machine after a restart, and will not campaign until that is
-    /// done.
+    /// The sender is loading its state machine after a restart, and will not campaign until it has
+    /// finished loading.
     pub loading: bool,
 }
 
@@ -97,11 +99,12 @@ pub(crate) struct Ping {
 /// The timeouts that one replica asks for in its gossip, in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WantedTimeouts {
-    /// The timeout that the sender needs, given the stalls and false alarms that it has seen. It
-    /// takes effect once every majority includes a replica that asks for as much.
+    /// The timeout that the sender needs, given the stalls and false alarms that it has seen. The
+    /// cluster adopts this value only when so many replicas ask for at least as much that every
+    /// majority includes one of them.
     pub as_observer: u64,
     /// The timeout that the sender needs, given its round trip to a majority, which only a primary
-    /// can measure. One replica's request is enough for it to take effect.
+    /// can measure. The cluster adopts this value even if only one replica asks for it.
     pub as_primary: u64,
 }
 
@@ -128,16 +131,17 @@ pub(crate) struct BucketGossip {
     /// Whether the sender can take its turn to upload: it has the data, and its calls to the bucket
     /// succeed promptly.
     pub is_fit: bool,
-    /// The epoch count of the seal that the sender is working on, if it is making progress.
+    /// The epoch count of the base checkpoint that the sender is uploading in order to seal it. It
+    /// is `None` if there is no such upload, or the upload has stalled.
     pub sealing: Option<u32>,
-    /// The epoch count of the seal that the sender is reading back.
+    /// The epoch count of the base checkpoint that the sender is reading back to verify it, if any.
     pub reading: Option<u32>,
     /// How many seals and read-back statements the sender has written. A change tells its peers to
     /// list the bucket's seals again.
     pub markers: u32,
 }
 
-/// How far a bucket's log goes without a hole.
+/// The end of the log in a bucket, counting only the blocks before the first missing one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogEnd {
     /// The index of the first log block that the bucket lacks.
@@ -151,7 +155,7 @@ pub(crate) struct LogEnd {
 }
 
 impl LogEnd {
-    /// A log that goes up to this head.
+    /// The end of a bucket's log that has every block up to `head`.
     pub fn at(head: Head) -> Self {
         Self {
             blocks: head.blocks,

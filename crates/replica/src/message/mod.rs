@@ -27,11 +27,11 @@ use crate::{Founding, Rejection};
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Message {
     pub(crate) body: Body,
-    /// The sender's founding, if it has joined one. A replica ignores messages from any other
-    /// founding than its own.
+    /// The sender's founding (ledger ID and incarnation), if it has joined one. A replica ignores
+    /// messages from any founding other than its own.
     pub(crate) founding: Option<Founding>,
-    /// The sender's boot ID. The receiver acts on a message only once that process has shown that
-    /// it receives the receiver's messages.
+    /// The sender's boot ID. The receiver acts on a message only after the process with this ID has
+    /// echoed the receiver's own boot ID, which shows that messages flow both ways.
     pub(crate) boot: BootId,
 }
 
@@ -90,16 +90,17 @@ pub(crate) enum Body {
     /// The answer to `RequestBlocks`.
     Blocks(Blocks),
 
-    /// From the primary to a distant frontend: which requests in the batch that ends at `head` are
-    /// that frontend's writes. It is sent before the batch, so that the frontend can answer them
-    /// from its own state machine.
+    /// Tells a distant replica which requests in the batch that ends at `head` are writes that it
+    /// forwarded. The primary sends this before the batch, so that the replica can answer those
+    /// callers from its own state machine. `frontend` is that replica's boot ID.
     BatchSlots {
         frontend: BootId,
         head: Head,
         slots: SlotList,
     },
 
-    /// Which founding the sender belongs to. It is also the handshake that verifies a process.
+    /// Says which founding the sender belongs to. It also serves as the handshake in which a
+    /// process echoes the receiver's boot ID.
     Announce(Announcement),
     /// A hash from the sender's committed log, for detecting forks.
     CommitHash(CommitHash),
@@ -131,7 +132,8 @@ pub(crate) struct RequestBlocks {
     pub damaged_copies: bool,
 }
 
-/// The response to [`RequestBlocks`]. The sender lacks any requested block that is not here.
+/// The response to [`RequestBlocks`]. If a requested block is not in the response, the sender has
+/// no intact copy of it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Blocks {
     pub asker: BootId,
@@ -139,29 +141,29 @@ pub(crate) struct Blocks {
     pub blocks: Vec<Block>,
     /// The log blocks that precede the requested block, newest first.
     pub ancestors: Vec<Block>,
-    /// For each requested block that is damaged at the sender: the raw bytes at its address and at
-    /// its ancestors', by index.
+    /// For each requested block that is damaged at the sender: the raw bytes that the sender has
+    /// for that block and for the log blocks just before it, each with its block index.
     pub damaged_copies: Vec<(BlockRef, Vec<(u64, Bytes)>)>,
 }
 
 /// What a replica says about its own disk, in an [`Announcement`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Claim {
-    /// The replica belongs to no founding. Its disk may have been wiped after it belonged to one,
-    /// so it cannot help to found a new cluster.
+    /// The replica's disk is blank and belongs to no founding. The disk may have been wiped after
+    /// belonging to one, so the replica cannot help to found a new cluster.
     Empty,
     Formatted,
     Proposed(Founding),
     Member(Founding),
 }
 
-/// Sent to every peer by a replica on standby. A running replica sends one in reply, or to verify a
-/// process.
+/// A replica's statement of which founding it belongs to. A replica on standby sends one to every
+/// peer. A running replica sends one in reply, or to ask a new process to echo its boot ID.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Announcement {
     pub claim: Claim,
-    /// The receiver's boot ID, as the sender last heard it. It shows that the sender hears the
-    /// receiver, and that this is not a delayed message from before the receiver started.
+    /// The receiver's boot ID, as the sender last heard it. A correct echo shows that the sender
+    /// hears the receiver, and that this message was not sent before the receiver started.
     pub echo: Option<BootId>,
     /// Whether the receiver should send its own announcement back.
     pub wants_reply: bool,
@@ -172,7 +174,8 @@ pub(crate) struct Announcement {
 pub(crate) struct CommitHash {
     pub boot: BootId,
     pub index: u64,
-    /// `None` if the part of the sender's history that has the hash is damaged or missing.
+    /// The block's hash, or `None` if the sender cannot read it because that part of its history is
+    /// damaged or missing.
     pub hash: Option<Hash>,
 }
 
@@ -201,8 +204,8 @@ impl Message {
         out.extend(xxh3_64_with_seed(&out[start..], cluster.0).to_le_bytes());
     }
 
-    /// Parses and verifies a message, including the hashes of its blocks. That takes time, so call
-    /// it on the thread that received the bytes.
+    /// Parses and verifies a message, including the hashes of its blocks. Hashing is slow, so call
+    /// this on the thread that received the bytes rather than on the replica's thread.
     pub fn decode(cluster: ClusterId, bytes: &[u8]) -> Result<Self, Malformed> {
         let (body, checksum) = bytes.split_last_chunk().ok_or(Malformed)?;
         if u64::from_le_bytes(*checksum) != xxh3_64_with_seed(body, cluster.0) {
@@ -216,8 +219,8 @@ impl Message {
         self.founding
     }
 
-    /// Whether it carries blocks for catching up or repair. Those should use a separate connection,
-    /// so that they do not delay commits.
+    /// Whether the message carries blocks for catching up or repair. Such messages should use a
+    /// separate connection, so that they do not delay commits.
     pub fn is_bulk(&self) -> bool {
         matches!(self.body, Body::Pulled { .. } | Body::Blocks(_))
     }

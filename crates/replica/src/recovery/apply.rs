@@ -1,4 +1,4 @@
-//! Carrying out a plan on one disk.
+//! Carries out a recovery plan on one disk.
 //!
 //! 1. Flush the superblock and the end of the log, which a killed process may not have done, and
 //!    check that the disk is as surveyed.
@@ -6,9 +6,9 @@
 //!    plan drops.
 //! 3. Write the new superblock.
 //!
-//! Until step 3 the disk works as it did. After it, a survey finds the old superblock in the
-//! backup, so the same plan is made again. Either way a run that was interrupted can simply be
-//! repeated.
+//! An interrupted run can simply be repeated. Before step 3, the disk is unchanged as far as a
+//! replica or a survey can tell. After step 3, a survey finds the old superblock in the backup, and
+//! so leads to the same plan again.
 
 use std::io;
 use std::sync::Arc;
@@ -34,8 +34,8 @@ pub enum Applied {
 }
 
 impl Plan {
-    /// Whether [`apply`](Self::apply) would accept a disk that has just been surveyed, and what it
-    /// would do.
+    /// Checks whether [`apply`](Self::apply) would accept a disk that has just been surveyed, and
+    /// returns what `apply` would do to it.
     pub fn check(&self, survey: &Survey) -> Result<Applied, RecoveryError> {
         let report = self.report();
         let replica = survey.replica;
@@ -60,11 +60,12 @@ impl Plan {
         Ok(Applied::Now)
     }
 
-    /// Compares the log on one of the plan's disks with the commit points of the disks that are
-    /// behind it. It writes nothing.
+    /// Checks that the log on one of the plan's disks contains the commit point of every disk that
+    /// is behind it. It writes nothing.
     ///
-    /// Surveys have too few hashes for this, so a plan may mistake a forked disk for the most
-    /// recent one. [`apply`](Self::apply) then refuses that disk, and no view can form without it.
+    /// Surveys carry too few hashes for this check, so a plan may mistake a disk whose log has
+    /// forked for the most recent disk. [`apply`](Self::apply) then refuses the forked disk, and
+    /// the recovered cluster cannot form a view without that disk.
     pub fn compare_commits(
         &self,
         disk: Arc<dyn Disk>,
@@ -93,8 +94,8 @@ impl Plan {
     }
 
     /// Makes one of the plan's disks a member of the recovered cluster. No replica may be running
-    /// on it. The cluster can form a view once a majority of the disks, and one of the report's
-    /// holders, have been given the plan.
+    /// on the disk. The cluster can form a view once the plan has been applied to a majority of the
+    /// disks, including at least one that has the whole kept log (`Report::holders`).
     pub fn apply(
         &self,
         disk: Arc<dyn Disk>,
@@ -106,8 +107,8 @@ impl Plan {
             .ok_or(RecoveryError::NotInPlan(assignment.replica))?;
         let metadata = &step.evidence.metadata;
         let store = metadata.store(&disk, &self.report().cluster)?;
-        // Flush before surveying, so that blocks which a failed flush has dropped show up as a
-        // change.
+        // Flush before surveying the disk again. If an earlier flush failed and dropped some
+        // blocks, the survey will then show that the disk has changed.
         store.flush_log(step.evidence.links.iter().map(|link| link.index()))?;
         superblock::flush(&*disk)?;
         let survey = Survey::take(disk.clone(), Some(assignment))?;
@@ -121,9 +122,9 @@ impl Plan {
                 self.back_up(&store, step)?;
                 self.recovered_state(step, &current.state)
             }
-            // The earlier run may have written too few copies of the superblock for a starting
-            // replica to trust it, so write it again. A replica that has since promised a view has
-            // already rewritten every copy.
+            // Write the superblock again, because the earlier run may have written too few copies
+            // for a starting replica to trust it. That is unnecessary if the replica has since
+            // promised a view, which rewrites every copy.
             Applied::Already if survey.original.is_some() && !has_promised => {
                 let hard_state = self
                     .recovered_state(step, &current.state)
@@ -157,6 +158,8 @@ impl Plan {
         Ok(applied)
     }
 
+    /// Saves the old superblock state, and the blocks that the plan drops, in a backup file on the
+    /// same disk.
     fn back_up(&self, store: &Store, step: &Step) -> io::Result<()> {
         let file = FileName::Recovery(self.report().founding.incarnation);
         let first_copy = self.report().committed.blocks;
@@ -190,16 +193,16 @@ impl Plan {
         store.disk().flush(file)
     }
 
-    /// The state that a replica would have in a view that had started from the kept log and
-    /// committed it.
+    /// The superblock state for a recovered disk. It is the state that the replica would have if a
+    /// view had started from the kept log and committed all of it.
     fn recovered_state(&self, step: &Step, current: &State) -> State {
         let report = self.report();
         let metadata = &step.evidence.metadata;
         let mut state = metadata.state;
         let log_view = report.founding.first_view();
-        // A disk with less than the kept log is marked as unsure of its head, so it counts in a
-        // view change only alongside one that has it all. Otherwise a majority of such disks could
-        // start a view without the end of the log.
+        // Mark a disk that has only part of the kept log as unsure of its head. It then counts in a
+        // view change only together with a disk that has the whole kept log. Otherwise a majority
+        // of partial disks could start a view that lacks the end of the log.
         let ceiling = (step.head != report.kept).then_some(report.kept.blocks);
         let view = log_view.max(current.critical.hard_state.view);
         state.critical.hard_state = HardState {
@@ -213,8 +216,9 @@ impl Plan {
         state.head = step.head;
         state.hints.commit = step.head;
         if let Some(checkpoint) = metadata.found_checkpoint {
-            // It is not known how much of this checkpoint the disk has, so mark it all as a gap.
-            // The replica will check it and fetch what is missing.
+            // The checkpoint's manifest was found on the disk, but its tables and history may be
+            // incomplete. Mark them all as not yet fetched, so that the replica checks them and
+            // fetches what is missing.
             state.critical.checkpoint = Some(checkpoint);
             state.critical.previous = None;
             state.critical.gap = Some(Gap::all_of(checkpoint, metadata.floor));

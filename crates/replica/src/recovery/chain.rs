@@ -1,8 +1,8 @@
-//! Which logs can be put together from the blocks of all the surveyed disks.
+//! Works out which logs can be assembled from the blocks of all the surveyed disks.
 //!
-//! Blocks name their parents by hash, so the blocks beyond the commit point form a tree with that
-//! point as its root. A log is *complete* if every block between its head and the root is intact on
-//! some disk, or can be spliced.
+//! Each block holds its parent's hash, so the blocks beyond the commit point form a tree whose root
+//! is the commit point. A log is *complete* if every block between its head and the root is intact
+//! on some disk, or can be spliced from damaged copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +12,8 @@ use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LedgerId, LogBlock};
 
 use super::survey::{Evidence, Link};
 
-/// How many damaged blocks before a wanted one are spliced with it, in case their headers are gone
-/// too.
+/// How many damaged blocks before a wanted block are spliced together with it. They are needed if
+/// the wanted block's header is damaged in every copy.
 const SPLICE_REACH: u64 = 24;
 
 /// A log's length in blocks and its last block's hash, which together identify the log.
@@ -74,14 +74,14 @@ impl BlockTree {
         complete
     }
 
-    /// Maps each length, in blocks, of a prefix of the log ending at `head` to that prefix's last
-    /// hash, as far back as the surveys show.
+    /// The prefixes of the log that ends at `head`, as far back as the surveys show. Each key is a
+    /// prefix's length in blocks, and its value is the hash of the prefix's last block.
     pub fn prefixes(&self, head: Head) -> BTreeMap<u64, Hash> {
         std::iter::successors(Some(tip(head)), |child| self.links.get(child).map(parent)).collect()
     }
 
-    /// Rebuilds a block from its damaged copies. The recovered replicas will do the same again when
-    /// they run.
+    /// Rebuilds a block in memory from its damaged copies, to prove that it can be done. The
+    /// recovered replicas will splice the block again when they run.
     fn splice(&self, ledger: LedgerId, (blocks, hash): Tip, disks: &[&Evidence]) -> Vec<Block> {
         let index = blocks - 1;
         let damaged = disks.iter().flat_map(|disk| &disk.damaged);

@@ -1,20 +1,21 @@
 //! Offline recovery of a cluster that cannot form a view: the logic behind `mendlog recover`.
 //!
 //! The running protocol refuses to start a view unless enough replicas can prove what they
-//! acknowledged. When too many have lost their superblocks or their disks, only an operator can
-//! decide to go on with what is left. That takes three steps, which may run on different machines:
+//! acknowledged. When too many replicas have lost their superblocks or their disks, only an
+//! operator can decide to continue with what is left. Recovery takes three steps, which may run on
+//! different machines:
 //!
 //! 1. [`Survey::take`] reads one stopped disk, and summarizes the end of its log.
 //! 2. [`Plan::new`] is a pure function of some surveys. It chooses the log to keep, and gives a
 //!    [`Report`] of what is proven and what could be lost.
 //! 3. [`Plan::apply`] rewrites one disk's superblock, if that disk is still as it was surveyed.
 //!
-//! No log block is copied or erased. The new superblocks describe a view that has started from the
-//! kept log, and the replicas then catch up and repair in the ordinary way. They also name a new
-//! incarnation of the ledger, so a replica that was left out can neither lead the recovered cluster
-//! nor be overwritten by it.
+//! Recovery moves no log blocks between disks, and erases none. The new superblocks describe a view
+//! that has started from the kept log, and the replicas then catch up and repair in the ordinary
+//! way. The superblocks also name a new incarnation of the ledger, so a replica that was left out
+//! can neither lead the recovered cluster nor be overwritten by it.
 //!
-//! `docs/design/recovery.md` has the argument.
+//! `docs/design/recovery.md` explains why this is safe.
 
 mod apply;
 mod chain;
@@ -33,8 +34,8 @@ pub use survey::{Assignment, Survey};
 
 use crate::{Cluster, OpenError};
 
-/// Why surveying a disk, making a plan or applying a plan failed. The disk may have been written to
-/// only if the error is [`Open`](Self::Open).
+/// Why surveying a disk, making a plan or applying a plan failed. Every error except
+/// [`Open`](Self::Open) means that nothing was written to the disk.
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     /// The disk cannot be read or written, or belongs to another replica than the operator said.
@@ -46,7 +47,7 @@ pub enum RecoveryError {
     /// The bytes are not what [`Survey::encode`] of this version wrote.
     #[error("it is not an intact survey made by this version of mendlog")]
     MalformedSurvey,
-    /// Two surveys have one replica number.
+    /// Two surveys have the same replica number.
     #[error("replica {0} is given twice")]
     Duplicate(ReplicaId),
     /// Two disks differ in their cluster's name, size or geometry.
@@ -55,7 +56,8 @@ pub enum RecoveryError {
         .0[0].0, .0[0].1.name, .0[0].1.replicas, .0[1].0, .0[1].1.name, .0[1].1.replicas
     )]
     OtherCluster(Box<[(ReplicaId, Cluster); 2]>),
-    /// Two disks hold entries of different foundings, or of rival recoveries of one founding.
+    /// Two disks hold entries of separately created ledgers, or of two different recoveries of one
+    /// ledger.
     #[error("replicas {0} and {1} hold different ledgers, from different foundings under one name")]
     OtherFounding(ReplicaId, ReplicaId),
     /// One disk was left out of an earlier recovery, and another disk belongs to the cluster that

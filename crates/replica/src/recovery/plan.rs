@@ -1,10 +1,10 @@
-//! Chooses the log to keep, and works out what is proven about it. This does no I/O, so the same
-//! surveys give the same plan on every machine.
+//! Chooses the log to keep, and works out what is proven about it. Planning does no I/O, so the
+//! same surveys give the same plan on every machine.
 //!
-//! It chooses as a view change does: the complete log that ranks highest by view and then by
-//! length. There are three differences. Logs that no superblock mentions take part. A damaged log
-//! is kept up to its damage. And if too few replicas support the choice, that is reported instead
-//! of being refused.
+//! The plan chooses as a view change does: it takes the complete log that ranks highest by view and
+//! then by length. There are three differences from a view change. A log is considered even if no
+//! superblock mentions it. A damaged log is kept up to the damage. And if too few disks vouch for
+//! the choice, the plan reports that fact instead of refusing.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -26,7 +26,8 @@ pub struct Plan {
     pub(super) steps: BTreeMap<ReplicaId, Step>,
 }
 
-/// Identifies one plan for one state of its disks. The operator passes it back to confirm the plan.
+/// A hash that identifies a plan and the state of the disks that it was made from. The operator
+/// passes the token back to confirm the plan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Token(u64);
 
@@ -45,14 +46,14 @@ pub(super) struct Step {
     /// Where the disk's log will end: the longest prefix of the kept log that the disk is known to
     /// have reached.
     pub head: Head,
-    /// The intact blocks that are dropped. They and the damaged blocks are copied to a backup file,
-    /// since the recovered cluster will overwrite them.
+    /// The intact blocks that the plan drops. These and the `damaged` blocks are copied to a backup
+    /// file, since the recovered cluster will overwrite them.
     pub intact: Vec<Link>,
     pub damaged: Vec<DamagedBlock>,
 }
 
-/// A log that is known to be a prefix of some view's log, and to include the log that the view
-/// started from.
+/// A log that the plan could keep. It is known to be a prefix of the log of `view`, and to include
+/// the log that `view` started from.
 #[derive(Clone, Copy)]
 struct Candidate {
     view: View,
@@ -74,8 +75,8 @@ impl Plan {
         let quorums = Quorums::of(cluster.replicas);
         let newest = find_newest(&disks)?;
         let ledger = newest.metadata.ledger;
-        // Treat a disk of another founding as blank. It holds no entries, since `find_newest` would
-        // have refused it otherwise.
+        // Treat a disk of another founding (ledger or incarnation) as blank. Such a disk holds no
+        // entries, since `find_newest` would have returned an error if it did.
         let mut ours = disks.clone();
         ours.retain(|_, disk| {
             disk.metadata
@@ -107,8 +108,8 @@ impl Plan {
             },
             None => Verdict::NotProven,
         };
-        // Without a proof, anything that extends the best log may have been acknowledged too, so
-        // keep it.
+        // If the best log is not proven to hold every acknowledged entry, a longer log that extends
+        // it may have been acknowledged too. So keep extending it as far as possible.
         let mut kept = best.head;
         while verdict == Verdict::NotProven
             && let Some(longer) = best_extension(&tree, &candidates, kept, kept.blocks + 1)
@@ -125,8 +126,9 @@ impl Plan {
         let token = Token(
             Hash::of(&borsh::to_vec(&(cluster, &disks)).expect("a Vec takes any write")).short(),
         );
-        // The new generation comes after every recovery of which any disk shows a trace, so that a
-        // disk that was left out cannot seem to belong to this one.
+        // Choose a generation (recovery count) higher than that of any earlier recovery that left a
+        // trace on any disk. Otherwise a disk from an earlier recovery, left out of this one, could
+        // be mistaken for a member of the new cluster.
         let traces = |disk: &&Evidence| {
             Founding::generation_of(disk.highest_view()).max(disk.metadata.marked_generation)
         };
@@ -181,11 +183,11 @@ impl Plan {
     }
 }
 
-/// Checks that the surveys are of distinct replicas of one cluster, and picks the state of each to
-/// plan from.
+/// Checks that the surveys are of distinct replicas of one cluster, and picks the state of each
+/// disk to plan from.
 ///
-/// A plan that has been applied but has not led to a view is disregarded, so that it can be
-/// finished or replaced.
+/// If an earlier plan was applied to a disk but no view has formed since, the disk's state from
+/// before that plan is used. That lets the earlier plan be finished or replaced.
 fn select_evidence(surveys: &[Survey]) -> Result<(&Cluster, Disks<'_>), RecoveryError> {
     let first = surveys.first().ok_or(RecoveryError::NoLedger)?;
     let has_run = |founding| {
@@ -212,7 +214,8 @@ fn select_evidence(surveys: &[Survey]) -> Result<(&Cluster, Disks<'_>), Recovery
     Ok((&first.cluster, disks))
 }
 
-/// Whether a disk has installed a view that the replicas of its incarnation started themselves.
+/// Whether a disk has installed a view later than its incarnation's first, which shows that the
+/// incarnation's replicas have actually run.
 fn has_installed_view(disk: &Evidence) -> bool {
     disk.metadata
         .founding()
@@ -227,8 +230,8 @@ fn generation_of(disk: &Evidence) -> u64 {
     )
 }
 
-/// Whether a disk could be of this founding. Without a superblock it shows only its ledger and its
-/// generation.
+/// Whether a disk could belong to `founding`. A disk without a superblock shows only its ledger ID
+/// and its number of recoveries, so only those are compared.
 fn belongs_to(disk: &Evidence, founding: Founding) -> bool {
     let shown = (disk.metadata.ledger, generation_of(disk));
     disk.metadata
@@ -238,8 +241,9 @@ fn belongs_to(disk: &Evidence, founding: Founding) -> bool {
         })
 }
 
-/// The disk that best shows which founding is to be recovered. It is an error if any disk that
-/// holds entries belongs to another founding.
+/// The disk that best shows which founding is to be recovered: of the disks with entries, the one
+/// that has been through the most recoveries. Fails if another disk with entries belongs to a
+/// different founding.
 fn find_newest<'a>(disks: &Disks<'a>) -> Result<&'a Evidence, RecoveryError> {
     let holders = || disks.iter().filter(|(_, disk)| disk.has_entries());
     let (&current, &newest) = holders()
@@ -266,9 +270,9 @@ fn find_newest<'a>(disks: &Disks<'a>) -> Result<&'a Evidence, RecoveryError> {
     Ok(newest)
 }
 
-/// The logs to choose from. Each superblock gives one, and so does each intact block that ends a
-/// batch. A primary orders blocks only after its view's starting log, so a block's view is as good
-/// as a log view.
+/// The logs to choose from. Each superblock gives one candidate, and so does each intact block that
+/// ends a batch. A block's view can stand in for a superblock's log view, because a primary appends
+/// blocks only after the log that its view started from.
 fn candidates(disks: &[&Evidence]) -> Vec<Candidate> {
     let recorded = disks.iter().map(|disk| &disk.metadata.state);
     let recorded = recorded.map(|state| Candidate {
@@ -287,7 +291,7 @@ fn candidates(disks: &[&Evidence]) -> Vec<Candidate> {
         .collect()
 }
 
-/// The highest-ranking complete log that extends `base` and has at least `least_blocks`.
+/// The highest-ranking complete log that extends `base` and is at least `least_blocks` long.
 fn best_extension(
     tree: &BlockTree,
     candidates: &[Candidate],
@@ -316,8 +320,8 @@ fn is_covered(disk: &Evidence, best: Candidate, committed: Head) -> bool {
         || (state.critical.hard_state.log_view, most_blocks) <= best.rank()
 }
 
-/// Fails if two disks' commit points are not on one hash chain. Disks that are too far behind to
-/// compare here are checked by [`Plan::compare_commits`].
+/// Fails if two disks' commit points are not on the same hash chain. A commit point that is too far
+/// behind to appear in `prefixes` is checked later, by [`Plan::compare_commits`].
 fn check_commits(
     disks: &Disks,
     prefixes: &BTreeMap<u64, Hash>,
@@ -379,9 +383,9 @@ fn is_prefix(prefixes: &BTreeMap<u64, Hash>, head: Head) -> bool {
 }
 
 impl Step {
-    /// Plans one disk's change. Blocks before the commit point are never reported as dropped: each
-    /// is either in the kept log, or was replaced by a committed block and so was never
-    /// acknowledged.
+    /// Plans the change to one disk. Blocks before the commit point are never reported as dropped.
+    /// Each such block is either in the kept log, or lost its place to a committed block and so was
+    /// never acknowledged to a client.
     fn new(disk: &Evidence, prefixes: &BTreeMap<u64, Hash>, committed: Head) -> Self {
         let batch_ends = disk
             .links

@@ -1,5 +1,5 @@
-//! What a [`Plan`](super::Plan) tells the operator. These types hold only facts, which the command
-//! line puts into words.
+//! What a [`Plan`](super::Plan) tells the operator. These types hold only data. The command-line
+//! tool turns them into text.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -12,12 +12,13 @@ use crate::{Cluster, Founding};
 pub struct Report {
     /// The cluster that the disks belong to.
     pub cluster: Cluster,
-    /// What the recovered disks will belong to: the same ledger, in a new incarnation.
+    /// The founding that the recovered disks will belong to: the same ledger ID, with a new
+    /// incarnation.
     pub founding: Founding,
     /// The founding that the disks belonged to before, or `None` if no disk has a superblock that
     /// names it.
     pub previous: Option<Founding>,
-    /// Whether the ledger has been recovered before. The verdict then says nothing about entries
+    /// Whether the ledger has been recovered before. If so, `verdict` says nothing about entries
     /// that the earlier recovery dropped.
     pub recovered_before: bool,
     /// The end of the log that is kept.
@@ -31,18 +32,20 @@ pub struct Report {
     /// The disks whose superblocks show that every committed entry which they acknowledged is in
     /// the kept log.
     pub witnesses: ReplicaSet,
-    /// How many witnesses it takes for one of them to be in every majority.
+    /// How many witnesses are needed for a proof. It is the smallest number of replicas that
+    /// overlaps every majority.
     pub witnesses_needed: usize,
     /// Whether every acknowledged entry is in the kept log.
     pub verdict: Verdict,
     /// A report on each disk, in order of replica number.
     pub disks: Vec<DiskReport>,
-    /// The replicas whose disks were not given. They will not be able to rejoin with the disks that
-    /// they have.
+    /// The replicas whose disks were not surveyed for this plan. They can rejoin the recovered
+    /// cluster only with empty disks.
     pub left_out: ReplicaSet,
-    /// Committed log blocks of which no intact copy was found. They stay in the log. Unless the
-    /// cluster can splice them, it will refuse writes when it finds them missing. History is
-    /// checked only for missing files.
+    /// Committed log blocks of which no disk was found to have an intact copy. The blocks remain
+    /// part of the log. When the recovered cluster finds them missing, it will refuse writes unless
+    /// it can splice them from damaged copies. For the log before a checkpoint, only the presence
+    /// of the files is checked.
     pub missing_blocks: Vec<Range<u64>>,
     /// How many more disks, which may be empty, the plan needs before it can be applied.
     pub disks_needed: usize,
@@ -51,8 +54,9 @@ pub struct Report {
 /// Whether every acknowledged entry is in the kept log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
-    /// Every acknowledged entry is kept, unless more than `old_disks_tolerated` of the witnesses
-    /// are old copies of their disks, which cannot be detected.
+    /// Every acknowledged entry is kept. The proof assumes that at most `old_disks_tolerated` of
+    /// the witnesses have been rolled back to an older copy of their disk, since a rollback cannot
+    /// be detected.
     Proven {
         /// How many more witnesses there are than are needed.
         old_disks_tolerated: usize,
@@ -87,8 +91,8 @@ pub enum SuperblockStatus {
     Intact,
     /// The superblock gives only an upper bound on how far the log went.
     HeadLost,
-    /// The superblock is marked empty: the replica lost a disk or a superblock, and had not caught
-    /// up since.
+    /// The superblock is marked empty: the replica once lost its disk or its superblock, and has
+    /// not caught up since.
     Empty,
     /// The disk was formatted, and has never installed a view of this ledger.
     Unused,
@@ -96,15 +100,15 @@ pub enum SuperblockStatus {
     Missing,
 }
 
-/// The part of one disk's log that a plan leaves out. Applying the plan copies it to a file on the
-/// same disk.
+/// The part of one disk's log that a plan leaves out. Applying the plan copies these blocks to a
+/// backup file on the same disk.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Dropped {
     /// The first and last positions in the intact blocks that are dropped.
     pub positions: Option<RangeInclusive<Position>>,
     /// How many intact blocks are dropped.
     pub intact_blocks: u64,
-    /// How many damaged blocks are dropped. They may have held any entries.
+    /// How many damaged blocks are dropped. There is no way to tell which entries they held.
     pub damaged_blocks: u64,
     /// How many of the damaged blocks gave a read error, and so cannot be copied.
     pub unreadable_blocks: u64,

@@ -40,17 +40,17 @@ const MAX_DAMAGED_COPIES: usize = 4096;
 /// The size of the block cache, in blocks. It is enough for a manifest's Merkle tree.
 const CACHE_BLOCKS: usize = 16;
 
-/// Which replica of which cluster the operator says that a disk belongs to. It is checked against
-/// the superblock if there is one, and trusted otherwise.
+/// The operator's statement of which cluster and replica a disk belongs to. The statement is
+/// checked against the disk's superblock if there is one, and is trusted otherwise.
 #[derive(Clone, Debug)]
 pub struct Assignment {
     /// The cluster that the disk belongs to.
     pub cluster: Cluster,
     /// The replica that runs on the disk.
     pub replica: ReplicaId,
-    /// Any value that distinguishes this directory from others without a superblock, and from
-    /// itself after a later wipe. Empty directories look alike, so without it an old plan could be
-    /// applied to one again.
+    /// A value that identifies this directory, and that changes if the directory is wiped.
+    /// Directories without a superblock look alike, so without a label an old plan could be applied
+    /// to the wrong directory, or to the same one again after a wipe.
     pub label: u64,
 }
 
@@ -60,8 +60,9 @@ pub struct Survey {
     pub(super) cluster: Cluster,
     pub(super) replica: ReplicaId,
     pub(super) current: Evidence,
-    /// The disk as it was before a plan was applied, if it has installed no view since. Planning
-    /// from this makes an interrupted recovery come out the same when it is run again.
+    /// The disk's state from before a plan was applied to it, if the replica has installed no view
+    /// since. Planning from this state lets an interrupted recovery produce the same plan when it
+    /// is run again.
     pub(super) original: Option<Evidence>,
 }
 
@@ -69,8 +70,8 @@ pub struct Survey {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Evidence {
     pub metadata: Metadata,
-    /// The blocks before the commit point that the disk appears to hold. For history, only the
-    /// names of the files are checked.
+    /// The ranges of log blocks before the commit point that the disk appears to hold. For blocks
+    /// before the checkpoint, only the presence of the files is checked.
     pub held: Vec<Range<u64>>,
     /// The intact blocks from the commit point on, in order. They need not form one chain.
     pub links: Vec<Link>,
@@ -78,8 +79,8 @@ pub(super) struct Evidence {
     pub damaged: Vec<DamagedBlock>,
 }
 
-/// Everything that a survey reads from a disk apart from its log. Applying a plan changes only
-/// this.
+/// Everything that a survey reads from a disk apart from its log. Applying a plan changes this
+/// metadata and never the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Metadata {
     /// The superblock state that a starting replica would find.
@@ -89,15 +90,17 @@ pub(super) struct Metadata {
     pub sequence: u64,
     /// The ledger ID, from the superblock or else from the log's blocks.
     pub ledger: LedgerId,
-    /// A checkpoint whose manifest is on the disk, and which a lost superblock may have named.
+    /// A checkpoint whose manifest was found on the disk, and which is newer than the superblock's
+    /// commit point. A lost superblock may have named it.
     pub found_checkpoint: Option<Checkpoint>,
     /// The prune floor. History before it has been deleted from this disk, and is in the archive.
     pub floor: PruneFloor,
-    /// If the superblock names no founding: the generation of the latest recovery that left a
-    /// backup file on this disk. See [`Founding::generation`].
+    /// The generation of the latest recovery that left a backup file on this disk. See
+    /// [`Founding::generation`]. It is read only if the superblock names no founding.
     pub marked_generation: u64,
-    /// If the superblock names no founding: the highest view among the last blocks of the log.
-    /// [`Evidence::scan`] could miss that view, since it reads only from the checkpoint on.
+    /// The highest view among the last blocks of the log. It is read only if the superblock names
+    /// no founding. [`Evidence::scan`] could miss this view, since the scan starts at the
+    /// checkpoint.
     pub logged_view: View,
     /// [`Assignment::label`], if there is no superblock.
     pub label: u64,
@@ -115,7 +118,7 @@ pub(super) struct Link {
     pub ends_batch: bool,
 }
 
-/// A place in the log that holds neither an intact block nor zeros.
+/// A block of a log file that is neither intact nor all zeros.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct DamagedBlock {
     pub index: u64,
@@ -128,8 +131,9 @@ pub(super) struct DamagedBlock {
 impl Survey {
     /// Reads a stopped disk, and writes nothing. A disk without a superblock needs an `assignment`.
     ///
-    /// A bad sector in the log is reported as damage. A file that cannot be opened is an error, and
-    /// so is a bad sector that hides whose disk it is or what its superblock says.
+    /// A bad sector in the log is reported in the survey as damage. The survey fails if a file
+    /// cannot be opened, or if a bad sector hides which replica the disk belongs to or what its
+    /// superblock says.
     pub fn take(
         disk: Arc<dyn Disk>,
         assignment: Option<&Assignment>,
@@ -161,7 +165,8 @@ impl Survey {
         self.replica
     }
 
-    /// The bytes of a survey file. They may include entries, from damaged blocks.
+    /// The bytes of a survey file. They may include ledger entries, since the survey carries the
+    /// raw bytes of damaged blocks.
     pub fn encode(&self) -> Vec<u8> {
         let body = borsh::to_vec(self).expect("a Vec takes any write");
         [MAGIC, &[FORMAT_VERSION], &Hash::of(&body).0, &body].concat()
@@ -274,7 +279,8 @@ impl Metadata {
         Ok((superblock.cluster, superblock.me, metadata))
     }
 
-    /// The disk's blocks, including those whose only intact copy is in a repair file.
+    /// A block store over the disk. It also finds blocks whose only intact copy is in the file of
+    /// an interrupted repair.
     pub fn store(&self, disk: &Arc<dyn Disk>, cluster: &Cluster) -> io::Result<Store> {
         let repaired = RepairOverlay::over(disk.clone(), self.ledger, cluster.geometry)?;
         let store = Store::new(repaired, self.ledger, cluster.geometry, CACHE_BLOCKS);
@@ -294,8 +300,8 @@ impl Metadata {
             .map_or(self.state.hints.commit, |checkpoint| checkpoint.head)
     }
 
-    /// The name of a block before the commit point, unless the blocks that hold its hash are
-    /// damaged or missing.
+    /// The address and hash of the committed log block at `index`. Returns `None` if the blocks
+    /// that hold its hash are damaged or missing.
     pub fn committed_block(&self, store: &Store, index: u64) -> Option<BlockRef> {
         let commit = self.commit();
         let checkpoint = self.found_checkpoint.or(self.state.critical.checkpoint);
@@ -329,12 +335,13 @@ impl Metadata {
     }
 }
 
-/// Whether the superblock's unreadable sectors are the ones that a plan was writing when the power
-/// failed. If so, they hide only that plan's own superblock, and running the plan again will
-/// rewrite them.
+/// Whether the superblock's unreadable sectors were torn by a power cut while a recovery plan was
+/// being applied. If so, the sectors hide nothing but the superblock that the plan was writing, and
+/// running the plan again will rewrite them.
 fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> io::Result<bool> {
-    // Case 1: the newest readable superblock is the plan's own. A view promised after it would have
-    // been written to the spare file, which is readable.
+    // Case 1: the newest readable superblock is the one that the plan wrote. Nothing later is
+    // hidden, because a promise of a later view would also have been written to the spare file, and
+    // the spare file is readable.
     if let Ok((Superblock { state, .. }, _)) = Superblock::decode(reading)
         && state.critical.hard_state.view == state.critical.hard_state.log_view
         && reading
@@ -345,9 +352,9 @@ fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> 
     {
         return Ok(true);
     }
-    // Case 2: the newest readable superblock is the one that the plan was replacing. A disk's first
-    // superblock is written to the spare file first, so on a disk that had none, the plan cannot
-    // have torn the main file.
+    // Case 2: the newest readable superblock is the one that the plan was replacing. There is one
+    // exception. A disk's first superblock goes to the spare file before the main file. So if no
+    // superblock is readable at all, the plan cannot be what tore the main file.
     let sequence = reading.newest.as_ref().map_or(0, |copy| copy.sequence);
     if sequence == 0
         && reading
@@ -397,8 +404,8 @@ impl Evidence {
             store.disk().check_access(file)?;
             for first in (start.max(history_end)..end).step_by(STRIDE as usize) {
                 let found = store.survey(Address::Log(first), STRIDE.min(end - first) as usize);
-                // A whole read's worth of consecutive bad sectors more likely means that the disk
-                // is disconnected.
+                // Fail if every block in this read is unreadable. So many bad sectors in a row more
+                // likely mean that the disk is disconnected.
                 let unreadable = found
                     .iter()
                     .filter(|block| matches!(block, Err(Flaw::Unreadable)))
@@ -478,7 +485,8 @@ fn log_file_range(number: u64, file_blocks: u64) -> Range<u64> {
     number.saturating_mul(file_blocks)..number.saturating_add(1).saturating_mul(file_blocks)
 }
 
-/// The history that a rebuilding replica had yet to fetch, though some of its files may exist.
+/// The range of log blocks that a state transfer had not finished fetching. Some of the files for
+/// that range may exist, but they cannot be assumed to be complete.
 fn unfetched_history(store: &Store, state: &State) -> Range<u64> {
     let (Some(gap), Some(checkpoint)) = (state.critical.gap, state.critical.checkpoint) else {
         return 0..0;
@@ -515,8 +523,8 @@ impl Link {
 }
 
 /// The first block of a [`FileName::Recovery`] file, which holds the superblock state from before
-/// the plan. Block `1 + n` of that file is a copy of log block `first_copy + n`, if the plan
-/// dropped that block.
+/// the plan. The rest of the file holds the dropped blocks: if the plan dropped log block
+/// `first_copy + n`, block `1 + n` of the file is a copy of it.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct Backup {
     pub first_copy: u64,
@@ -526,8 +534,8 @@ pub(super) struct Backup {
 }
 
 impl Backup {
-    /// The backup made by the plan that wrote this superblock, if the replica has installed no view
-    /// and logged nothing since.
+    /// The backup made by the recovery plan that wrote the superblock `state`. Returns `None` if no
+    /// plan wrote it, or if the replica has installed a view or logged an entry since.
     pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<Self>> {
         let Some(founding) = state.critical.membership.founding() else {
             return Ok(None);

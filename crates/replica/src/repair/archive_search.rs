@@ -1,5 +1,5 @@
-//! Tracks which of the archive's buckets have been asked for one block, and what they have said.
-//! `from_archive` does the asking.
+//! Tracks which of the archive's buckets have been asked for one block, and what each has answered.
+//! The requests themselves are made in `from_archive`.
 
 use mendlog_archive::Archive;
 use mendlog_base::Instant;
@@ -41,8 +41,8 @@ impl ArchiveSearch {
         asked_at: None,
     };
 
-    /// A search that every bucket has already failed. It is for a block that was known to be lost
-    /// before a restart.
+    /// A search in which every bucket has already answered that it lacks the block. This is the
+    /// initial state for a block that was known to be lost before a restart.
     pub const CONCLUDED: Self = Self {
         undecided: [false; _],
         ..Self::NEW
@@ -65,7 +65,8 @@ impl ArchiveSearch {
         self.undecided = std::array::from_fn(|nth| self.undecided[nth] && configured[nth]);
     }
 
-    /// Whether the repair should wait a little longer before it goes on to splicing.
+    /// Whether the repair should keep waiting for a healthy bucket's answer, rather than go on to
+    /// splice the block from damaged copies.
     pub fn is_awaited(&self, cx: &Context, block: BlockRef) -> bool {
         let wait = match block.address {
             Address::Log(_) => cx.tuning.archive_wait_for_log(),

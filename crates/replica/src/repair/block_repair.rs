@@ -16,15 +16,15 @@ use crate::context::Context;
 pub(crate) enum Cause {
     /// This replica had the block, and it has been damaged.
     Damage,
-    /// This replica has yet to fetch the block in a state transfer. It is urgent if a read is
-    /// waiting for it.
+    /// This replica has yet to fetch the block in a state transfer. `urgent` is set if a read is
+    /// waiting for the block.
     Gap { urgent: bool },
-    /// The block is in the log that this replica, as a candidate, has chosen in a view change. It
-    /// is kept only in memory.
+    /// The block is in the log that this replica, as a candidate, has chosen in a view change. The
+    /// block is kept only in memory.
     Candidacy,
-    /// The peer with this replica number and boot ID has lost the block. This replica may reach a
-    /// holder that the peer cannot, so it searches for one round and sends what it finds. The block
-    /// is kept only in memory.
+    /// The peer with this replica number and boot ID has lost the block. This replica may be able
+    /// to reach a replica that has the block and that the peer cannot reach. So it searches for one
+    /// round, and sends the peer what it finds. The block is kept only in memory.
     ForPeer(ReplicaId, BootId),
 }
 
@@ -55,8 +55,8 @@ pub(super) struct BlockRepair {
     pub denied: ReplicaSet,
     /// How many rounds have failed.
     pub rounds: u32,
-    /// When rounds began to end inconclusively: a majority lacked the block, but some reachable
-    /// peer did not answer.
+    /// When the current run of inconclusive rounds began. A round is inconclusive if a majority
+    /// lacks the block, but some reachable peer has not answered.
     pub inconclusive_since: Option<Instant>,
     /// When the block was declared lost, because no reachable replica has it. A bucket that is not
     /// answering may still have it.
@@ -69,11 +69,12 @@ pub(super) struct BlockRepair {
     /// How many preceding blocks the current attempt at splicing looks at.
     pub reach: u16,
     chain_splicer: Option<ChainSplicer>,
-    /// The block and any ancestors that this repair has tried to write, oldest first. After a
-    /// failed flush the ancestors may read back intact without being on the disk, so every retry
-    /// writes them all again.
+    /// The block and any preceding log blocks that this repair has tried to write, oldest first.
+    /// Every retry writes them all again, because after a failed flush a block may read back intact
+    /// without being on the disk.
     chain: Vec<Block>,
-    /// The last time at which this search was not waiting for a read of the local disk.
+    /// The last time at which this search was not waiting for a read of the local disk. It is used
+    /// to detect a hung disk.
     last_ready_at: Instant,
 }
 
@@ -171,9 +172,9 @@ impl BlockRepair {
         !matches!(self.stage, Stage::Writing | Stage::Fetched(_))
     }
 
-    /// Whether the search may go on without waiting for unresponsive peers, as it may once a
-    /// majority lacks the block. A candidate still waits once for every peer, because a failed
-    /// search makes it ignore a voter's `DoViewChange`.
+    /// Whether the search may continue without waiting for unresponsive peers. It may once a
+    /// majority lacks the block. But a candidate's search waits for every peer in its final round,
+    /// because failing would make the candidate ignore a voter's `DoViewChange`.
     pub fn may_skip_unresponsive(&self, cx: &Context) -> bool {
         let is_final_round = self.cause == Cause::Candidacy && self.rounds > 0;
         self.majority_lacks_it(cx)
@@ -187,7 +188,7 @@ impl BlockRepair {
 
     /// Moves to the next step if no peer is left to ask, or if the pause between rounds is over.
     /// `overdue` lists peers that have not answered for a long time. A search for a table's block
-    /// does not wait for them.
+    /// does not wait for those peers.
     pub fn advance(
         &mut self,
         cx: &mut Context,
@@ -239,8 +240,9 @@ impl BlockRepair {
         self.lost_at.is_some() && self.archive.has_failed()
     }
 
-    /// Takes the result of rereading the local disk. Returns the blocks to write, if that has
-    /// completed the search. `pruned` is the head of the log at the prune floor.
+    /// Takes the result of rereading the local disk. Returns the blocks to write if the search is
+    /// now complete. `parent` is the hash of the preceding block, if known, and `pruned` is the
+    /// head of the log at the prune floor.
     pub fn on_examined(
         &mut self,
         cx: &Context,
@@ -258,8 +260,8 @@ impl BlockRepair {
             self.tried = cx.peers();
             return Vec::new();
         };
-        // Just after a start, the peer with an intact copy may not have connected yet. Wait briefly
-        // for it, since splicing costs a block from every peer.
+        // Just after startup, a peer with an intact copy may not have connected yet. Wait briefly
+        // for such a peer, since splicing needs a copy of the block from every peer.
         let settled = cx.started + cx.tuning.startup_splice_delay();
         if self.cause == Cause::Damage && self.tried != cx.peers() && cx.now < settled {
             self.stage = Stage::Paused(settled.min(cx.now + cx.tuning.heartbeat));
@@ -296,8 +298,8 @@ impl BlockRepair {
         self.take(blocks)
     }
 
-    /// The next depth to try, if splicing could be helped by looking at more of the preceding
-    /// blocks.
+    /// How many preceding blocks the next attempt at splicing should look at. Returns `None` if
+    /// looking further back would not help.
     fn further_reach(&self) -> Option<u16> {
         self.chain_splicer
             .as_ref()
@@ -305,8 +307,8 @@ impl BlockRepair {
         SPLICE_DEPTHS.into_iter().find(|&reach| reach > self.reach)
     }
 
-    /// Ends the search with the block and any ancestors, newest first. Returns the blocks to write
-    /// to the disk, if any.
+    /// Ends the search successfully. `blocks` holds the wanted block and any preceding log blocks,
+    /// newest first. Returns the blocks to write to the disk, if any.
     pub fn take(&mut self, mut blocks: Vec<Block>) -> Vec<Block> {
         self.reach = 0;
         self.chain_splicer = None;
@@ -333,7 +335,8 @@ impl BlockRepair {
         *counter += bytes as u64;
     }
 
-    /// Ends a failed round, and declares the block lost if the evidence is enough.
+    /// Ends a failed round. Declares the block lost if a majority lacks it, and every reachable
+    /// peer has either answered or had long enough to.
     fn end_round(&mut self, cx: &mut Context, block: BlockRef, reachable: ReplicaSet) {
         let reached = self
             .chain_splicer
@@ -352,8 +355,8 @@ impl BlockRepair {
             cx.tuning.table_loss_timeout()
         };
         let heard_all = unheard.is_empty() || cx.now - since >= timeout;
-        // Declare a loss after only one round only if every peer has answered. After a restart
-        // peers connect one by one, and the last may have the block.
+        // Wait for a second round before declaring a loss, unless every peer has answered. After a
+        // restart the peers connect one by one, and the last to connect may have the block.
         let lost = majority_lacks_it && heard_all && (self.rounds > 1 || self.denied == cx.peers());
         if lost && self.lost_at.is_none() && self.cause.is_own() {
             self.lost_at = Some(cx.now);

@@ -1,10 +1,10 @@
-//! The archive as a source for repair. A block is asked of the buckets after the peers, and before
-//! it is spliced.
+//! The archive as a source for repair. A repair asks the buckets for a block after it has asked the
+//! peers, and before it tries to splice the block from damaged copies.
 //!
-//! Each bucket has one job of its own, so one that hangs does not keep the other from answering. A
-//! repair waits only briefly for the answers and then goes on without them, but a late one is still
-//! used. An entry counts as lost only when every bucket has said that it lacks it: an outage is not
-//! a loss.
+//! Each bucket has its own job, so a bucket that hangs does not keep the other from answering. A
+//! repair waits only briefly for the answers and then continues without them, but a late answer is
+//! still used. An entry counts as lost only when every bucket has said that it lacks the block. An
+//! outage alone is never treated as a loss.
 
 use std::collections::BTreeMap;
 
@@ -24,8 +24,8 @@ pub(super) struct ArchiveFetcher {
     running: PerBucket,
 }
 
-/// One bucket's answers for a set of blocks. Each block that was found comes with its wanted
-/// ancestors, newest first.
+/// One bucket's answers for a set of blocks. Each log block that was found is followed by the
+/// preceding blocks that were requested with it, newest first.
 pub(crate) struct FetchedFromArchive {
     bucket: usize,
     results: Vec<(BlockRef, Result<Vec<Block>, Miss>)>,

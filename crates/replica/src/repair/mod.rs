@@ -3,18 +3,18 @@
 //! Repairing damage, state transfer and a candidate's fetch of the log all use this one mechanism.
 //! Each wanted block goes through rounds of these steps until it is found:
 //!
-//! 1. Ask each peer in turn for an intact copy. The first usually has one, so only that block
-//!    crosses the network.
+//! 1. Ask each peer in turn for an intact copy. The first peer usually has one, so usually only one
+//!    block crosses the network.
 //! 2. Ask the archive's buckets, and reread the local disk in case an operator has restored the
 //!    bytes.
-//! 3. For a log block, ask each peer for its damaged copy, and *splice* the intact entries of all
-//!    copies. If the header is damaged in every copy, do that with more and more of the preceding
-//!    blocks.
+//! 3. For a log block, ask each peer for its damaged copy, and *splice* the block together from the
+//!    intact entries of all copies. If the header is damaged in every copy, try again with more and
+//!    more of the preceding blocks.
 //! 4. Pause. If every reachable peer and every bucket lacks the block, it counts as *lost* until a
 //!    later round finds it.
 //!
-//! A module that needs the block keeps its name, and continues once [`Repairer::wants`] returns
-//! false.
+//! A module that needs the block remembers its address and hash, and continues once
+//! [`Repairer::wants`] returns false for it.
 
 mod archive_search;
 mod block_repair;
@@ -58,13 +58,15 @@ pub(crate) struct Repairer {
     /// Whether a lost table cannot be recomputed, because a peer has lost a log entry or this disk
     /// is full.
     cannot_recompute: bool,
-    /// Whether a write has failed since the last time that no repair was pending. A block that
-    /// reads back intact may then not be on the disk.
+    /// Whether a repair's write has failed since the last time that no repair was pending. If so, a
+    /// block may read back intact without being on the disk.
     has_failed_write: bool,
-    /// Newly found damage. The scrubber takes these, and checks the blocks around them.
+    /// The addresses of newly found damage. The scrubber drains this list, and checks the blocks
+    /// around each address.
     pub recent_damage: Vec<Address>,
-    /// The most recent repairs. Each has the last [`StepId`] given out before it finished, so that
-    /// damage reported by an earlier job can be recognized as out of date.
+    /// The most recently repaired blocks, each with the last [`StepId`] given out before its repair
+    /// finished. If a job with that ID or an earlier one reports the block as damaged, the report
+    /// is out of date.
     recent_repairs: VecDeque<(BlockRef, StepId)>,
 }
 
@@ -73,7 +75,8 @@ pub(crate) struct Repairer {
 pub(crate) struct StepId(u64);
 
 impl StepId {
-    /// Numbers a job that is about to start, so that what it finds can be ordered against repairs.
+    /// Numbers a job that is about to start, so that any damage that it reports can be recognized
+    /// as older or newer than a repair.
     pub fn next(cx: &mut Context) -> Self {
         cx.steps += 1;
         Self(cx.steps)
@@ -89,8 +92,8 @@ pub(crate) struct Summary {
     pub loss: Option<(Loss, Option<Position>)>,
     /// A log block that no replica in reach has, and that a bucket which is not answering may have.
     pub awaiting_archive: Option<BlockRef>,
-    /// A lost block of a table, which can be recomputed from the log, and since when it has been
-    /// lost.
+    /// A lost block of a table, and when it was declared lost. Unlike a log block, it can be
+    /// recomputed from the log.
     pub lost_derived: Option<(BlockRef, Instant)>,
     /// The last block that this replica failed to fetch as a candidate, and the position of its
     /// first lost entry.
@@ -118,8 +121,8 @@ impl Repairer {
     /// Starts looking for a block, unless a search is already under way. For a log block,
     /// `ancestors` is how many of the preceding blocks to request with it.
     pub fn repair(&mut self, cx: &mut Context, damage: Damage, cause: Cause, ancestors: u16) {
-        // If the existing search is only on behalf of a peer, replace it, since such a search does
-        // not write the block to this disk.
+        // Update an existing search for the block, unless that search is only on behalf of a peer.
+        // Such a search is replaced below, since it would not write the block to this disk.
         if let Some(repair) = self
             .wants
             .get_mut(&damage.block)
@@ -169,8 +172,8 @@ impl Repairer {
     }
 
     /// Schedules a check of this replica's own copy of one of the `blocks` that a peer has lost. If
-    /// that copy is damaged too, this replica joins the search, and it may reach a holder that the
-    /// peer cannot.
+    /// this replica's copy is damaged too, it starts its own search, which may reach a replica that
+    /// the peer cannot.
     pub fn check_own_copies(&mut self, blocks: &[BlockRef]) {
         let unknown = blocks.iter().find(|block| !self.wants(block));
         self.recent_damage
@@ -179,9 +182,10 @@ impl Repairer {
 
     /// Searches for a block that a peer has lost, and that is beyond this replica's commit point.
     ///
-    /// Without this, a primary that has lost a block could stay halted for ever. The backups that
-    /// it reaches cannot pull the block from it, and the holder that they can reach may not know
-    /// that the block is committed.
+    /// Without this, a primary that has lost a block could stay halted forever. Suppose that the
+    /// only replica with the block can reach the backups but not the primary. The backups cannot
+    /// pull the block from the primary, and the replica that has it will not serve their pulls
+    /// unless it knows that the block is committed.
     pub fn search_for_peer(
         &mut self,
         cx: &mut Context,
@@ -215,9 +219,9 @@ impl Repairer {
             };
             match &mut repair.stage {
                 Stage::Fetched(found) => {
-                    // Requests are numbered from 1, so a response numbered 0 is not mistaken for
-                    // the answer to one. The peer accepts the block anyway, because its hash is the
-                    // one wanted.
+                    // Send the block as a response with number 0. Requests are numbered from 1, so
+                    // the peer will not mistake this for the answer to one of its requests. It
+                    // still accepts the block, because the hash is the one that it wants.
                     let blocks = found.drain(..).take(1).collect();
                     let response = Blocks {
                         asker,
@@ -244,8 +248,8 @@ impl Repairer {
             .is_some_and(|repair| !repair.cause.is_for_peer())
     }
 
-    /// Whether a read of this block would still fail. It would not once a verified copy is in the
-    /// cache, so a payment need not wait for the repair to be flushed.
+    /// Whether a read of this block would still fail. Reads succeed as soon as a verified copy is
+    /// in the cache, so a payment need not wait for the repair to be flushed.
     pub fn blocks_reads_of(&self, cx: &Context, block: &BlockRef) -> bool {
         let is_cached = |repair: &BlockRepair| {
             matches!(repair.stage, Stage::Writing) && cx.store.cached(*block).is_some()
@@ -276,8 +280,8 @@ impl Repairer {
             .is_some_and(BlockRepair::is_lost_everywhere)
     }
 
-    /// Whether a block is lost and cannot be recomputed either. Recomputing a table needs the whole
-    /// log and some free space.
+    /// Whether a block is lost, and no table can be recomputed at present. Recomputing needs every
+    /// log entry and some free disk space.
     pub fn is_beyond_repair(&self, block: &BlockRef) -> bool {
         self.is_lost(block) && (self.summary.lacks_entries() || self.cannot_recompute)
     }
@@ -334,9 +338,9 @@ impl Repairer {
         self.review_at = cx.now + cx.tuning.heartbeat;
         cx.due(self.review_at);
         let buckets: Vec<_> = buckets.collect();
-        // A candidate ignores a voter's `DoViewChange` if nobody supplies that log's blocks. To
-        // avoid doing so wrongly, it also asks peers whose connections are reported closed, since
-        // such a report may be stale.
+        // If this replica is a candidate, also ask peers whose connections are reported closed,
+        // since such a report may be stale. Missing a peer matters more to a candidate: it ignores
+        // a voter's `DoViewChange` if no peer supplies that log's blocks.
         let is_candidate = self
             .wants
             .values()
@@ -384,7 +388,8 @@ impl Repairer {
         self.summarize();
     }
 
-    /// Takes a peer's response, and writes the blocks that it completes.
+    /// Takes a peer's response. Writes any wanted blocks that the response supplies, or that can
+    /// now be spliced.
     pub fn on_blocks(
         &mut self,
         cx: &mut Context,
@@ -455,8 +460,8 @@ impl Repairer {
         self.summarize();
     }
 
-    /// Takes the result of rereading a block from the local disk. `pruned` is the head of the log at
-    /// the prune floor.
+    /// Takes the result of rereading a block from the local disk. `pruned` is the head of the log
+    /// at the prune floor.
     pub fn on_examined(&mut self, cx: &mut Context, examined: Examined, pruned: Head) {
         self.examining -= 1;
         self.review_at = cx.now;
@@ -471,7 +476,8 @@ impl Repairer {
         }
     }
 
-    /// Takes the result of writing repaired blocks. After a failure their repairs start again.
+    /// Takes the result of writing repaired blocks. If the write failed, the search for each of
+    /// those blocks starts again.
     pub fn on_written(&mut self, cx: &mut Context, blocks: &[BlockRef], result: io::Result<()>) {
         if let Err(error) = result {
             self.has_failed_write = true;
@@ -503,8 +509,9 @@ impl Repairer {
         self.summarize();
     }
 
-    /// The hash of the preceding committed block, if that is being repaired too. Splicing needs it,
-    /// since that block may never be found.
+    /// The hash of the committed block just before `block`, if that block is being repaired too.
+    /// Splicing `block` needs the hash, and cannot wait for the earlier block itself, which may
+    /// never be found.
     fn wanted_before(&self, block: BlockRef) -> Option<Hash> {
         let Address::Log(index) = block.address else {
             return None;
@@ -521,8 +528,8 @@ impl Repairer {
         committed.next().map(|(name, _)| name.hash)
     }
 
-    /// Writes blocks in place. They are all committed or derived, so nothing else can be writing
-    /// different bytes there.
+    /// Writes repaired blocks in place. This needs no locking: the blocks are committed log blocks
+    /// or table blocks, so no other job can be writing different bytes at their addresses.
     fn write(&self, cx: &mut Context, blocks: Vec<Block>) {
         if blocks.is_empty() {
             return;
@@ -558,6 +565,7 @@ impl Repairer {
         );
     }
 
+    /// Recomputes the [`Summary`] from the searches that are under way.
     fn summarize(&mut self) {
         let mut summary = Summary {
             unobtainable: self.summary.unobtainable,

@@ -1,11 +1,11 @@
 //! Chooses which peer to ask for which blocks, and tracks the outstanding requests.
 //!
-//! Each peer has only a few requests outstanding, so a slow one delays few blocks. Urgent requests
-//! have their own slots, so a repair never waits behind a state transfer.
+//! Each peer has only a few requests outstanding, so a slow peer delays few blocks. Urgent requests
+//! have their own limit, so an urgent repair never waits behind a state transfer.
 //!
 //! A peer whose disk hangs is still reachable, but the failure detector marks it *unresponsive*.
-//! Once a majority lacks a block, the search does not wait for such a peer. It is still asked, and
-//! a late response is accepted.
+//! Once a majority lacks a block, the search does not wait for an unresponsive peer. The peer is
+//! still asked, and a late response from it is accepted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,6 +60,7 @@ struct Kind {
 }
 
 impl Kind {
+    /// The kind of request that a search needs, or `None` if the search is not ready to ask a peer.
     fn of(cx: &Context, repair: &BlockRepair) -> Option<Self> {
         let Stage::ToAsk(phase) = repair.stage else {
             return None;
@@ -87,10 +88,11 @@ impl Kind {
         }
     }
 
-    /// How long a peer has to answer. The timeout grows with each round, to allow for slow links,
-    /// and because damaged copies are useless if they arrive after the round. For a table's block
-    /// that a majority lacks, it does not grow: a late copy is still accepted, and the loss is
-    /// detected sooner.
+    /// How long a peer has to answer. The timeout grows with each round, to allow for slow links: a
+    /// damaged copy is useless for splicing if it arrives after its round has ended.
+    ///
+    /// The timeout does not grow for a table's block that a majority lacks. An intact copy is
+    /// accepted however late it arrives, and a short timeout detects the loss sooner.
     fn timeout(self, cx: &Context, blocks: &[BlockRef], rounds: u32) -> Duration {
         let size = match blocks.len() {
             _ if self.ancestors > SMALL_RESPONSE_ANCESTORS => RequestSize::Large,
@@ -151,8 +153,8 @@ impl BlockRequests {
         passed_over
     }
 
-    /// Closes a request that has been answered. Any of its blocks that are still wanted were not in
-    /// the response, so the peer is recorded as lacking them.
+    /// Closes a request that has been answered. If a requested block is still wanted at this point,
+    /// the response did not have it, so the peer is recorded as lacking it.
     pub fn answered(
         &mut self,
         source_peer: ReplicaId,
@@ -189,8 +191,8 @@ impl BlockRequests {
         }
     }
 
-    /// Repeats urgent requests that have small responses, so that a lost message costs less than a
-    /// whole timeout.
+    /// Resends unanswered urgent requests whose responses are small, so that a lost message delays
+    /// a repair by less than a whole timeout.
     pub fn repeat(&mut self, cx: &mut Context) {
         for Outstanding {
             source_peer,

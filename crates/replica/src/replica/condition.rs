@@ -154,15 +154,15 @@ impl Replica {
         let cx = &self.cx;
         let full = self.health.is_full(cx);
         self.alarms = Alarms {
-            // Raise the alarm only while a majority is reachable. A replica that is cut off cannot
-            // know that no other replica has the block.
+            // Raise the `lost` alarm only while a majority is reachable. A replica that is cut off
+            // cannot know whether another replica has the block.
             lost: self.repairer.summary().loss.is_some() && self.peers.detector.has_majority(cx),
             awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
                 && self.peers.detector.has_majority(cx),
             archive_lost: self.archiver.loss().is_some(),
             full,
-            // Peers wait for a replica that announces that it is recomputing, so stop announcing it
-            // if no progress is being made.
+            // Stop announcing a recomputation that is making no progress. Otherwise the peers would
+            // keep waiting for it instead of recomputing the table themselves.
             recomputing: self.applier.is_recomputing()
                 && !self.applier.is_stuck(cx)
                 && !self.health.must_not_grow(cx),
@@ -175,7 +175,8 @@ impl Replica {
             loading: self.applier.is_loading(cx),
         };
         if !self.awaited_loaders().is_empty() {
-            // Waiting for replicas to load is normal, so it does not count as time without a view.
+            // Restart the timer for how long there has been no view. Waiting for replicas to load
+            // their state is normal, and should not be reported as trouble.
             self.active_since = cx.now;
         }
         self.halt = self.reason_to_halt();
@@ -208,12 +209,14 @@ impl Replica {
         }
     }
 
-    /// Whether some replica has found archived entries to be lost. Only control entries are then
-    /// logged, until a copy is found or the operator accepts the loss.
+    /// Whether some replica has found archived entries to be lost. While that is so, only control
+    /// entries are logged. Writes resume when a copy is found or the operator accepts the loss.
     pub(super) fn archive_loss_halts(&self) -> bool {
         self.archiver.is_configured() && !self.alarmed(|alarms| alarms.archive_lost).is_empty()
     }
 
+    /// Sends this replica's gossip, and updates the background I/O budget from the latest commit
+    /// latency.
     fn gossip(&mut self) {
         let checkpoints = &self.applier.checkpoints;
         let whole = checkpoints
@@ -305,8 +308,9 @@ impl Replica {
         {
             self.cx.event(Event::AwaitingArchive(block.address));
         }
-        // Do not close a state machine that still answers most reads, if there is no room to
-        // recompute its tables.
+        // Do not start a recomputation on a full disk while the state machine still works. The
+        // replay would close a state machine that answers most reads, and then have no room to
+        // write its tables.
         let has_room = !self.alarms.full || !has_working_state_machine;
         let can_be_done = |reload_action: &ReloadAction| {
             reload_action.head().blocks <= held.blocks
@@ -329,6 +333,7 @@ impl Replica {
         }
     }
 
+    /// Raises the prune floor if the pruner decides that more history may be deleted.
     fn prune(&mut self) {
         let conditions = Conditions {
             verified_epochs: self.archiver.verified_epochs(),
@@ -349,6 +354,8 @@ impl Replica {
         }
     }
 
+    /// Passes the failure detector's extra timeout to the protocol, and emits an event when it
+    /// starts or stops applying.
     fn adjust_extra_timeout(&mut self) {
         let extra_timeout = self.peers.detector.extra_timeout(&self.cx);
         match (self.node.extra_timeout().is_zero(), extra_timeout.is_zero()) {

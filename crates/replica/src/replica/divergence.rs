@@ -1,12 +1,13 @@
-//! Detects peers of the same founding whose committed log has forked from this replica's (rule 17).
+//! Detects peers of the same cluster whose committed log has forked from this replica's (rule 17).
 //!
-//! The protocol never commits two entries at one position, but an operator can cause that: copies
-//! of a cluster's disks that are started elsewhere have the same founding and grow their own log.
-//! Blocks are chained by hash, so comparing one block compares both logs up to there.
+//! The protocol never commits two entries at one position, but an operator can cause a fork. Copies
+//! of a cluster's disks that are started elsewhere have the same identity, and grow their own log.
+//! Blocks are chained by hash, so comparing one block compares both logs up to that block.
 //!
-//! Many messages carry their sender's commit point. The replica with the longer committed log looks
-//! up its own hash at that index, and sends it back if the other needs it. A peer that differs is
-//! ignored. A replica that differs from so many peers that it could never be in a majority stops.
+//! Many messages carry their sender's commit point. The replica with the longer committed log
+//! compares that point with its own hash at the same index, and sends its hash back if the sender
+//! needs it. A peer whose log differs is ignored. If so many peers differ that this replica could
+//! never be in a majority, this replica stops.
 //!
 //! Detection takes a moment, so safety does not depend on it alone: see `Ancestry` in
 //! [`log`](crate::log).
@@ -54,7 +55,7 @@ enum Source {
     /// The commit point in the peer's `DoViewChange` to this replica.
     Promise,
     /// The commit point in the peer's gossip. `needs_reply` is set if the peer believes that this
-    /// replica has forked, since only a reply can show it otherwise.
+    /// replica has forked. Only a reply with a matching hash can correct that belief.
     Gossip { needs_reply: bool },
     /// A `CommitHash` from the peer's process with this boot ID, in reply to this replica's gossip.
     Reply(BootId),
@@ -65,7 +66,8 @@ enum Source {
 pub(crate) enum Agreement {
     /// The peer's committed log includes this replica's commit point.
     Includes,
-    /// The peer cannot tell, because the part of its history with that block is missing or damaged.
+    /// The peer cannot tell, because the part of its history that contains the block is missing or
+    /// damaged.
     Unknown,
 }
 
@@ -77,11 +79,11 @@ struct Peer {
     agreement: Option<(Agreement, BootId, Instant)>,
     /// Whether a job is reading a hash from the local disk, to compare with this peer's.
     looking_up: bool,
-    /// Whether a job is reading a hash from the archive, to compare with this peer's. It is tracked
-    /// separately because it may be slow, and must not delay local look-ups.
+    /// Whether a job is reading a hash from the archive, to compare with this peer's. This is
+    /// separate from `looking_up` so that a slow archive does not block look-ups on the local disk.
     looking_up_pruned: bool,
-    /// The commit point of the peer's last `DoViewChange` whose local hash has been looked up on
-    /// the disk.
+    /// The last commit point from this peer's `DoViewChange` for which the local hash has been read
+    /// from the disk. It is remembered so that the read is not repeated.
     looked_up: Option<BlockRef>,
 }
 
@@ -115,7 +117,8 @@ impl Divergence {
     }
 
     /// What the peer's process with this `boot` ID has recently said about this replica's commit
-    /// point. A peer replies only if that point is before the peer's checkpoint.
+    /// point. A peer normally replies only if this replica's commit point is before the peer's
+    /// checkpoint.
     pub fn agreement(&self, cx: &Context, peer: ReplicaId, boot: BootId) -> Option<Agreement> {
         let (agreement, said_by, at) = self.peers[peer.index()].agreement?;
         (said_by == boot && is_recent(cx, at)).then_some(agreement)
@@ -183,9 +186,9 @@ impl Divergence {
         if let Some(ours) = ours {
             self.conclude(cx, comparison, ours);
         }
-        // Always reply to gossip whose commit point is before the local checkpoint. That peer may
-        // want a state transfer from this replica, and must first know that the checkpoint extends
-        // its own log.
+        // Always reply if the hash came from gossip. This look-up was needed because the peer's
+        // commit point is before the local checkpoint. Such a peer may want a state transfer from
+        // this replica, and must first know that the checkpoint extends its own log.
         if let Source::Gossip { .. } = comparison.source {
             reply(cx, comparison, ours);
         }
@@ -210,8 +213,8 @@ impl Divergence {
     }
 
     fn on_gossip(&mut self, cx: &mut Context, from: ReplicaId, gossip: &Gossip, own: OwnLog) {
-        // If the peer's commit point is now before the fork, the peer must have been given another
-        // disk, so forget the difference.
+        // Forget a known difference if the peer's commit point is now before the block that
+        // differed. A commit point never moves back, so the peer must have been given another disk.
         self.peers[from.index()]
             .differs
             .take_if(|(index, _)| gossip.commit.blocks <= *index);
@@ -225,7 +228,8 @@ impl Divergence {
         );
     }
 
-    /// Compares one block. Returns false if the local hash is not available yet.
+    /// Compares one block of a peer's log with the local committed log. Returns false if the local
+    /// hash is not available yet.
     fn compare(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) -> bool {
         let Comparison {
             peer,
@@ -275,8 +279,9 @@ impl Divergence {
         false
     }
 
-    /// Compares a block that has been pruned locally, by reading the archive. If that fails, the
-    /// peer is told that this replica cannot tell. A view change never waits for this.
+    /// Compares a block that has been pruned locally, by reading its hash from the archive. If the
+    /// read fails, the peer is told that this replica cannot tell. Only hashes from gossip are
+    /// compared this way, so a view change never waits for the archive.
     fn compare_pruned(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) {
         let Source::Gossip { .. } = comparison.source else {
             return;
@@ -311,6 +316,8 @@ impl Divergence {
         });
     }
 
+    /// Records whether the peer's hash matched the local hash `ours`, and reports a newly found
+    /// fork.
     fn conclude(&mut self, cx: &mut Context, comparison: Comparison, ours: BlockRef) {
         let peer = &mut self.peers[comparison.peer.index()];
         let index = ours.address.index();

@@ -200,8 +200,9 @@ impl Replica {
         }
     }
 
-    /// Whether it is safe to exit after [`retire`](Self::retire): no call is waiting here, and
-    /// another replica leads if any can.
+    /// Whether it is safe to exit after [`retire`](Self::retire). That requires that no call is
+    /// waiting here, and that either a view is active or too few replicas are reachable to form
+    /// one.
     pub fn has_retired(&self) -> bool {
         let succeeded =
             self.node.active_view().is_some() || !self.peers.detector.has_majority(&self.cx);
@@ -215,6 +216,7 @@ impl Replica {
         }
     }
 
+    /// Routes an accepted message to the module that handles it.
     fn deliver(&mut self, from: ReplicaId, body: Body) {
         let cx = &mut self.cx;
         let followed = if let RoleInfo::Backup { view, .. } = self.node.role_info() {
@@ -223,8 +225,8 @@ impl Replica {
             None
         };
         match body {
-            // Acks are counted by length, so drop one whose hash shows that it is of another log
-            // (rule 17).
+            // Drop an ack whose hash conflicts with the local log (rule 17). The protocol compares
+            // acks only by length, so it would otherwise count an ack for a different log.
             Body::Protocol(message)
                 if message.ack().is_some_and(|ack| self.log.contradicts(ack)) => {}
             Body::Protocol(message) => {
@@ -303,8 +305,9 @@ impl Replica {
             }
             // `Self::accepts` has already handled announcements and commit hashes.
             Body::Announce(_) | Body::CommitHash(_) => {}
-            // Drop any message that failed its guard above: it is from a replica that does not lead
-            // the view, for another view, or addressed to this replica's previous process.
+            // Drop any message that failed its guard above. Such a message is from a replica that
+            // does not lead the view, is for another view, or is addressed to this replica's
+            // previous process.
             Body::Answer { .. }
             | Body::BatchSlots { .. }
             | Body::Prepare { .. }
@@ -315,8 +318,8 @@ impl Replica {
         }
     }
 
-    /// Queues forwarded writes. A replica that is not the primary drops them, and the frontend will
-    /// send them again to the real one.
+    /// Queues forwarded writes at the primary. A replica that is not the primary drops them, and
+    /// the sender will resend them to the actual primary.
     fn on_forward(&mut self, from: ReplicaId, frontend: BootId, requests: Vec<(CallId, Request)>) {
         let Some(sequencer) = &mut self.sequencer else {
             return;
@@ -331,6 +334,8 @@ impl Replica {
         }
     }
 
+    /// Queues a peer's request for blocks. If the peer has lost entries, this replica also helps to
+    /// search for them.
     fn on_request_blocks(&mut self, from: ReplicaId, mut request: RequestBlocks) {
         request
             .blocks

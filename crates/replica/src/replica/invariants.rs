@@ -1,12 +1,12 @@
 //! The replica's checks of its own state, which run after every poll, in release builds too.
 //!
-//! A failed check panics before the poll's messages, replies and writes are released. A bug
-//! therefore stops one replica, and the others carry on, instead of spreading through a wrong ack
-//! or a wrong superblock.
+//! A failed check panics before the poll's messages, replies and writes are released. So a bug
+//! stops one replica while the others carry on, and cannot spread through a wrong ack or a wrong
+//! superblock.
 //!
 //! Every check takes constant time, and depends only on this replica's own logic. No message, call
-//! or disk contents may be able to fail one, which `crates/fuzz` tests. The protocol checks its own
-//! state in `Node::check_invariants`.
+//! or disk contents may be able to make a check fail, and `crates/fuzz` tests that. The protocol
+//! checks its own state in `Node::check_invariants`.
 
 use mendlog_base::Head;
 use mendlog_vsr::RoleInfo;

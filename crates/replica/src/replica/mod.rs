@@ -91,7 +91,7 @@ pub struct Replica {
     alarms: Alarms,
     /// Why writes are halted, if they are.
     halt: Option<Rejection>,
-    /// The active view, or the lack of one, as of the last poll.
+    /// The active view as of the last poll, or `None` if no view was active.
     active: Option<View>,
     /// When `active` last changed.
     active_since: Instant,
@@ -101,9 +101,9 @@ pub struct Replica {
 }
 
 impl Replica {
-    /// Starts a replica on a disk. It blocks briefly to read the superblock, and does all other I/O
-    /// in jobs. On a blank disk the replica rebuilds from its peers, and on an unreadable one it
-    /// waits.
+    /// Starts a replica on a disk. This call blocks briefly to read the superblock, and all other
+    /// I/O is done in jobs. If the disk is blank, the replica rebuilds from its peers. If the disk
+    /// is unreadable, the replica keeps retrying it.
     ///
     /// `seed` must be freshly random, as it becomes the boot ID.
     pub fn open(
@@ -271,8 +271,9 @@ impl Replica {
         }
     }
 
-    /// Does everything that can be done now, and appends the resulting effects. Call it after any
-    /// number of inputs, and again by the time that it returns.
+    /// Does everything that can be done now, and appends the resulting effects to `effects`.
+    /// Returns the time by which the replica must be polled again. Also poll it after passing it
+    /// any inputs, which may be batched.
     pub fn poll(&mut self, now: Now, effects: &mut Vec<Effect>) -> Instant {
         self.tick(now);
         self.cx.wake = Instant(u64::MAX);
@@ -296,8 +297,8 @@ impl Replica {
     fn poll_parts(&mut self) {
         self.poll_archive();
         self.poll_repair();
-        // Gossip goes before any ack, so that a primary learns of a lost entry no later than it
-        // learns that it may commit.
+        // Send gossip before any ack. If this replica has found a lost entry, the primary then
+        // learns of the loss before an ack lets it commit more writes.
         self.poll_condition();
         self.poll_log();
         self.poll_protocol();
@@ -316,6 +317,7 @@ impl Replica {
         self.log.commit()
     }
 
+    /// Passes the current time to every module that keeps time.
     fn tick(&mut self, now: Now) {
         let due = self.cx.wake.max(self.cx.now);
         self.cx.now = self.cx.now.max(now.instant);
@@ -368,16 +370,16 @@ impl Replica {
             return;
         };
         self.log.on_primary_head(&mut self.cx, target);
-        // A replica with a full disk takes only the few blocks that it needs to join the view, so
-        // that reads can continue.
+        // Stop copying the log if the disk is nearly full, unless only a few blocks are needed to
+        // join the view. Joining the view lets reads continue.
         let joining = (1..=self.cx.tuning.window_blocks).contains(&self.log.short_of_start());
         if self.health.must_not_grow(&self.cx) && !joining {
             return;
         }
         let starved = self.puller.is_starved(&self.cx);
-        // A state transfer overwrites the local log, so the peer's log must extend it (rule 17). If
-        // a peer cannot tell whether its log does, use that peer only when there is no other way to
-        // catch up.
+        // Take a checkpoint only from a peer whose log extends the local committed log (rule 17),
+        // since a state transfer overwrites the local log. A peer that cannot tell whether its log
+        // does is used only when there is no other way to catch up.
         let is_ours = |peer, gossip: &Gossip| {
             let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
             let includes_ours = self.log.commit() == Head::GENESIS
@@ -397,6 +399,8 @@ impl Replica {
         }
     }
 
+    /// Reloads the state machine from another checkpoint, and resets the queries and the scrub that
+    /// used the old state.
     fn start_over(&mut self, reload_action: ReloadAction) {
         self.applier.start_over(
             &mut self.cx,
@@ -409,7 +413,7 @@ impl Replica {
         self.cx.wake = self.cx.now;
     }
 
-    /// Polls the protocol, and repeats that until it has seen the results of its own effects.
+    /// Polls the protocol repeatedly, until its effects no longer change its inputs.
     fn poll_protocol(&mut self) {
         if self.fetch.as_ref().is_some_and(|fetch| {
             fetch.is_hung(
@@ -431,9 +435,9 @@ impl Replica {
         }
     }
 
-    /// Advances a candidate's fetch. The chosen log must include every voter's commit point, by
-    /// hash (rule 17). That is checked against the local log up to this replica's commit point, and
-    /// against the fetched blocks after it.
+    /// Advances a candidate's fetch of the log that it has chosen. The candidate gives up unless
+    /// that log includes every voter's commit point, by hash (rule 17). Commit points up to this
+    /// replica's own are checked against the local log, and later ones against the fetched blocks.
     fn poll_fetch(&mut self) {
         let Some(fetch) = &mut self.fetch else { return };
         let own = OwnLog {
@@ -463,6 +467,7 @@ impl Replica {
         }
     }
 
+    /// What the protocol needs to know about the local log and superblock.
     fn log_state(&self) -> LogState {
         let recorded = self.superblock_writer.state();
         let booted = self.superblock_writer.has_booted();
@@ -550,8 +555,8 @@ impl Replica {
         changed
     }
 
-    /// Starts installing a view (rule 9). A backup copies the view's log from its peers, and the
-    /// primary from what it fetched as a candidate.
+    /// Starts installing a view (rule 9). A backup copies the view's log from its peers. The
+    /// primary copies it from the batches that it fetched as a candidate.
     fn begin_install(&mut self, view: View, start: Head, installed: bool) {
         let primary = self.cx.quorums.owner(view);
         let cx = &mut self.cx;
@@ -577,6 +582,7 @@ impl Replica {
         }
     }
 
+    /// Advances clients' calls: forwards writes, forms and applies batches, and runs reads.
     fn poll_requests(&mut self) {
         let cause = self.unavailability();
         self.frontend.expire(&mut self.cx, self.halt, cause, false);
@@ -633,8 +639,8 @@ impl Replica {
             };
         }
         // Report `CutOff`, which sends callers to another replica, only if the replicas that this
-        // one cannot hear are a majority. A replica that is still suspect after a restart does not
-        // report it, since it may have had no time to hear anyone.
+        // one cannot hear are a majority. Do not report it until this replica has caught up after a
+        // restart, since it may not have had time to hear any peer.
         if self.node.is_confirmed() && self.peers.detector.is_cut_off(&self.cx) {
             Unavailability::CutOff
         } else {
@@ -653,15 +659,15 @@ impl Replica {
             .control(cx, &self.peers, &self.applier.checkpoints);
         if let Some(rejection) = self.halt {
             sequencer.refuse(cx, rejection);
-            // Log an `Archived` entry even when the disks are full, since history can be pruned
-            // only after one.
+            // Log an `Archived` entry even when the disks are full. History can be pruned only
+            // after such an entry, so refusing it would keep the disks full.
             let can_log = rejection == Rejection::DisksFull && !self.health.must_not_grow(cx);
             if !can_log || control.is_none() {
                 return;
             }
         }
-        // After a loss in the archive, control entries are still logged, since the operator accepts
-        // the loss with one.
+        // After a loss in the archive, refuse payments but still log control entries, since the
+        // operator accepts the loss by submitting a control entry.
         let controls_only = self
             .halt
             .or(has_archive_loss.then_some(Rejection::DataLoss));
@@ -711,8 +717,8 @@ impl Replica {
                 },
             )
         {
-            // Send to the backups before writing locally, since their flushes start a network hop
-            // later.
+            // Send the batch to the backups before writing it locally, since the backups can start
+            // their flushes only after a network hop.
             let backups_with = Audience {
                 all: self
                     .node
@@ -732,11 +738,13 @@ impl Replica {
         sequencer.shed(cx, true);
     }
 
+    /// Advances state transfer, maintenance, file deletion and scrubbing.
     fn poll_background(&mut self) {
         let cx = &mut self.cx;
         let applier = &mut self.applier;
-        // A state transfer writes history over the old log, so it waits until the superblock
-        // records that the head has moved to the new checkpoint.
+        // Do not advance a state transfer until the superblock records that the head has moved to
+        // the new checkpoint. The transfer overwrites log blocks that the old superblock still
+        // refers to.
         let is_skip_unrecorded = applier.checkpoints.gap.is_some()
             && self.superblock_writer.state().critical.truncations != self.log.truncations();
         if !self.health.must_not_grow(cx) && !is_skip_unrecorded {
@@ -751,8 +759,9 @@ impl Replica {
             &self.log,
             &mut self.budget,
         );
-        // A requested scrub would skip all that state transfer has not finished, although some of
-        // that is on the disk by now. So the scrub waits for the state transfer to finish.
+        // Delay a requested scrub until state transfer has finished. A scrub that started now would
+        // skip every range that the transfer has not completed, including blocks that are already
+        // on the disk.
         let is_catching_up = applier.checkpoints.gap.is_some()
             && self.halt.is_none()
             && !self.alarms.full
@@ -770,6 +779,7 @@ impl Replica {
         );
     }
 
+    /// Starts the next write of the superblock or the log.
     fn poll_disk(&mut self) {
         let applied = self.applier.applied().map_or(0, |applied| applied.blocks);
         // The superblock and the log take turns on the disk. The superblock goes first, since acks
@@ -788,6 +798,7 @@ impl Replica {
         );
     }
 
+    /// The state that the superblock should record now.
     fn wanted_superblock(&self) -> State {
         let checkpoints = &self.applier.checkpoints;
         let critical = Critical {

@@ -1,9 +1,9 @@
-//! What a replica does before it may run, and after it has stopped for good.
+//! What a replica does before it may run, and after it has stopped permanently.
 //!
-//! Every process starts on standby, in which it only exchanges announcements. It stays there until
-//! it belongs to a founding and has reason to think that its peers do too (see
-//! [`founder`](crate::cluster::founder)). A disk of another founding therefore stops without having
-//! been written to.
+//! Every process starts on *standby*, where it only exchanges announcements of which ledger each
+//! disk holds. It leaves standby once it belongs to a cluster and has reason to think that its
+//! peers belong to the same one (see [`founder`](crate::cluster::founder)). So a replica that is
+//! started on another cluster's disk stops without having written to that disk.
 
 use mendlog_base::ReplicaId;
 
@@ -56,8 +56,8 @@ impl Replica {
     }
 
     /// Returns the call if it can be dispatched now, and otherwise queues or rejects it. Only
-    /// scrubs and state hashes are queued here. They have no deadline of their own, and would
-    /// otherwise wait forever on a replica that never leaves standby.
+    /// scrubs and state hashes are queued here, with a deadline. They have no deadline elsewhere,
+    /// so they would otherwise wait forever on a replica that never leaves standby.
     pub(super) fn defer(&mut self, token: CallToken, call: Call) -> Option<Call> {
         if self.unreadable.is_some() {
             self.cx.effects.push(Effect::Reply(
@@ -75,9 +75,9 @@ impl Replica {
         None
     }
 
-    /// Records who sent a message, and returns whether to act on it. Messages are dropped if they
-    /// come from another founding, from a process that may not hear this replica, or from a peer
-    /// whose log has forked.
+    /// Records who sent a message, and returns whether to act on the message. A message is dropped
+    /// if its sender holds another ledger or incarnation, has not echoed this replica's boot ID, or
+    /// has a forked log.
     pub(super) fn accepts(&mut self, from: ReplicaId, message: &Message) -> bool {
         if let Some(unreadable) = &mut self.unreadable {
             unreadable.observe(self.cx.now, from, message);
@@ -103,8 +103,8 @@ impl Replica {
             self.peers.detector.disconnected(from);
             return false;
         }
-        // The hashes above are compared even by a stopped replica, so that its peers can report why
-        // it stopped.
+        // A stopped replica drops the message only here, after comparing hashes. Its replies to the
+        // comparison let its peers report why it stopped.
         self.stopped.is_none()
     }
 
@@ -115,10 +115,11 @@ impl Replica {
         self.cx.wake = self.cx.now;
     }
 
+    /// Applies the founder's decisions to join a cluster or to stop.
     fn poll_founder(&mut self) {
         if self.founder.is_running() {
-            // Keep checking for a foreign majority. A disk of another founding can leave standby if
-            // it starts while its peers are down.
+            // Keep checking whether a majority holds another ledger. A replica on the wrong disk
+            // can get this far if it starts while its peers are down.
             let foreign = self.founder.reason_to_stop(&mut self.cx);
             if let Some(reason) = foreign.or_else(|| self.divergence.reason_to_stop(&self.cx)) {
                 self.stop(reason);
@@ -126,9 +127,9 @@ impl Replica {
             return;
         }
         let recorded = match self.superblock_writer.state().critical.membership {
-            // A proposal that was read at startup may never have been flushed. Do not announce it
-            // until it has been written again, since the peers rely on it when they found the
-            // cluster.
+            // Treat a proposed founding that was read at startup as unrecorded until this process
+            // has written a superblock. The proposal may never have been flushed, and peers that
+            // hear it announced rely on its being durable.
             Membership::Proposed(_) if !self.superblock_writer.has_booted() => Membership::None,
             recorded => recorded,
         };
@@ -141,7 +142,7 @@ impl Replica {
             Some(Decision::Stop(reason)) => return self.stop(reason),
             None => {}
         }
-        // On standby, only a replica that is joining a founding writes its superblock.
+        // On standby, write the superblock only to record a proposed or newly joined founding.
         if recorded.founding().is_none() && self.founder.membership() != Membership::None {
             let wanted = self.wanted_superblock();
             self.superblock_writer

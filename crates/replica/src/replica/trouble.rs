@@ -1,5 +1,5 @@
-//! Explains why writes are refused, in words that tell an operator what to do. `docs/operations.md`
-//! quotes them.
+//! Builds the status text that explains why writes are refused, and tells the operator what to do.
+//! `docs/operations.md` quotes these messages.
 
 use mendlog_base::{Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
@@ -61,6 +61,8 @@ impl Replica {
             .is_some_and(|state_machine| state_machine.stats().closed)
     }
 
+    /// Why writes are halted, if they are: entries are lost, disks are full, or the log has run out
+    /// of positions.
     fn why_halted(&self) -> Option<String> {
         if let Some((loss, position)) = self.repairer.summary().loss {
             let what = self.describe(loss.block, position);
@@ -101,8 +103,8 @@ impl Replica {
         })
     }
 
-    /// Why no view is active. It is `None` while an ordinary view change or cold start could still
-    /// be under way.
+    /// Why no view is active. Returns `None` if a view is active, or if an ordinary view change or
+    /// cold start could still be under way.
     fn why_no_view(&self) -> Option<String> {
         let cx = &self.cx;
         if self.active.is_some() || cx.now - self.active_since < cx.tuning.normal_view_change() {
@@ -143,7 +145,7 @@ impl Replica {
     }
 
     /// The replicas that are still loading their state machines, and will campaign when they
-    /// finish. It is empty if a view is active or no majority is reachable.
+    /// finish. The set is empty if a view is active or no majority is reachable.
     pub(super) fn awaited_loaders(&self) -> ReplicaSet {
         if self.active.is_some() || !self.peers.detector.has_majority(&self.cx) {
             return ReplicaSet::NONE;
@@ -163,6 +165,8 @@ impl Replica {
             .collect()
     }
 
+    /// Describes a block, and optionally an entry in it, with the file and byte offset where it is
+    /// stored.
     fn describe(&self, block: BlockRef, position: Option<Position>) -> String {
         let (file, offset) = self.cx.store.geometry().place(block.address);
         let place = format!(

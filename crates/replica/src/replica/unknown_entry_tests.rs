@@ -1,5 +1,5 @@
-//! A replica that meets an entry from a newer version. No client can send one, so the test puts it
-//! in the log itself.
+//! Tests a replica that meets a log entry from a newer version. No client can send such an entry,
+//! so the test writes one into the log directly.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,7 +52,7 @@ fn log(replica: &mut Replica, payload: &[u8]) {
 #[test]
 fn a_committed_entry_of_an_unknown_kind_stops_the_replica_at_every_start() {
     // An entry's first byte says who wrote it, and 2 means the cluster itself. The next byte is the
-    // operation. Each of these payloads has a value that this version does not know.
+    // operation. Each payload below has one byte whose value this version does not know.
     let new_mark = [4, 0];
     let new_operation = [2, 128];
     let new_control = [2, 6, 1];

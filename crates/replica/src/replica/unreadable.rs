@@ -1,18 +1,20 @@
 //! What a replica does while it cannot read its own superblock at startup.
 //!
-//! A failed read may be a bad sector, which only a write will fix. It may also be wrong
-//! permissions, a lack of file descriptors or a disconnected disk, and a write would then destroy
+//! A failed read may be a bad sector, which only a write will fix. But it may also be wrong
+//! permissions, a lack of file descriptors or a disconnected disk, and then a write would destroy
 //! an intact superblock. So the replica stays up, rejects calls, sends nothing, and keeps rereading
 //! the disk until one of these holds:
 //!
-//! - The failed reads no longer matter. The replica then starts as usual.
+//! - The reads succeed, or those that still fail cannot affect the result. The replica then starts
+//!   as usual.
 //! - Reads have kept failing for [`UNREADABLE_TIMEOUT`], although the files open and the disk
 //!   accepts a write. The replica then starts with what it can read.
 //!
-//! If the second case would make the replica count as empty, it also waits until its peers could
-//! form a view without it (rule 3). So the cluster never depends on a superblock that was given up.
-//! If the replica would only be unsure of its head, it waits for just one peer, whose log must rank
-//! at least as high as the longest log that this replica could have had (rule 14).
+//! In the second case the replica may have forgotten what it promised or acknowledged, so it also
+//! waits until the cluster does not depend on it. If it would count as empty, it waits until its
+//! peers could form a view without it (rule 3). If it has lost only the exact end of its log, it
+//! waits for one peer whose log ranks at least as high as the longest log that this replica could
+//! have had (rule 14).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,7 +97,8 @@ impl Unreadable {
         });
     }
 
-    /// Records the trust level in a peer's gossip. All other messages are ignored.
+    /// Records the trust level and the log's rank from a peer's gossip. All other messages are
+    /// ignored.
     pub fn observe(&mut self, now: Instant, from: ReplicaId, message: &Message) {
         if let Body::Gossip(gossip) = &message.body {
             self.peers[from.index()] = Some(Peer {
@@ -115,9 +118,12 @@ impl Unreadable {
         )
     }
 
-    /// Whether it is safe to start with `hard_state`: either the replica would still count in
-    /// quorums, or its peers could form a view without it. The choice is final, since that state is
-    /// soon written to the superblock, even if the disk later becomes readable.
+    /// Whether it is safe to give up on the unreadable sectors and start with `hard_state`. It is
+    /// safe if the replica would still count in quorums, or if its peers could form a view without
+    /// it.
+    ///
+    /// Starting cannot be undone: `hard_state` soon overwrites the superblock, even if the old one
+    /// would later have become readable.
     fn is_safe_to_start(&self, cx: &Context, hard_state: HardState) -> bool {
         let reachable = self
             .peers
@@ -169,9 +175,9 @@ impl Unreadable {
 }
 
 impl Replica {
-    /// Takes the result of an attempt to read the disk. If it succeeded, the idle placeholder
-    /// replica is replaced with a real one. No other job can be running, since nothing else has
-    /// been polled.
+    /// Takes the result of an attempt to read the disk. If the attempt succeeded, this idle
+    /// placeholder replica is replaced with a real one. Replacing it is safe because no other job
+    /// can be running: no other module has been polled yet.
     pub(super) fn on_recovered(&mut self, now: Now, attempt: Attempt) {
         let Some(unreadable) = &mut self.unreadable else {
             return;

@@ -1,9 +1,10 @@
-//! Admission: which of the writes at this replica may be forwarded to the primary now.
+//! Admission control: decides which of the writes at this replica may be forwarded to the primary
+//! now.
 //!
-//! Under normal load every write is admitted at once. Under overload the excess must wait
-//! somewhere, and it waits here, in a queue for each bank, where it costs the primary nothing. If
-//! it were all forwarded, it would queue on the links in front of acks and heartbeats, and small
-//! banks would wait behind it.
+//! Under normal load every write is admitted at once. Under overload the excess writes wait here,
+//! in a queue for each bank, where they cost the primary nothing. If they were all forwarded, they
+//! would queue on the links in front of acks and heartbeats, and small banks would wait behind
+//! them.
 //!
 //! There are two independent [`Pool`]s, one for small requests and one for large ones (see
 //! [`Size`]), so that bulk files cannot use up the room for single payments. In each pool, every
@@ -11,15 +12,16 @@
 //! identified by a [`Tenant`], which is a bank or one of the operator's clients. Comments here say
 //! "bank" for either.
 //!
-//! Each pool keeps about as many transfers in flight as the primary has lately answered for it.
-//! Banks share that limit by a dynamic threshold (Choudhury and Hahne, 1998): a bank may add to
-//! what it has in flight while that is less than a multiple of the room that is still free. So
-//! banks with backlogs get equal parts, and some room is always left for one that has none. Each of
-//! them then has requests in the primary's [fair queue](super::fair_queue), which divides the
-//! throughput across all replicas.
+//! Each pool's *limit* on transfers in flight is about the number that the primary has recently
+//! answered for that pool. Banks share the limit by a dynamic threshold (Choudhury and Hahne,
+//! 1998): a bank may send more as long as its transfers in flight are fewer than a multiple of the
+//! unused part of the limit. So banks with backlogs get equal parts, and some room is always left
+//! for a bank without one. Every busy bank then has requests in the primary's [fair
+//! queue](super::fair_queue), which divides the throughput fairly whichever replicas the banks use.
 //!
 //! The limit falls when answers slow down, and can then be below what is already in flight. So the
-//! small writes of a *light* bank, one with very little in flight, may go somewhat beyond it.
+//! small writes of a *light* bank, one with very little in flight, may go somewhat beyond the
+//! limit.
 //!
 //! A request is refused only when it has waited in a queue for `Tuning::max_queue_delay`.
 
@@ -33,17 +35,17 @@ use super::fair_queue::{PeakDelay, Size, Tenant};
 use crate::message::CallId;
 use crate::{QueueStatus, Tuning};
 
-/// A bank may have in flight up to this many times the unused part of the limit. So a single busy
-/// bank gets four fifths of the limit.
+/// A bank's transfers in flight may be up to this many times the unused part of the admission
+/// limit. So a single busy bank gets four fifths of the limit.
 const FREE_ROOM_MULTIPLE: usize = 4;
 
 /// A bank counts as *light* while its transfers in flight are fewer than the admission limit
-/// divided by this. A light bank's requests go first at the primary and are soon answered, so that
-/// is enough for a bank without a backlog.
+/// divided by this. That small share is enough for a bank without a backlog, since its requests go
+/// first at the primary and are soon answered.
 const LIGHT_BANK_DIVISOR: usize = 16;
 
-/// Light banks may together exceed the admission limit by this fraction of it:
-/// `limit / HEADROOM_DIVISOR`.
+/// Light banks may together exceed the admission limit by up to `limit / HEADROOM_DIVISOR`
+/// transfers.
 const HEADROOM_DIVISOR: usize = 2;
 
 /// The writes that are in flight to one view's primary, and those that wait for room.
@@ -113,8 +115,8 @@ impl Admission {
         self.pool(write).offer(now, tuning, write)
     }
 
-    /// Releases the share of the limit held by a write that is no longer in flight. If the write
-    /// was `served` by the primary, the limit also rises.
+    /// Releases the share of the admission limit held by a write that is no longer in flight. If
+    /// the primary `served` the write, the limit also rises, since it follows recent throughput.
     pub fn finish(&mut self, now: Instant, tuning: &Tuning, write: Admitted, served: bool) {
         self.pool(write).finish(now, tuning, write, served);
     }
@@ -158,8 +160,9 @@ impl Admission {
 }
 
 impl Pool {
-    /// The most transfers that may be in flight. Each answer both frees room and raises the limit,
-    /// so the limit doubles with each round trip until answers take a whole `admission_horizon`.
+    /// The most transfers that may be in flight: a fixed minimum, plus those answered in the last
+    /// `admission_horizon`. Each answer both frees room and raises the limit. So under load the
+    /// limit doubles with each round trip, until answers take a whole `admission_horizon`.
     fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
         tuning.min_window_transfers + self.answered.get(now, tuning.admission_horizon())
     }
@@ -204,6 +207,7 @@ impl Pool {
         (!self.backlogged.is_empty()).then(|| self.oldest + tuning.max_queue_delay)
     }
 
+    /// Admits the waiting writes that now have room, and rejects those that have waited too long.
     fn release(&mut self, now: Instant, tuning: &Tuning, released: &mut Released) {
         let has_freed = std::mem::take(&mut self.has_freed);
         if self.shed_at(tuning).is_none_or(|at| now < at && !has_freed) {
@@ -211,8 +215,8 @@ impl Pool {
         }
         let limit = self.limit(now, tuning);
         let mut backlogged = std::mem::take(&mut self.backlogged);
-        // The banks with the least in flight go first. Among equals, those that have waited longest
-        // do.
+        // Serve first the banks with the fewest transfers in flight. Break ties in favour of the
+        // bank whose next write has waited longest.
         backlogged.sort_by_cached_key(|tenant| {
             let flow = &self.flows[tenant];
             (flow.in_flight, flow.waiting[0].1)
@@ -261,8 +265,9 @@ impl Flow {
     }
 }
 
-/// A sliding-window sum of what was added during the last `horizon`, estimated from the current and
-/// previous fixed periods of that length.
+/// An estimate of the sum of the amounts added during the last `horizon`. It keeps totals for the
+/// current and previous fixed periods of that length, and weights the previous total by its overlap
+/// with the sliding window.
 #[derive(Default)]
 struct RecentTotal {
     period: u64,
@@ -285,6 +290,7 @@ impl RecentTotal {
         current + (previous as u64 * overlap / length) as usize
     }
 
+    /// The totals for `period` and for the period before it.
     fn as_of(&self, period: u64) -> (usize, usize) {
         match period - self.period {
             0 => (self.current, self.previous),

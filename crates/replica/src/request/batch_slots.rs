@@ -1,8 +1,9 @@
-//! Remembers where in each batch the primary has put this frontend's writes. A frontend far from
-//! the primary can then answer from its own state machine, a round trip sooner.
+//! Remembers where in each batch the primary has put this frontend's writes. A replica far from the
+//! primary can then answer its callers from its own state machine, a round trip sooner.
 //!
-//! A batch is identified by its hash, so a notice that is late, lost or from an old view does no
-//! harm. The primary answers as well, and the first answer is used.
+//! The primary's notice identifies the batch by its hash, so a notice that is late, lost or from an
+//! old view does no harm. The primary also sends its own answers, and whichever answer is ready
+//! first is used.
 
 use std::collections::VecDeque;
 
@@ -17,7 +18,7 @@ use crate::message::{CallId, SlotList};
 pub(super) struct BatchSlots(VecDeque<(Head, SlotList)>);
 
 impl BatchSlots {
-    /// Whether no batch is awaited.
+    /// Whether every announced batch has been applied.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
@@ -37,8 +38,8 @@ impl BatchSlots {
     }
 
     /// Returns the answers for this frontend's writes in a batch that has just been applied. A
-    /// request that turned out to be a retry is skipped, since the primary looks up its original
-    /// answer.
+    /// request that turned out to be a retry gets no answer here, since the primary looks up its
+    /// original answer.
     pub fn conclude(&mut self, head: Head, results: &[RequestResult]) -> Vec<(CallId, Receipt)> {
         let mut answers = Vec::new();
         while let Some((placed, slots)) = self

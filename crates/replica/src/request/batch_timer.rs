@@ -1,16 +1,17 @@
-//! When the primary seals a batch that is not full.
+//! Decides when the primary *seals* (closes and sends) a batch that is not full.
 //!
-//! A batch that is sealed while the disks are busy only waits for them, so it may as well go on
-//! growing. The rule is therefore to seal as soon as the primary's own disk is free. There are two
-//! exceptions:
+//! A batch that is sealed while the disks are busy would only wait for them, so it is better left
+//! open to grow. The rule is therefore to seal as soon as the primary's own disk is free. There are
+//! two exceptions:
 //!
-//! - Each batch is padded to a whole block, and a very fast disk would fill up with padding. So
-//!   batches are kept far enough apart for the padding to average at most one block in each
+//! - Each batch is padded to a whole block, so on a very fast disk the log would be mostly padding.
+//!   Batches are therefore kept far enough apart for the padding to average at most one block per
 //!   [`linger`](Tuning::linger).
-//! - The backups can commit without the primary's disk, so the wait for it is limited. A disk that
-//!   is always slow gets longer than one that has stalled, because the backups' disks are then
-//!   probably as slow. While the replication window is full they certainly are, so the wait may be
-//!   longer still, and fewer tiny batches take the disks' time with their padding.
+//! - The backups can commit without the primary's disk, so the wait for that disk is limited. The
+//!   limit is longer for a disk that is always slow than for one that has just stalled, because the
+//!   backups' disks are then probably just as slow. While the replication window is full, the
+//!   backups' disks are certainly slow. The limit is then longer still, so that the disks spend
+//!   less time writing the padding of tiny batches.
 
 use std::time::Duration;
 
@@ -21,8 +22,8 @@ use crate::Tuning;
 use crate::log::Log;
 use crate::superblock::SuperblockWriter;
 
-/// The padding is averaged over about this many batches. Averaging spaces the batches evenly, which
-/// gives shorter waits than uneven spacing.
+/// The padding is averaged over about this many batches. Using an average spaces the batches
+/// evenly, which gives shorter waits than spacing each batch by its own padding.
 const SMOOTHING: usize = 8;
 
 /// The primary's disk counts as stalled once a log write has taken this many times its usual
@@ -33,7 +34,7 @@ const STALL_FACTOR: u32 = 3;
 /// one log write.
 const SATURATED_BATCHES_PER_WRITE: u32 = 3;
 
-/// How far the primary's own disk has got with the batches that have been sealed.
+/// How far the primary's own disk has got with writing the batches that have been sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum DiskActivity {
     /// Every sealed batch is flushed, and recorded in a flushed superblock.
@@ -85,6 +86,7 @@ impl BatchTimer {
         self.sealed_at = now;
     }
 
+    /// The time to leave between the last batch and the next one that is not full.
     fn gap(&self, tuning: &Tuning, disk: DiskActivity, is_saturated: bool) -> Duration {
         match disk {
             DiskActivity::Idle => tuning.linger * self.padding as u32 / BLOCK_SIZE as u32,

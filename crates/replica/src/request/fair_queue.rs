@@ -1,18 +1,21 @@
 //! Weighted fair queueing between banks, measured in items (transfers, or the IDs and lines of a
 //! read).
 //!
-//! The primary orders writes with one of these queues, and every replica orders reads with two.
+//! The primary orders writes with one of these queues, and every replica has one for each kind of
+//! read.
 //!
 //! The queue follows Demers, Keshav and Shenker (1989). It keeps a *virtual time*: the number of
-//! items that each busy bank would have been served so far, if all were served at once at equal
-//! rates. Each bank's next request is tagged with the virtual time at which that ideal server would
-//! finish it, and the lowest tag leaves first. This has three consequences:
+//! items that each busy bank would have been served so far by an ideal server, which serves all
+//! banks at once at equal rates. Each bank's next request is tagged with the virtual time at which
+//! the ideal server would finish it, and the request with the lowest tag leaves first. This has
+//! three consequences:
 //!
 //! - Banks with a backlog get equal numbers of items, however they divide them into requests.
 //! - A small request from a bank with no backlog has a low tag, so it goes first.
-//! - Virtual time keeps advancing, and new tags with it, so a large request cannot starve.
+//! - Virtual time keeps advancing, so new requests get ever higher tags, and a large request cannot
+//!   starve.
 //!
-//! Within one bank, small requests overtake a large one until they add up to its size.
+//! Within one bank, small requests overtake a large request until their total size equals its size.
 
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
@@ -27,19 +30,20 @@ use crate::QueueStatus;
 /// The most items in a small request.
 const SMALL_ITEMS: usize = 256;
 
-/// The most scans for overdue requests in each `max_delay`. It is limited because a scan visits
-/// every bank.
+/// How many times per `max_delay` the queue may be scanned for overdue requests. Scans are limited
+/// because each one visits every bank.
 const SCANS_PER_DELAY: u32 = 32;
 
 /// The party that is given one share of the throughput: a bank, or one of the operator's clients.
 ///
-/// With `--insecure` every caller is the operator, so its client IDs are all that tells senders
-/// apart.
+/// The operator's clients get separate shares because with `--insecure` every caller is the
+/// operator, and only client IDs tell the senders apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Tenant(u64);
 
 impl Tenant {
-    /// Bank numbers have 32 bits, so this bit marks the operator.
+    /// The bit that marks a tenant as one of the operator's clients. It cannot collide with a
+    /// bank's number, which has 32 bits.
     const OPERATOR: u64 = 1 << 63;
 
     /// The sender of a write.
@@ -61,7 +65,7 @@ impl Tenant {
     }
 }
 
-/// The two classes of request. Small ones have room of their own in the admission limit and the
+/// The two classes of request. Small requests have their own room in the admission limit and the
 /// replication window, so that a single payment never waits for a bulk request to finish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Size {
@@ -82,9 +86,9 @@ impl Size {
 
 /// A queue of requests that is served fairly between tenants.
 pub(crate) struct FairQueue<T> {
-    /// The newest requests, not yet assigned to flows. Usually all waiting requests are
-    /// [drained](Self::drain) together, and their order does not matter. So they are sorted into
-    /// `flows` only when a caller asks which is next.
+    /// The newest requests, not yet sorted into `flows`. Sorting is put off until a caller asks
+    /// which request is next. Usually no caller does, because all the waiting requests are
+    /// [drained](Self::drain) together.
     unsorted: Vec<Waiting<T>>,
     flows: BTreeMap<Tenant, Flow<T>>,
     /// Each flow, ordered by the tag (virtual finish time) of its next request.
@@ -171,7 +175,7 @@ impl<T> FairQueue<T> {
         self.flows[tenant].next().map(|waiting| &waiting.request)
     }
 
-    /// Takes the request whose turn is next, if `wanted` agrees.
+    /// Takes the request whose turn is next, if `wanted` returns true for it.
     pub fn pop_if(&mut self, now: Instant, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
         if !wanted(self.peek()?) {
             return None;
@@ -253,7 +257,8 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Schedules a flow's next request, or removes the flow if it is empty.
+    /// Puts a tenant's next request in the turn order, or removes the tenant's flow if it has no
+    /// requests left.
     fn schedule(&mut self, tenant: Tenant) {
         match self.flows[&tenant].tag() {
             Some(tag) => drop(self.turns.insert((tag, tenant))),
@@ -289,6 +294,8 @@ impl<T> Flow<T> {
         }
     }
 
+    /// Whether the first large request goes next, because no small request is waiting or enough
+    /// small ones have already overtaken it.
     fn is_large_next(&self) -> bool {
         self.large
             .front()
@@ -303,6 +310,7 @@ impl<T> Flow<T> {
         }
     }
 
+    /// The virtual time at which the next request would finish.
     fn tag(&self) -> Option<u64> {
         Some(self.start + self.next()?.items as u64)
     }
@@ -376,8 +384,8 @@ impl VirtualClock {
         self.remainder = 0;
     }
 
-    /// Takes back the cost of a request that will not be served. Otherwise a bank that had been
-    /// refused for a while would stay at the back of the queue long after it had slowed down.
+    /// Refunds the cost of a request that will not be served. Otherwise a bank whose requests had
+    /// been rejected for a while would stay at the back of the queue long after it had slowed down.
     fn refund(&mut self, tenant: Tenant, items: usize) {
         if let Some(finish) = self.busy.get_mut(&tenant) {
             *finish = finish.saturating_sub(items as u64);

@@ -1,8 +1,8 @@
 //! The frontend holds the calls that clients have made to this replica. Every replica has one.
 //!
-//! It forwards writes to the primary, and sends them again to each new primary, which hides a
-//! failover from clients. That is safe because a request runs at most once, however often it is
-//! logged. Reads wait here for their read index.
+//! The frontend forwards writes to the primary, and sends them again to each new primary, which
+//! hides a failover from clients. Resending is safe because a request runs at most once, however
+//! often it is logged. Reads wait here for their read index.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -23,8 +23,8 @@ use crate::{CallToken, Effect, Overload, QueueStatus, Rejection, Reply, Unavaila
 /// The open calls at this replica.
 #[derive(Default)]
 pub(crate) struct Frontend {
-    /// The calls numbered `first` and later, in order of number and therefore of deadline. An
-    /// answered call leaves a `None`.
+    /// The calls numbered `first` and later, in order of number and therefore of deadline. A call
+    /// that has been answered is replaced by `None`.
     calls: VecDeque<Option<Open>>,
     first: u64,
     admission: Admission,
@@ -53,8 +53,8 @@ struct Open {
 /// A write that must be forwarded to the primary.
 struct Write {
     request: Request,
-    /// Once the write has been admitted in the current view: its share of the admission limit, and
-    /// when it was last sent.
+    /// The write's share of the admission limit, and when the write was last sent. It is `None`
+    /// until the write has been admitted in the current view.
     in_flight: Option<(Admitted, Instant)>,
 }
 
@@ -74,8 +74,8 @@ impl Frontend {
         self.admission.limit(cx.now, &cx.tuning)
     }
 
-    /// Opens a write. If the `state_machine` shows that the request has already run, it is not
-    /// forwarded. It is returned instead, so that the caller can look up its original answer.
+    /// Registers a client's write. If `state_machine` shows that the request has already run, the
+    /// write is not forwarded. A look-up for its original answer is returned instead.
     pub fn write(
         &mut self,
         cx: &mut Context,
@@ -95,7 +95,7 @@ impl Frontend {
         Some(Lookup::Retry(origin, request))
     }
 
-    /// Opens a read, and asks for a read index.
+    /// Registers a client's read, and asks the protocol for a read index.
     pub fn read(
         &mut self,
         cx: &mut Context,
@@ -109,8 +109,9 @@ impl Frontend {
             .push_back((node.begin_read(), call, Lookup::Query(call, caller, query)));
     }
 
-    /// Marks calls whose callers have disconnected. They are not answered yet: the server charges a
-    /// call's memory to its bank until the reply, and a queued read still holds that memory.
+    /// Marks the calls whose callers have disconnected, without answering them yet. The server
+    /// charges a call's memory to its bank until the reply, so a read must stay unanswered for as
+    /// long as it is queued and holding that memory.
     pub fn cancel(&mut self, tokens: &BTreeSet<CallToken>) {
         for open in self.calls.iter_mut().flatten() {
             open.is_cancelled |= tokens.contains(&open.token);
@@ -127,8 +128,8 @@ impl Frontend {
             .is_some_and(|open| !open.is_cancelled)
     }
 
-    /// Answers a call and frees its admission. It does nothing if the call has been answered
-    /// already.
+    /// Answers a call, and releases its share of the admission limit. Does nothing if the call has
+    /// already been answered.
     pub fn answer(&mut self, cx: &mut Context, call: CallId, reply: Result<Reply, Rejection>) {
         let Some(open) = self.slot(call).and_then(Option::take) else {
             return;
@@ -168,10 +169,11 @@ impl Frontend {
         }
     }
 
-    /// Rejects the calls that have reached their deadline. A call that was held up by the halt of
-    /// writes is rejected with `halt`, and any other with `cause`.
+    /// Rejects the calls that have reached their deadline. `halt` is the reason that writes are
+    /// halted, if they are. A call that the halt held up is rejected with that reason, and any
+    /// other call with `cause`.
     ///
-    /// If this replica is cut off or `has_stopped`, it rejects all calls at once, so that their
+    /// If this replica is cut off or `has_stopped`, all calls are rejected at once, so that their
     /// callers can try another replica.
     pub fn expire(
         &mut self,
@@ -204,9 +206,9 @@ impl Frontend {
         {}
     }
 
-    /// Forwards admitted writes to this view's primary, and repeats those that seem lost. Writes
-    /// that wait too long for admission are rejected as overloaded, or with the `halt` if there is
-    /// one.
+    /// Forwards admitted writes to this view's primary, and resends those that seem lost. A write
+    /// that waits too long for admission is rejected: with `halt` if writes are halted, and
+    /// otherwise as overloaded.
     pub fn forward(&mut self, cx: &mut Context, view: View, halt: Option<Rejection>) {
         if self.sent_in.replace(view) != Some(view) {
             self.restart_admission();
@@ -270,9 +272,9 @@ impl Frontend {
         CallId(self.end() - 1)
     }
 
-    /// Puts every open write through admission again, for a new primary. That primary has none of
-    /// these writes and its throughput is unknown, so it should not get every replica's backlog at
-    /// once while it is starting its view.
+    /// Puts every open write through admission again, because the primary has changed. The new
+    /// primary has none of these writes and its throughput is unknown, so it should not be sent
+    /// every replica's backlog at once while it is starting its view.
     fn restart_admission(&mut self) {
         self.admission = Admission::default();
         self.unoffered = self.first;
@@ -333,7 +335,8 @@ impl Frontend {
                 write.in_flight = Some((admitted, cx.now));
                 outgoing.push((admitted.call, write.request.clone()));
             } else {
-                // While the write was queued, it timed out or was answered by an earlier primary.
+                // Release the admission at once, because the call has already been answered. While
+                // it was queued, it timed out or an earlier primary's answer arrived.
                 self.admission.finish(cx.now, &cx.tuning, admitted, false);
                 cx.wake = cx.now;
             }

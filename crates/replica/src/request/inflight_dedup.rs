@@ -1,8 +1,9 @@
-//! Merges retries of large requests that the primary has queued or sealed, but not yet applied.
+//! Merges retries of large requests that the primary has queued or put in a batch, but not yet
+//! applied.
 //!
-//! An overloaded cluster answers late, and clients then retry. Logging each copy would be safe,
-//! since only the first runs, but it would add to the load that made them late. So a copy waits for
-//! the original's answer instead. Small requests are not worth tracking.
+//! An overloaded cluster answers late, and clients then retry. Logging each retry would be safe,
+//! since only the first copy runs, but it would add to the overload. So a retry waits for the
+//! original's answer instead. Small requests are not tracked, since logging one twice costs little.
 
 use std::collections::BTreeMap;
 
@@ -52,6 +53,7 @@ impl InflightDedup {
         duplicates.into_iter().chain([origin])
     }
 
+    /// The calls waiting on a tracked request that has the same ID and contents as `request`.
     fn of(&mut self, request: &Request) -> Option<&mut Vec<Origin>> {
         let (original, origins) = self.0.get_mut(&request.id())?;
         (original == request).then_some(origins)

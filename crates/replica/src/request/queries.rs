@@ -1,12 +1,12 @@
 //! Runs look-ups in the state machine: clients' reads, and the original answers to retried writes.
-//! A look-up that meets damage waits for the repair, and then runs again.
+//! A look-up that meets a damaged block waits for the repair, and then runs again.
 //!
 //! Look-ups start in one of two queues, each [fair](super::fair_queue) between banks. *Point* reads
 //! ask for a few accounts or transfers, and are never throttled. *Scans* are statements, pages of
-//! the log and large look-ups. They make many reads of the disk that the log is flushed to, so the
-//! [budget](crate::budget) limits how many run at once.
+//! the log and large look-ups. Scans make many disk reads, which compete with the log's flushes, so
+//! the [budget](crate::budget) limits how many run at once.
 //!
-//! A look-up that meets pruned history moves to a third queue, and runs again through the archive.
+//! A look-up that needs pruned history moves to a third queue, and runs again through the archive.
 //! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
 //! They write nothing to the disk.
 
@@ -24,7 +24,8 @@ use crate::repair::{Repairer, StepId};
 use crate::{Lane, Overload, QueueStatus, Rejection, Reply, Unavailability};
 
 /// The rejection for a look-up of pruned history that the archive cannot serve. If the look-up was
-/// for a retried write, the write has not been run again.
+/// for a retried write, this rejection means only that the original answer is unavailable. The
+/// write is not run again.
 const NO_ARCHIVE: Rejection = Rejection::Unavailable(Unavailability::Archive);
 
 /// The resources that look-ups may use at present.
@@ -59,8 +60,8 @@ enum Finding {
 
 struct Waiting {
     lookup: Lookup,
-    /// The look-up's deadline. After it the frontend will have rejected the call, so the look-up
-    /// can be dropped.
+    /// The look-up's deadline. By this time the frontend will have rejected the call, so the
+    /// look-up can be dropped.
     until: Instant,
     /// Whether the look-up has been found to need pruned history.
     is_old: bool,
@@ -100,7 +101,7 @@ impl Lookup {
     }
 
     /// The queue that this look-up starts in. Even a short statement counts as a scan, since each
-    /// of its lines may take a disk read that depends on the one before.
+    /// of its lines may need a disk read that cannot start until the previous read has finished.
     fn kind(&self) -> Kind {
         let is_serial = matches!(
             self,
@@ -132,6 +133,7 @@ impl Lookup {
         }
     }
 
+    /// Answers the call that this look-up is for, given the look-up's result.
     fn conclude(
         self,
         cx: &mut Context,
@@ -156,8 +158,9 @@ impl Lookup {
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::OtherContents))) => {
                 answers.add(origin, Err(Rejection::NumberUsed))
             }
-            // The state machine has been reloaded from a checkpoint, and its replay has not reached
-            // the original request yet.
+            // The request has run, but this state machine does not show it. So the state machine
+            // has been reloaded from a checkpoint, and its replay has not reached the original
+            // request yet.
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => answers.add(
                 origin,
                 Err(Rejection::Unavailable(Unavailability::Reloading)),
@@ -198,8 +201,8 @@ impl QueryScheduler {
         self.scans.small_jobs + self.scans.large_jobs
     }
 
-    /// Rejects every waiting look-up, because the state machine is being reloaded from a checkpoint
-    /// and will at first be too old to answer them.
+    /// Rejects every waiting look-up, because the state machine is being reloaded from a
+    /// checkpoint. Until its replay catches up, it would give stale answers.
     pub fn abandon(&mut self, cx: &mut Context, frontend: &mut Frontend) {
         let blocked = self.blocked.drain(..).map(|(_, waiting)| waiting);
         let queued = self
@@ -312,8 +315,8 @@ impl QueryScheduler {
     }
 
     /// Answers the look-ups of a finished job. `checkpoints` is `None` if the state machine has
-    /// been restarted since the job began. Returns the pruned blocks that the archive said it does
-    /// not have.
+    /// been reloaded since the job began. Returns the pruned blocks that the look-ups needed and
+    /// that the archive reported missing.
     pub fn on_results(
         &mut self,
         cx: &mut Context,
@@ -350,8 +353,9 @@ impl QueryScheduler {
                         );
                         continue;
                     }
-                    // One answer from a bucket does not prove a loss. The archiver investigates it,
-                    // and only the operator can accept it.
+                    // Report data loss only if the operator has accepted the loss. One answer from
+                    // a bucket does not prove that a block is lost, so otherwise the archiver is
+                    // asked to investigate.
                     let is_missing = damage.flaw != Flaw::Unreachable;
                     let rejection =
                         if is_missing && checkpoints.is_loss_accepted(damage.block.address) {
@@ -365,7 +369,8 @@ impl QueryScheduler {
                         .conclude(cx, Err(rejection), frontend, &mut answers);
                 }
                 (Err(damage), Some(checkpoints)) => {
-                    // A slow job may have read the block before it was repaired.
+                    // Report the damage unless the block was repaired after this job began, in
+                    // which case the job read it before the repair.
                     if !repairer.has_repaired_since(damage.block, finished.began) {
                         checkpoints.report(cx, repairer, damage);
                     }
@@ -406,8 +411,9 @@ impl Queue {
         }
     }
 
-    /// Takes the reads for another job, if `limit` allows one to start. A large read can run for
-    /// seconds, so for small reads only other small jobs count against the limit.
+    /// Takes the reads for another job, if fewer than `limit` jobs are running. When the next read
+    /// is small, only jobs of small reads count against the limit, so that small reads never wait
+    /// behind large ones, which can run for seconds.
     fn next_job(
         &mut self,
         now: Instant,

@@ -1,8 +1,10 @@
-//! The primary's enforcement of each bank's rates: transfers a second, and new client IDs an hour.
+//! The primary's enforcement of each bank's rate limits: transfers a second, and new client IDs an
+//! hour.
 //!
-//! The limits are replicated, but the token buckets are not. A request that is over a limit is
-//! refused before it is logged, so it costs no disk and changes no state, and replicas need not
-//! agree on it. The buckets belong to one view, and a new primary starts with full ones.
+//! The limits are replicated, but the token buckets that enforce them are not. A request that is
+//! over a limit is refused before it is logged, so it uses no disk and changes no state, and the
+//! replicas need not agree on the refusal. The buckets last for one view, and a new primary starts
+//! with full buckets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,8 +31,8 @@ pub(super) struct RateLimits(BTreeMap<BankId, BankRates>);
 /// Why a request may not be logged now.
 pub(super) struct OverLimit {
     pub rejection: Rejection,
-    /// Whether the request may be a retry of one that has run. A retry adds nothing to the log and
-    /// must get its original answer whatever the limits are, so it has to be looked up before it is
+    /// Whether the request may be a retry of one that has already run. Such a retry must get its
+    /// original answer whatever the limits are, so the request has to be looked up before it is
     /// rejected.
     pub may_have_run: bool,
 }
@@ -43,11 +45,11 @@ struct BankRates {
 }
 
 impl RateLimits {
-    /// Charges a request to its bank's token buckets, or charges nothing and says which limit it
-    /// would exceed.
+    /// Charges a request to its bank's token buckets. If the request would exceed a limit, charges
+    /// nothing and returns which limit.
     ///
-    /// Without `state_machine` the limits are unknown, and the request is let through uncharged. No
-    /// batch can be sealed in that state either.
+    /// If `state_machine` is `None`, the limits are unknown, and the request is let through
+    /// uncharged. The primary cannot form batches without a state machine either.
     pub fn charge(
         &mut self,
         now: Instant,
@@ -92,11 +94,12 @@ impl RateLimits {
     }
 }
 
-/// Client IDs that have been admitted lately.
+/// The client IDs whose requests have recently been admitted, so that each is charged as a new
+/// client only once.
 ///
-/// The table of clients does not have a client until its first request has been applied, and never
-/// has one that arrived after the table was full. Without this, every request of such a client
-/// would count as a new client.
+/// The state machine's table of clients is not enough for this. It has no entry for a client until
+/// the client's first request has been applied, and never gets one if the table is full. Every
+/// request from such a client would count as a new client.
 #[derive(Default)]
 struct RecentClients {
     newer: BTreeSet<ClientId>,

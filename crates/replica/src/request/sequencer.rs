@@ -1,8 +1,10 @@
-//! The primary's sequencer, which queues forwarded writes, seals them into batches, and answers
-//! them once they are applied. Each view has a new one.
+//! The primary's sequencer. It queues forwarded writes, *seals* them into batches (which fixes
+//! their positions in the log), and answers them once they are applied. Each view has a new
+//! sequencer.
 //!
-//! Requests leave the [`FairQueue`] as the [`ReplicationWindow`] has room for them, so one bank's
-//! backlog cannot delay the others' payments. The sequencer also logs the expiry of holds.
+//! Requests leave the [`FairQueue`] only when the [`ReplicationWindow`] has room for them, so one
+//! bank's backlog cannot delay the other banks' payments. The sequencer also logs the expiry of
+//! holds.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -35,25 +37,28 @@ pub(crate) struct Sequencer {
     queue: FairQueue<(Origin, Request)>,
     inflight: VecDeque<InflightBatch>,
     window: ReplicationWindow,
-    /// Whether a request has found the window full since room was last freed.
+    /// Whether a request has found the replication window full since room in it was last freed.
     is_saturated: bool,
-    /// Whether the window is closed until it is empty, because a batch has outlasted its callers.
+    /// Whether the replication window is closed to new requests until it is empty. This is set when
+    /// a batch stays unapplied for longer than the call timeout.
     is_draining: bool,
     duplicates: InflightDedup,
     rate_limits: RateLimits,
     timer: BatchTimer,
     expiries: Expiries,
-    /// The log length, in blocks, that must be applied before expired holds are looked for. A state
-    /// machine that is further behind may not know that a hold has already closed.
+    /// The log length, in blocks, that must be applied before the next search for expired holds. A
+    /// state machine that is further behind may not know that a hold has already been closed, and
+    /// would expire it again.
     seek_from: u64,
-    /// The log length, in blocks, at the end of the last batch that holds a control entry written
-    /// by the cluster itself.
+    /// The log length, in blocks, at the end of the last batch with a control entry that this
+    /// primary generated itself.
     control_end: u64,
-    /// The timestamp for the next batch. It never goes back, so no expiry is stamped earlier than
-    /// the time at which it was found due.
+    /// The timestamp for the next batch. It never goes back, so a hold's expiry is never stamped
+    /// earlier than the time at which the hold was found to be due.
     time: Timestamp,
     /// Set while the replicas' clocks disagree, with the time at which the disagreement was last
-    /// seen. Disagreements in quick succession count as one.
+    /// seen. It stays set for `clock_doubt_timeout` after that, so that disagreements in quick
+    /// succession count as one.
     doubt: Option<(Doubt, Instant)>,
     worst_latency: Duration,
 }
@@ -68,8 +73,8 @@ pub(crate) struct PrimaryState<'a> {
     pub apply_lag: Duration,
     pub time: Time,
     pub disk: DiskActivity,
-    /// A control entry, such as `Archived`, that the cluster should log by itself according to the
-    /// applied state.
+    /// A control entry, such as `Archived`, that the applied state shows to be due, and that the
+    /// primary should log without a client's request.
     pub control: Option<Control>,
     /// If set, only control entries may be logged, and other writes are refused for this reason.
     pub controls_only: Option<Rejection>,
@@ -87,19 +92,21 @@ struct InflightBatch {
     requests: Vec<Request>,
 }
 
-/// What to do with holds while the clocks disagree, since none can be given a timestamp then.
+/// What to do with requests for holds while the clocks disagree, since a hold cannot be given a
+/// reliable timestamp then.
 #[derive(Clone, Copy)]
 enum Doubt {
-    /// Until this time, the disagreement may only mean that a peer's clock has not been heard yet.
-    /// Requests with holds are dropped, and their frontends will send them again.
+    /// Drop requests with holds, so that their frontends send them again. This lasts until the
+    /// given time, before which the disagreement may only mean that a peer's clock has not been
+    /// heard yet.
     Until(Instant),
     /// The disagreement has lasted too long. Requests with holds are rejected, so that they do not
     /// pile up in the frontends.
     Lasting,
 }
 
-/// The search for expired holds. Each search starts only after the last one's expiries have been
-/// applied.
+/// The state of the search for expired holds. A search starts only after the expiries from the
+/// previous search have been applied.
 enum Expiries {
     NotBefore(Instant),
     Seeking,
@@ -138,7 +145,8 @@ impl Sequencer {
         self.view
     }
 
-    /// The latency of the slowest batch since the last call, from sealing to applying.
+    /// The latency of the slowest batch since this method was last called, measured from sealing to
+    /// applying.
     pub fn take_worst_latency(&mut self) -> Duration {
         std::mem::take(&mut self.worst_latency)
     }
@@ -148,7 +156,8 @@ impl Sequencer {
         self.queue.status(now)
     }
 
-    /// The transfers that are sealed and not yet applied, and the present limit on them.
+    /// How many transfers are sealed and not yet applied, and the replication window's current
+    /// limit on that number.
     pub fn window_status(&self, cx: &Context) -> (usize, usize) {
         (self.window.in_flight(), self.window.limits(&cx.tuning).all)
     }
@@ -158,13 +167,14 @@ impl Sequencer {
         self.is_saturated
     }
 
-    /// Records how long a majority took to answer a heartbeat, which sizes the window.
+    /// Records how long a majority took to answer a heartbeat. The replication window's size
+    /// depends on this round trip.
     pub fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
         self.window.on_round_trip(cx.now, round_trip);
     }
 
     /// Queues the writes that a frontend has forwarded, subject to their banks' rate limits.
-    /// Returns those that may have run already, to be looked up instead of logged.
+    /// Returns look-ups for the writes that may have run already, which are not queued.
     pub fn admit(
         &mut self,
         cx: &mut Context,
@@ -181,9 +191,9 @@ impl Sequencer {
                 frontend,
                 call,
             };
-            // The frontend has already checked its own state machine. For a single transfer,
-            // checking again would cost more than occasionally logging a retry, which has no
-            // effect.
+            // Check whether the request has already run, unless it is a single transfer. The
+            // frontend has made the same check, and for a single transfer repeating it would cost
+            // more than occasionally logging a retry, which has no effect.
             if request.count() > 1
                 && state_machine.is_some_and(|state_machine| state_machine.has_run(request.id()))
             {
@@ -220,8 +230,9 @@ impl Sequencer {
     }
 
     /// Removes the requests that have waited too long. If the primary is able to seal batches
-    /// (`is_sealing`), they are rejected as overloaded. Otherwise overload is not the cause, so
-    /// they are only dropped, and their frontends will send them again.
+    /// (`is_sealing`), the requests are rejected as overloaded. If it is not, overload is not the
+    /// cause, so the requests are dropped without an answer and their frontends will send them
+    /// again.
     pub fn shed(&mut self, cx: &mut Context, is_sealing: bool) {
         // A backlog from earlier views may be the replay after a restart, which is not overload.
         let is_sealing = is_sealing && !(self.is_draining && self.window.in_flight() == 0);
@@ -234,6 +245,8 @@ impl Sequencer {
         cx.wake_by(self.queue.shed_at(cx.tuning.max_queue_delay));
     }
 
+    /// Stops tracking requests that will not be logged. Their callers get `rejection`, or no answer
+    /// if it is `None`.
     fn dismiss(
         &mut self,
         cx: &mut Context,
@@ -287,7 +300,8 @@ impl Sequencer {
             _ => Vec::new(),
         };
         if requests.is_empty() && expiries.is_empty() {
-            // Every request taken was turned away, so poll again for those behind them.
+            // Every request that was taken from the queue has been turned away. Poll again at once,
+            // for the requests queued behind them.
             cx.wake = cx.now;
             return None;
         }
@@ -319,9 +333,11 @@ impl Sequencer {
         Some(batch)
     }
 
-    /// Seals a batch with only a control entry of the cluster's own, if one is due. None is logged
-    /// until the previous one and the view's starting log have been applied, since until then the
-    /// state may call for a control that is already in the log.
+    /// Seals a batch that holds only a control entry generated by the primary, if one is due.
+    ///
+    /// Nothing is sealed until the previous such entry and the view's starting log have been
+    /// applied. Before that, the applied state may call for a control entry that is already in the
+    /// log.
     fn seal_control(&mut self, cx: &mut Context, primary: &PrimaryState) -> Option<Batch> {
         let is_current = primary.applied.blocks >= self.control_end.max(primary.start.blocks);
         if !is_current {
@@ -396,8 +412,8 @@ impl Sequencer {
     ) {
         let mut answers = Answers::default();
         for (head, results) in applied {
-            // A batch that was skipped by a state transfer has no results. Its frontends will send
-            // its requests again.
+            // Also remove any earlier batches, which a state transfer must have skipped. Those have
+            // no results, so their frontends will send their requests again.
             while let Some(inflight_batch) = self
                 .inflight
                 .pop_front_if(|inflight_batch| inflight_batch.head.blocks <= head.blocks)
@@ -436,9 +452,9 @@ impl Sequencer {
         answers.send(cx);
     }
 
-    /// Frees the window room of batches that will never be reported as applied, because a state
-    /// transfer has skipped them. `on_applied` would also free it, but only when a later batch is
-    /// applied, and none can be sealed while the window is full.
+    /// Frees the replication window's room for batches that a state transfer has skipped, since
+    /// those will never be reported as applied. `on_applied` would free the room too, but only when
+    /// a later batch is applied, and no later batch can be sealed while the window is full.
     fn forget_skipped(&mut self, cx: &mut Context, applied: Head) {
         while let Some(inflight_batch) = self
             .inflight
@@ -499,7 +515,7 @@ impl Sequencer {
         }
     }
 
-    /// How much may be in flight now.
+    /// The replication window's current limits, which are zero while it is draining.
     fn limits(&self, cx: &Context) -> Limits {
         if self.is_draining {
             Limits::CLOSED
@@ -508,6 +524,8 @@ impl Sequencer {
         }
     }
 
+    /// Tracks how long the clocks have disagreed, and emits an event when the disagreement becomes
+    /// lasting.
     fn update_clock_doubt(&mut self, cx: &mut Context, time: Time) {
         let span = cx.tuning.clock_doubt_timeout();
         self.doubt.take_if(|(_, seen_at)| cx.now - *seen_at > span);
@@ -525,8 +543,8 @@ impl Sequencer {
         self.doubt = Some((doubt, cx.now));
     }
 
-    /// Refuses every request except the operator's control entries, since one of those may end the
-    /// condition that causes the refusals.
+    /// Refuses every request except the operator's control entries. A control entry may be what
+    /// ends the refusals, for example by opening a restored ledger.
     fn only_controls(
         &mut self,
         cx: &mut Context,
@@ -545,9 +563,9 @@ impl Sequencer {
         controls.into_iter().unzip()
     }
 
-    /// Removes the requests that cannot be decided while the time is in doubt: holds, and transfers
-    /// whose `created_at` appears to be far in the future. Logging such a transfer would refuse it
-    /// permanently, though only the clock may be wrong.
+    /// Removes the requests that cannot be decided while the clocks disagree: holds, and transfers
+    /// whose `created_at` appears to be far in the future. Logging such a transfer would reject it
+    /// permanently, although the fault may be in the cluster's clock and not in the transfer.
     fn without_holds(&mut self, cx: &mut Context, (origins, requests): Taken) -> Taken {
         let latest_date = self.time + MAX_DATE_LEAD;
         let needs_time = |it: Operation| {
@@ -589,8 +607,9 @@ impl Sequencer {
         };
         let is_blocked = next.is_some_and(|(_, next)| !self.window.has_room(limits, next));
         self.is_saturated |= is_blocked;
-        // Count only requests that have room in the window toward a full batch. Otherwise each
-        // small amount of freed room would get its own batch.
+        // When judging whether a batch would be full, count only the requests that have room in the
+        // window. Otherwise a long queue would always look full, and each small amount of freed
+        // room would get its own batch.
         let room = if self.is_saturated {
             0
         } else {
@@ -638,6 +657,8 @@ impl Sequencer {
         taken
     }
 
+    /// Starts a job to find expired holds, if some hold's deadline has passed and the state machine
+    /// is up to date.
     fn seek_expiries(&mut self, cx: &mut Context, primary: &PrimaryState) {
         self.seek_from = self
             .seek_from
@@ -666,8 +687,8 @@ impl Sequencer {
     }
 }
 
-/// Whether the ledger is closed after a restore. `None` if the primary cannot tell yet, because a
-/// `Restored` entry could be in the part of the log that it has not applied.
+/// Whether the ledger is closed to writes after a restore. Returns `None` if the primary cannot
+/// tell yet, because a `Restored` entry could be in the part of the log that it has not applied.
 fn is_closed(cx: &Context, primary: &PrimaryState) -> Option<bool> {
     let applied = primary.state_machine.stats();
     let has_applied_restore = cx

@@ -1,9 +1,9 @@
-//! Reads the newest applied entries for the clients that follow a feed on this replica. Those
-//! clients share the result through a [`Tail`](mendlog_state::feed::Tail).
+//! Reads the newest applied entries for this replica's feed subscribers. The subscribers share the
+//! result through a [`Tail`](mendlog_state::feed::Tail).
 //!
-//! The server makes one such call at a time, however many clients follow. So the call gets its own
-//! job, and never queues behind clients' reads. It needs no read index either, since a feed may lag
-//! and everything applied is committed.
+//! The server makes only one such call at a time, however many subscribers there are. So the call
+//! gets its own job, and never queues behind clients' reads. The call needs no read index, since a
+//! feed is allowed to lag and every applied entry is committed.
 
 use mendlog_base::{Head, Instant, Position};
 use mendlog_state::StateMachine;
@@ -69,8 +69,10 @@ impl TailReader {
     }
 
     /// Answers a call with the result of its job, if the call is still waiting. `read` is `None` if
-    /// the state machine has been reloaded since the job began. After a rejection the feeds fall
-    /// back to ordinary reads of history, which wait for repairs and report any loss.
+    /// the state machine has been reloaded since the job began.
+    ///
+    /// If the read met damage, the call is simply rejected. Feed subscribers then fall back to
+    /// ordinary reads of history, which wait for repairs and report any loss.
     pub fn on_read(
         &mut self,
         cx: &mut Context,

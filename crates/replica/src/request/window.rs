@@ -1,18 +1,20 @@
-//! The replication window: how many transfers the primary may have sealed and not yet applied.
+//! The replication window: how many transfers the primary may have sealed into batches and not yet
+//! applied.
 //!
-//! Once a request is sealed, nothing can overtake it. So the window should be large enough to keep
-//! the links, the disks and the state machine busy, and no larger: whatever else is offered waits
-//! in the [fair queue](super::fair_queue), where a small bank's payment can still go first.
+//! Once a request is sealed, nothing can overtake it. So the window should be just large enough to
+//! keep the links, the disks and the state machine busy. Any further requests wait in the [fair
+//! queue](super::fair_queue), where a small bank's payment can still go first.
 //!
-//! The size is the highest recent rate times a span of time, as in TCP BBR. The span covers the
-//! network's round trips, plus an allowance for writing and applying. It is not taken from the
-//! latency of batches, because that includes the queueing that the window itself causes, and so
-//! would grow without end.
+//! The window's size is the highest recent throughput times a span of time, as in TCP BBR. The span
+//! covers the network's round trips, plus an allowance for writing and applying. The span is not
+//! taken from the measured latency of batches. That latency includes the queueing that the window
+//! itself causes, so the window would grow without end.
 //!
 //! The allowance is a trade-off. Under a heavy load from many banks, writing and applying take tens
-//! of milliseconds without any part being saturated, and a short allowance would cap the rate. But
-//! a bank that floods fills whatever it is given, and all of that is added to everyone's wait. So
-//! the window as a whole has a long allowance, and one bank's large requests have a short one.
+//! of milliseconds even though nothing is saturated, so a short allowance would cap the throughput.
+//! But a bank that floods the cluster fills whatever room it is given, and every other bank then
+//! waits behind its requests. So the window as a whole has a long allowance, and one bank's large
+//! requests have a short one.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -25,26 +27,27 @@ use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
 
 /// The time span that sizes the whole window. A relayed batch commits in one and a half round
-/// trips, and twice that leaves room to catch up after a stall.
+/// trips. Allowing twice that leaves room to catch up after a stall.
 const WHOLE: Span = Span {
     round_trips: 3,
     processing: Duration::from_millis(30),
 };
-/// The time span that sizes one bank's allowance for large requests. It is just long enough to let
-/// the bank's throughput grow.
+/// The time span that sizes one bank's share of the window for large requests. The span is just
+/// above a batch's real latency, so that the bank's measured throughput, and with it the share, can
+/// grow.
 const ONE_BANK: Span = Span {
     round_trips: 2,
     processing: Duration::from_millis(10),
 };
 /// The shortest interval over which throughput is measured. Batches are applied in bursts, so a
-/// shorter interval would overestimate it, and the larger window would then make the bursts larger
-/// still.
+/// shorter interval would overestimate the throughput. That would enlarge the window, which would
+/// make the bursts larger still.
 const RATE_PERIOD: Duration = Duration::from_millis(100);
-/// The minimum time for which the highest measured throughput is remembered. It must outlast a
-/// stall of the disk.
+/// The minimum time for which the highest measured throughput is remembered. It must be longer than
+/// a typical disk stall, so that a stall does not shrink the window.
 const RATE_MEMORY: Duration = Duration::from_millis(500);
-/// The minimum time for which the lowest measured round trip is remembered. It must outlast a burst
-/// that fills the links.
+/// The minimum time for which the lowest measured round trip is remembered. It must be longer than
+/// a burst that fills the links, so that queueing on the links does not enlarge the window.
 const ROUND_TRIP_MEMORY: Duration = Duration::from_secs(10);
 
 /// The transfers in flight in one view, and the measurements that limit them.
@@ -65,8 +68,8 @@ pub(super) struct ReplicationWindow {
     lowered_minimum: Option<usize>,
 }
 
-/// How long transfers may take from being sealed to being applied, without the window limiting the
-/// rate.
+/// The time that a batch is expected to take from being sealed to being applied. The window holds
+/// as many transfers as are applied in this time.
 struct Span {
     round_trips: u32,
     /// The time allowed for writing and applying a batch, in addition to the round trips.
@@ -103,7 +106,8 @@ impl ReplicationWindow {
                          round_trips,
                          processing,
                      }| {
-            // Batches share their links with heartbeats, which must get through within the timeout.
+            // Cap the span, because heartbeats queue behind batches on the same links, and must
+            // arrive within the timeout.
             let span = (round_trip * round_trips + processing).min(tuning.max_window_span());
             minimum.max((rate as f64 * span.as_secs_f64()) as usize)
         };
@@ -145,9 +149,9 @@ impl ReplicationWindow {
             Size::Small => self.in_flight < limits.all || self.small < limits.small_reserve,
             Size::Large => {
                 let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
-                // Count only half of this request, so that the window is full on average and not
-                // overfull. If no large request is in flight, count none of it, so that one larger
-                // than the whole window can still be sealed.
+                // Count only half of this request against the limit, so that on average the window
+                // is exactly full. If no large request is in flight, count none of it, so that a
+                // request larger than the whole window can still be sealed.
                 let overshoot = if self.large.is_empty() {
                     0
                 } else {
@@ -207,8 +211,8 @@ impl ReplicationWindow {
     }
 }
 
-/// A windowed maximum or minimum: the best sample of the current period and of the last period that
-/// had any.
+/// A maximum or minimum over a sliding window of time. It keeps the best sample of the current
+/// period, and the best of the last period that had any samples.
 #[derive(Default)]
 struct Extreme<T> {
     began: Instant,

@@ -1,7 +1,8 @@
 //! Finds how far the log goes after a base checkpoint, and where to cut it for a restore.
 //!
-//! No table has these blocks' hashes, so they are followed forward from the checkpoint by their
-//! parent hashes. The archive holds only committed blocks, so any chain in it is a committed log.
+//! No table holds the hashes of these log blocks, so they are followed forward from the checkpoint,
+//! by matching each block's parent hash. That is safe because the archive holds only committed
+//! blocks, so any chain of blocks in it is a committed log.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -39,8 +40,8 @@ impl Target {
 }
 
 /// A stretch of the log, recorded as the head at the end of each of its parts. (A part is the
-/// aligned range of blocks that one archive object can hold.) Any part can then be fetched and
-/// verified without the others.
+/// aligned range of blocks that one archive object can hold.) With these heads, each part can be
+/// fetched and verified without the others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Chain {
     start: Head,
@@ -67,11 +68,14 @@ impl Run {
     }
 }
 
-/// The heads of some log blocks, by the length and hash of the log that each one continues.
+/// An index for following the log forward. It maps a log's length and last hash to the head that
+/// the log has after one more block.
 #[derive(Default)]
 struct Successors(BTreeMap<(u64, Hash), Head>);
 
 impl Successors {
+    /// Adds the blocks of one part of the archive's log. Fails if two different blocks continue the
+    /// same log.
     fn add_part(&mut self, archive: &Archive, part: u64) -> Result<(), RestoreError> {
         for block in archive
             .log_part(part)?
@@ -136,10 +140,11 @@ impl Chain {
         .collect()
     }
 
-    /// Follows the archive's log from `start` until it ends, has a hole, or passes the target. It
-    /// looks no further than the part that holds block `limit`. Returns the chain, and the block
-    /// index at which the last listed object ends. That index is beyond the chain's end if there is
-    /// a hole.
+    /// Follows the archive's log from `start` until it ends, has a hole, or passes the target. The
+    /// search goes no further than the part that holds block `limit`.
+    ///
+    /// Returns the chain, and the block index at which the archive's last listed log object ends.
+    /// If the log has a hole, that index is beyond the chain's end.
     pub fn follow(
         source: &Source,
         host: &dyn Host,
@@ -179,9 +184,11 @@ impl Chain {
         Ok((chain, listed_end))
     }
 
-    /// Shortens the chain to its last whole batch that the target keeps. If the target is a
-    /// position inside the next batch, this also returns that batch's requests up to the position,
-    /// sealed as a new batch. They keep their positions and their timestamp, and so their outcomes.
+    /// Shortens the chain to the last whole batch that `target` keeps.
+    ///
+    /// If the target is a position inside the next batch, this also returns a new batch that holds
+    /// that batch's requests up to the position. Those requests keep their positions and their
+    /// timestamp, so they have the same outcomes as before.
     pub fn cut(&mut self, source: &Source, target: Target) -> Result<Option<Batch>, RestoreError> {
         let kept = self.waypoints.partition_point(|&end| target.keeps(end));
         self.waypoints.truncate(kept + 1);

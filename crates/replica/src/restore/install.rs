@@ -1,9 +1,10 @@
-//! Carrying out a plan on new disks.
+//! Carries out a restore plan on new disks.
 //!
-//! The first file on a disk is its *marker*, which holds the plan and the replica's number. The
-//! blocks come next, the superblock after them, and last a flag in the marker. Until it has a
-//! superblock, a disk counts as empty if a replica is started on it, so a restore that is cut short
-//! can do no harm. Nothing is ever written to a disk that has other files and no such marker.
+//! The first file written to a disk is its *marker*, which holds the plan and the replica's number.
+//! The blocks are written next, then the superblock, and last a flag in the marker that says that
+//! the restore is finished. An interrupted restore can do no harm, because a replica that is
+//! started on a disk without a superblock counts as empty. Nothing is ever written to a disk that
+//! has other files and no marker for this plan.
 
 use std::io;
 use std::sync::Arc;
@@ -51,8 +52,9 @@ pub struct Destination {
 pub struct Installed {
     /// The replicas whose disks an earlier run had finished, and which were left alone.
     pub already: Vec<ReplicaId>,
-    /// Log blocks before the base checkpoint of which no source has an intact copy. No balance
-    /// depends on them, so the restore goes on, and the cluster treats them as lost entries.
+    /// The indexes of log blocks before the base checkpoint of which no source has an intact copy.
+    /// The restore continues without them, since the checkpoint already has the balances. The new
+    /// cluster treats their entries as lost.
     pub lost_blocks: Vec<u64>,
 }
 
@@ -113,7 +115,7 @@ enum Progress {
 }
 
 impl Plan {
-    /// The plan that has been begun or finished on a disk, if any has.
+    /// The restore plan that has been begun or finished on a disk, if any.
     pub fn on_disk(disk: &dyn Disk) -> Result<Option<Self>, RestoreError> {
         for file in disk.list()? {
             if matches!(file, FileName::Recovery(_))
@@ -125,7 +127,8 @@ impl Plan {
         Ok(None)
     }
 
-    /// Reserves the disks for this plan. If any holds something else, it writes to none.
+    /// Reserves the disks for this plan, by writing a marker to each. If any disk holds something
+    /// else, no disk is written to.
     pub fn claim(
         &self,
         sources: &Sources,
@@ -137,8 +140,9 @@ impl Plan {
                 unclaimed.push(destination);
             }
         }
-        // Refuse to restore onto a new disk once the restored cluster has run. Like an old copy of
-        // a disk, it would not show what its replica has acknowledged since.
+        // Refuse to restore onto a new disk once the restored cluster has run. The disk would not
+        // show what its replica has acknowledged since the restore, so it would be as dangerous as
+        // an old copy of a disk.
         if !unclaimed.is_empty() && self.has_run(sources)? {
             return Err(RestoreError::HasRun);
         }
@@ -152,7 +156,8 @@ impl Plan {
             }
             .write(&**disk, self.marker_file())?;
         }
-        // An earlier run may have been killed between writing a marker and flushing it.
+        // Flush every marker, including existing ones. An earlier run may have been killed between
+        // writing a marker and flushing it.
         for destination in destinations {
             destination.disk.flush(self.marker_file())?;
         }
@@ -225,12 +230,14 @@ impl Plan {
         Ok(installed)
     }
 
-    /// The marker's file name. It is the name that `mendlog recover` uses for its backup file, so
-    /// that a disk which later loses its superblock can still show its incarnation and rejoin.
+    /// The marker's file name, which is the name that `mendlog recover` uses for its backup file.
+    /// The name includes the incarnation, so a disk that later loses its superblock can still show
+    /// which incarnation it belongs to, and rejoin.
     fn marker_file(&self) -> FileName {
         FileName::Recovery(self.founding.incarnation)
     }
 
+    /// How far this plan has got on a disk. Fails if the disk holds anything else.
     fn progress_on(&self, destination: &Destination) -> Result<Progress, RestoreError> {
         let Destination { disk, replica, .. } = destination;
         let file = self.marker_file();
@@ -266,7 +273,8 @@ impl Plan {
         })
     }
 
-    /// The state of a replica in a view that started from the restored log, and committed it.
+    /// The superblock state for a restored disk. It is the state that the replica would have if a
+    /// view had started from the restored log and committed all of it.
     fn first_state(&self, floor: PruneFloor) -> State {
         let view = self.founding.first_view();
         let mut state = State {
@@ -335,7 +343,8 @@ fn copy_checkpoint(
     Ok(lost.concat())
 }
 
-/// Makes the blocks durable on each disk, writing those that it does not have already.
+/// Makes the blocks durable on each disk, writing only the blocks that the disk does not already
+/// have.
 fn write_missing(stores: &[Store], blocks: &[Block]) -> io::Result<()> {
     let names: Vec<BlockRef> = blocks.iter().map(Block::name).collect();
     for store in stores {

@@ -1,18 +1,20 @@
-//! Making a new cluster from the archive and from surviving disks, and checking that the archive
-//! would allow it: the logic behind `mendlog restore` and `mendlog archive verify`.
+//! The logic behind `mendlog restore`, which makes a new cluster from the archive and from
+//! surviving disks, and `mendlog archive verify`, which checks that a restore would be possible.
+//!
+//! A restore has four steps:
 //!
 //! 1. [`Plan::new`] chooses a base checkpoint, follows the log from there by its hashes, and adds a
 //!    `Restored` entry. It writes nothing.
 //! 2. [`Plan::claim`] saves the plan on each new disk, so that an interrupted run can be resumed.
-//! 3. [`Plan::publish`] puts the plan and any salvaged blocks in the archive, where other machines
-//!    find them, and tells the old cluster to stop.
+//! 3. [`Plan::publish`] puts the plan and any blocks salvaged from disks in the archive, where
+//!    other machines find them, and tells the old cluster to stop.
 //! 4. [`Plan::install`] copies the blocks to the disks, and writes their superblocks last.
 //!
-//! Every step can be repeated. The disks then look like those of a cluster that was stopped with
-//! everything committed, so the replicas need no special start.
+//! Every step can be repeated. Afterwards the disks look like those of a cluster that was stopped
+//! with everything committed, so the replicas start in the ordinary way.
 //!
 //! All calls block. A [`Host`] supplies threads and shows progress, and has no effect on any
-//! result. `docs/design/restore.md` has the argument.
+//! result. `docs/design/restore.md` explains why this is safe.
 
 mod chain;
 mod extent;
@@ -42,8 +44,8 @@ pub use verify::{ArchiveCheck, Checked, MissingBlocks};
 use crate::recovery::RecoveryError;
 use mendlog_state::Manifest;
 
-/// How many parts (archive objects) of the log or of tables are in flight at once. They total 64
-/// MiB, which is enough to hide the latency of a distant bucket.
+/// How many parts (archive objects) of the log or of tables are read at once. That many parts total
+/// 64 MiB, which is enough to hide the latency of a distant bucket.
 const PARTS_AT_ONCE: usize = 16;
 
 /// What a restore needs from its caller besides disks and buckets: threads, and a display of
@@ -87,7 +89,8 @@ pub enum Stage {
 /// Why a restore or a check could not go on.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
-    /// A bucket gave no answer. That is never taken to mean that it lacks an object.
+    /// A bucket did not answer. This is an error, since silence is never taken to mean that the
+    /// bucket lacks an object.
     #[error("cannot use the archive: {0}")]
     Unavailable(#[from] Outage),
     /// No bucket has an identity object, so the archive holds no ledger.
@@ -131,7 +134,8 @@ pub enum RestoreError {
     /// The log has an entry, at this position, that only a newer version of mendlog can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
-    /// Replaying the log gave other outcomes, or another checkpoint, than the archive has.
+    /// Replaying the log gave outcomes or a checkpoint that differ from the archived ones, at or
+    /// before this position.
     #[error("replaying the log to position {0} does not give what the archive holds")]
     Diverged(Position),
     /// A local disk failed.
@@ -145,7 +149,7 @@ impl From<MetadataError> for RestoreError {
     }
 }
 
-/// Applies `work` to all the items at once, and gives the results in order, or the first error.
+/// Applies `work` to all the items in parallel. Returns the results in order, or the first error.
 fn map_all<T: Sync, R: Send>(
     host: &dyn Host,
     items: &[T],
@@ -161,8 +165,8 @@ fn map_all<T: Sync, R: Send>(
         .collect()
 }
 
-/// Applies `work` to the items, [`PARTS_AT_ONCE`] at a time, and reports progress by their
-/// `blocks`.
+/// Applies `work` to the items, [`PARTS_AT_ONCE`] at a time, and reports progress. `blocks` gives
+/// each item's size for the progress report.
 fn map_in_waves<T: Sync, R: Send>(
     host: &dyn Host,
     stage: Stage,
@@ -184,8 +188,9 @@ fn map_in_waves<T: Sync, R: Send>(
 /// How much of the history before the base checkpoint is copied to the disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum History {
-    /// Only the epochs that the log has not declared archived, which a running replica could not
-    /// yet have deleted. The rest is read from the archive when needed.
+    /// Only the epochs that the log has not marked as archived, which are the epochs that every
+    /// running replica would still have on its disk. Older history is read from the archive when
+    /// needed.
     Recent,
     /// The whole history, from the start of the log.
     All,

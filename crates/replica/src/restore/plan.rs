@@ -1,5 +1,5 @@
-//! Deciding what a restored cluster will hold. A plan is made once, and then carried out on any
-//! number of machines, so that they agree even if the archive changes meanwhile.
+//! Decides what a restored cluster will hold. A plan is made once and then carried out on any
+//! number of machines, so that the machines agree even if the archive changes meanwhile.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head};
@@ -24,13 +24,14 @@ const RESTORE_CLIENT: u64 = u64::from_be_bytes(*b"restored");
 pub struct Settings {
     /// How much of the log to keep.
     pub target: Target,
-    /// The incarnation to restore, if not the newest.
+    /// The incarnation to restore, or `None` for the newest.
     pub from: Option<u64>,
-    /// The new cluster's name, if not the old one's.
+    /// The new cluster's name, or `None` to keep the old cluster's name.
     pub name: Option<String>,
-    /// How many replicas the new cluster has, if not as many as the old one.
+    /// How many replicas the new cluster has, or `None` for as many as the old cluster.
     pub replicas: Option<u8>,
-    /// Makes a copy for a drill. Nothing is written to the archive, and the real cluster goes on.
+    /// Whether to make only a copy for a drill. If so, nothing is written to the archive, and the
+    /// real cluster keeps running.
     pub is_rehearsal: bool,
 }
 
@@ -39,7 +40,8 @@ pub struct Settings {
 pub struct Plan {
     /// The new cluster.
     pub cluster: Cluster,
-    /// The same ledger, in a new incarnation. The incarnation also names the plan.
+    /// The new cluster's identity: the same ledger ID, with a new incarnation. The incarnation
+    /// number also identifies this plan.
     pub founding: Founding,
     /// The incarnation that is being restored from.
     pub parent: u64,
@@ -58,13 +60,13 @@ pub struct Plan {
     pub fork: Head,
     /// How many blocks the sources have beyond a hole in the log. They cannot be restored.
     pub stranded_blocks: u64,
-    /// What the surviving disks added. `None` if no disks were given, or the archive alone reaches
-    /// the target.
+    /// What the surviving disks added to the log. It is `None` if no disks were given, or if the
+    /// archive alone reaches the target.
     pub salvage: Option<SalvageReport>,
-    /// The parent incarnation's whole batches after the base checkpoint.
+    /// The whole batches after the base checkpoint that are kept from the parent incarnation's log.
     chain: Chain,
-    /// The batches that follow `chain`: possibly the first requests of a batch that the target cuts
-    /// through, and then the `Restored` entry.
+    /// The batches that the restore creates after `chain`. If the target is inside a batch, the
+    /// first holds that batch's requests up to the target. The last holds the `Restored` entry.
     new_batches: Vec<Batch>,
 }
 
@@ -72,7 +74,7 @@ pub struct Plan {
 struct Parent {
     founding: Founding,
     cluster: Cluster,
-    /// The generation that the new incarnation gets.
+    /// The generation (count of recoveries and restores) that the new incarnation gets.
     next_generation: u64,
     disks: Option<Report>,
 }
@@ -105,7 +107,7 @@ impl Plan {
         let (earlier, later) =
             checkpoints.split_at(checkpoints.partition_point(|it| target.keeps(it.head)));
         // Require the base checkpoint to be complete in the archive alone, since the other machines
-        // that carry out the plan do not have the salvaged disks.
+        // that carry out the plan cannot read the surviving disks.
         let shared = match has_archive {
             true => Source::new(
                 &Sources {
@@ -196,7 +198,8 @@ impl Plan {
         self.chain.runs(from.max(self.chain.start().blocks))
     }
 
-    /// Reads the new incarnation's blocks, whether or not the plan has been published.
+    /// A source of the restored log's blocks. It looks under both the new incarnation and its
+    /// parent, so it works whether or not the plan has been published.
     pub(super) fn source(&self, sources: &Sources) -> Result<Source, RestoreError> {
         let incarnations = [self.founding.incarnation, self.parent];
         Source::new(
@@ -209,6 +212,8 @@ impl Plan {
 }
 
 impl Parent {
+    /// Finds the incarnation to restore from: `wanted`, or else the newest in the archive or on the
+    /// disks.
     fn find(sources: &Sources, wanted: Option<u64>) -> Result<Self, RestoreError> {
         if sources.buckets.is_empty() {
             return Ok(Self::of_disks(salvage::survey(&sources.disks, None)?));
@@ -221,8 +226,9 @@ impl Parent {
             replicas: identity.replicas,
             geometry: identity.geometry,
         };
-        // The bucket's identity describes the original cluster, whose name and size each restore
-        // may have changed.
+        // Take the cluster's name and size from the latest earlier restore plan, if there is one.
+        // The bucket's identity object describes the original cluster, and any restore may have
+        // changed both.
         let mut cluster = first_cluster;
         let earlier = contents
             .foundings()
@@ -287,8 +293,9 @@ impl Parent {
     }
 }
 
-/// The newest of these checkpoints whose tables can all be read. Tables are derived from the log,
-/// so using an older checkpoint, or none, costs only a longer replay.
+/// The newest of these checkpoints whose tables can all be read. Falling back to an older
+/// checkpoint, or to none, loses nothing: tables are derived from the log, so the only cost is a
+/// longer replay.
 fn newest_usable(
     source: &Source,
     host: &dyn Host,
@@ -337,8 +344,9 @@ fn parent_block(source: &Source, chain: &Chain, kept: Head) -> Result<Hash, Rest
     Ok(run.read(source)?[0].hash())
 }
 
-/// Seals the `Restored` entry. It takes the time of the entry before it, so that the same plan
-/// gives the same bytes, and no hold seems overdue because of it.
+/// Builds the batch with the `Restored` entry. The entry gets the timestamp of the entry before it,
+/// and not the present time. That way the same plan always gives the same bytes, and the entry does
+/// not make any hold overdue.
 fn seal_restored(founding: Founding, kept: Head, restored: Restored) -> Batch {
     let client = ClientId(u128::from(RESTORE_CLIENT) << 64 | u128::from(founding.incarnation));
     let id = RequestId {

@@ -1,8 +1,8 @@
 //! Publishes a restore plan in the archive, and reads it back from there.
 //!
-//! The new incarnation's origin object is written last, since an incarnation exists only once it
-//! has one. By then the bucket has all that another machine needs to carry the plan out, and the
-//! old cluster has been told to stop.
+//! An incarnation exists only once it has an *origin* object, so the new incarnation's origin is
+//! written last. By then the bucket has everything that another machine needs to carry out the
+//! plan, and the old cluster has been told to stop.
 
 use mendlog_archive::{Archive, BucketId, Fork, Identity, MetadataError, Origin};
 use mendlog_base::Hash;
@@ -94,8 +94,8 @@ impl Plan {
         for archive in &unpublished {
             archive.put_origin(Origin { parent: Some(fork) })?;
         }
-        // Check again. If two restores are published at once, at least one of them sees the other
-        // here.
+        // Check again for a rival restore. If two restores are published at the same time, at least
+        // one of them sees the other here.
         self.check_rivals(sources).map(drop)
     }
 

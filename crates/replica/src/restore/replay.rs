@@ -1,8 +1,8 @@
-//! Applying the archived log again, to show that it gives the archived outcomes.
+//! Applies the archived log again, to check that it gives the archived outcomes.
 //!
-//! The state machine is deterministic, and writes the same tables as the replicas did. So the root
-//! hash of each segment index stands for all of that segment's outcomes, and the root hash of a
-//! base checkpoint for every balance, hold and client.
+//! The state machine is deterministic, so the replay writes the same tables as the replicas did.
+//! Comparing root hashes is therefore enough. A segment index's root hash covers all of that
+//! segment's outcomes, and a base checkpoint's root hash covers every balance, hold and client.
 
 use std::sync::Arc;
 
@@ -107,8 +107,9 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
-    /// Replays the log after the last epoch. The archive has no outcomes for that yet, so the
-    /// result is for comparing with a replica's state hash.
+    /// Replays the log after the last epoch. The archive has no outcomes for that part of the log
+    /// yet, so nothing is compared here. The operator can compare the returned hash with a
+    /// replica's state hash.
     pub fn finish(mut self, host: &dyn Host) -> Result<Replayed, RestoreError> {
         let source = &self.check.source;
         let (chain, _) = self.check.follow_tail(host)?;
@@ -162,6 +163,7 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
+    /// Fails unless the segment index that the replay has just written equals the `archived` one.
     fn compare(&self, archived: SegmentIndex) -> Result<(), RestoreError> {
         let (segments, _) = self.state.tables();
         if segments.last() == Some(&archived) {
@@ -171,8 +173,9 @@ impl<'a> Replay<'a> {
         }
     }
 
-    /// Deletes the tables that the replay no longer needs, so that the scratch disk does not grow
-    /// with the log. That includes every segment index, since applying never reads one.
+    /// Deletes the tables that the replay no longer needs, so that the scratch disk's usage does
+    /// not grow with the log. Segment indexes are always deleted, since applying the log never
+    /// reads them.
     fn remove_unneeded(&self) -> Result<(), RestoreError> {
         for file in self.store.disk().list()? {
             if let FileName::Table(name) = file

@@ -1,7 +1,8 @@
-//! Taking the end of the log from the disks that survive, since the archive is a moment behind.
+//! Takes the end of the log from the surviving disks, since the archive lags slightly behind the
+//! cluster.
 //!
-//! The choice of log and the proof that it is complete are those of [`recovery`].
-//! The difference is that the disks are only read, and their blocks go to a new cluster.
+//! This module uses [`recovery`] to choose the log and to prove that it is complete. Unlike in a
+//! recovery, the disks are only read, and their blocks go to a new cluster.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,18 +26,20 @@ pub struct SalvageReport {
     /// How many disks are *witnesses*: their superblocks show that they acknowledged nothing beyond
     /// the log that was found.
     pub witnesses: u8,
-    /// How many witnesses it takes for every majority to include one.
+    /// How many witnesses are needed for a proof. It is the smallest number of replicas that
+    /// overlaps every majority.
     pub witnesses_needed: u8,
-    /// Whether every acknowledged entry is in the log that was found, provided that no witness is
-    /// an old copy of its disk. It is false if the archive shows that the disks are out of date.
+    /// Whether every acknowledged entry is in the log that was found, assuming that no witness has
+    /// been rolled back to an older copy of its disk. It is false if the archive shows that the
+    /// disks are out of date.
     pub is_complete: bool,
     /// How many blocks of the disks' log cannot be restored, because they come at or after a block
     /// that has no intact copy.
     pub(super) stranded_blocks: u64,
 }
 
-/// Surveys the disks, and chooses the log to keep. `cluster` is assumed for disks that have lost
-/// their superblocks, if no other disk says.
+/// Surveys the disks, and chooses the log to keep. A disk that has lost its superblock is assumed
+/// to belong to the same cluster as the other disks, or to `cluster` if no disk has a superblock.
 pub(super) fn survey(
     disks: &[Arc<dyn Disk>],
     cluster: Option<Cluster>,
@@ -50,8 +53,8 @@ pub(super) fn survey(
             survey => surveys.push((nth, survey.map_err(blame(nth))?)),
         }
     }
-    // A disk without a superblock is never a witness, so it does not matter which replica number it
-    // gets.
+    // Give each disk without a superblock any unused replica number. The choice does not matter,
+    // since such a disk never counts toward the proof that the log is complete.
     if let Some(cluster) = surveys
         .first()
         .map(|(_, it)| it.cluster().clone())
@@ -80,7 +83,8 @@ pub(super) fn survey(
     Ok(plan.report().clone())
 }
 
-/// The checkpoints on the disks, oldest first. Without an archive, a restore starts from one.
+/// The checkpoints on the disks, oldest first. A restore without an archive starts from one of
+/// these.
 pub(super) fn checkpoints(
     source: &Source,
     report: &Report,
@@ -156,9 +160,9 @@ fn extend_to_end(
     Ok(continues)
 }
 
-/// Extends the chain forward, up to block `lost`, for as long as the disks have exactly one block
-/// that continues it. These blocks cannot be verified backward from the end, since the lost block
-/// hides their hashes.
+/// Extends the chain forward toward block `lost`, stopping early if the disks have no next block or
+/// have two different ones. The blocks are followed forward because they cannot be verified
+/// backward from the end of the log: the lost block holds the hash of the block before it.
 fn extend_to_hole(chain: &mut Chain, source: &Source, lost: u64) {
     for part in parts(chain.end().blocks..lost, source.part_blocks()) {
         let read =

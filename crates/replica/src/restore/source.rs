@@ -1,6 +1,6 @@
 //! Where a restore gets its blocks: the archive's buckets, and the disks of stopped replicas.
 //!
-//! None of them is trusted. A block is taken from whichever has it with the expected hash.
+//! No source is trusted. A block is taken from any source whose copy has the expected hash.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,7 +28,8 @@ pub(super) const ATTEMPTS: usize = 3;
 /// tables being read.
 const CACHE_BLOCKS: usize = 6 * 1024;
 
-/// How many damaged blocks before a wanted one are spliced with it, in case their headers are gone.
+/// How many damaged blocks before a wanted block are spliced together with it. They are needed if
+/// the wanted block's header is damaged in every copy.
 const SPLICE_REACH: u64 = 24;
 
 /// What the operator has given a restore to read from.
@@ -41,8 +42,9 @@ pub struct Sources {
 }
 
 impl Sources {
-    /// Leaves out any bucket that holds nothing. A [`Reader`] treats such a bucket as unavailable,
-    /// in case it is an unmounted directory, and so would never report a block as missing.
+    /// Leaves out any bucket that holds nothing. A [`Reader`] treats an empty bucket as
+    /// unavailable, in case it is an unmounted directory. With such a bucket included, no block
+    /// could ever be reported as missing.
     pub fn without_unused_stores(&self) -> Result<Self, RestoreError> {
         let mut buckets = Vec::new();
         for bucket in &self.buckets {
@@ -66,8 +68,8 @@ pub(super) struct Contents {
 }
 
 impl Contents {
-    /// Reads the buckets' identity objects and lists their incarnations. One of two buckets may be
-    /// unused.
+    /// Reads the buckets' identity objects and lists their incarnations. It is not an error if one
+    /// of two buckets is empty.
     pub fn read(buckets: &[Arc<dyn Bucket>]) -> Result<Self, RestoreError> {
         let mut identities = Vec::new();
         let mut listed = BTreeMap::<_, Incarnation>::new();
@@ -114,8 +116,9 @@ impl Contents {
             .map(move |it| (founding(it), it.is_superseded))
     }
 
-    /// The incarnation that was asked for, or else the newest. A rehearsal that was mistakenly
-    /// given the real archive is never taken for the ledger itself.
+    /// The incarnation that was asked for, or else the newest. A rehearsal ranks below every real
+    /// incarnation, so a drill that wrote to the real archive by mistake is never chosen in place
+    /// of the ledger.
     pub fn choose(&self, wanted: Option<u64>) -> Result<Founding, RestoreError> {
         if let Some(wanted) = wanted {
             let mut all = self.foundings().map(|(founding, _)| founding);
@@ -149,7 +152,8 @@ impl Contents {
 #[derive(Clone)]
 pub(super) struct Source {
     fetcher: Arc<Fetcher>,
-    /// Reads through to the fetcher, so that manifests and tables can be read as a replica would.
+    /// A block store that gets its blocks from `fetcher`, so that manifests and tables can be read
+    /// with the same code that a replica uses.
     store: Store,
 }
 
@@ -261,8 +265,8 @@ impl Source {
         Ok(Vec::new())
     }
 
-    /// Reads the log from block `first` to `end`, which must be in one part. The hash in `end`
-    /// verifies them all, since each block holds its parent's hash.
+    /// Reads the log from block `first` to `end`, which must lie in one part. The hash in `end`
+    /// verifies all the blocks, since each block holds its parent's hash.
     pub fn log_run(&self, first: u64, end: Head) -> Result<Vec<Block>, RestoreError> {
         let count = (end.blocks - first) as usize;
         let from_disks = self.disks().iter().map(|disk| {
@@ -287,8 +291,8 @@ impl Source {
                 hash,
             };
             while !candidates.contains_key(&name) {
-                // Ignore an outage here. If the block is still needed, reading it by name will
-                // report that.
+                // Ignore an outage in these bulk reads. If no source supplies the block, the final
+                // read by address and hash reports the outage.
                 let found = match guesses.next() {
                     Some(found) => found.unwrap_or_default(),
                     None => self

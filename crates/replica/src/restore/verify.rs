@@ -1,8 +1,8 @@
-//! Reads back and verifies everything in an archive. It needs only read access.
+//! Reads back and verifies everything in an archive, using only read access.
 //!
-//! The newest base checkpoint has the hashes of every epoch before it, so each epoch can be checked
-//! alone, and an interrupted check can resume from any of them. The log after that checkpoint is
-//! followed by its hashes, as in a restore.
+//! The newest base checkpoint has the hashes of every epoch before it. So each epoch can be checked
+//! on its own, and an interrupted check can resume at any epoch. The log after that checkpoint is
+//! followed forward by its hashes, as in a restore.
 
 use std::sync::Arc;
 
@@ -52,7 +52,8 @@ impl Checked {
         }
     }
 
-    /// Returns the value, or records the missing block that caused the error.
+    /// Unwraps `result`. If its error is a missing block, records the block and returns `None`
+    /// instead of failing.
     fn note<T>(&mut self, result: Result<T, RestoreError>) -> Result<Option<T>, RestoreError> {
         if let Err(RestoreError::Missing(first)) = result {
             self.add_missing(MissingBlocks { first, count: 1 });
@@ -64,7 +65,7 @@ impl Checked {
 
 impl ArchiveCheck {
     /// Finds an incarnation, by default the newest, and its epochs. A block counts as intact if any
-    /// of the buckets has it. So to check one bucket, pass only that one.
+    /// of the `buckets` has it, so to check one bucket on its own, pass only that bucket.
     pub fn open(
         buckets: &[Arc<dyn Bucket>],
         incarnation: Option<u64>,
@@ -162,7 +163,9 @@ impl ArchiveCheck {
     fn read_extent(&self, extent: &Extent) -> Result<Checked, RestoreError> {
         let mut checked = Checked::default();
         let names = match extent.names(&self.source) {
-            // The hashes of these blocks are unknown, so they are useless even if they are there.
+            // Count the whole extent as missing if the index block with its hashes is missing.
+            // Without their hashes the blocks cannot be verified, so they are useless even if they
+            // exist.
             Err(RestoreError::Missing(_)) => {
                 checked.add_missing(MissingBlocks {
                     first: extent.start(),

@@ -10,14 +10,15 @@ use crate::ArchiveLoss;
 /// The state of the archive, as one replica sees it.
 #[derive(Clone, Debug, Default)]
 pub struct ArchiveStatus {
-    /// How long the oldest committed entry that some bucket lacks has been waiting for upload. It
-    /// is zero if no entry is waiting.
+    /// How long the oldest committed entry that is missing from any bucket has been waiting for
+    /// upload. It is zero if no entry is waiting.
     pub lag: Duration,
     /// The position up to which every bucket has the log.
     pub uploaded: Position,
     /// How many epochs had ended at this replica's newest checkpoint.
     pub ended_epochs: u32,
-    /// How many epochs the log's last `Archived` entry covers. Only those may be deleted locally.
+    /// How many epochs the log's last `Archived` entry covers. Only these epochs may be deleted
+    /// from a replica's disk.
     pub archived_epochs: u32,
     /// Archived entries of which no copy is left, unless the operator has accepted their loss.
     /// Writes are refused while this is set.
@@ -36,11 +37,12 @@ pub struct BucketStatus {
     /// How long the oldest committed entry that the bucket lacks has been waiting for upload. It is
     /// zero if no entry is waiting.
     pub lag: Duration,
-    /// The position up to which the bucket has the log. It may have a little more.
+    /// The position up to which the bucket is known to have the log. The bucket may hold a few
+    /// later entries too.
     pub uploaded: Position,
     /// How many epochs the bucket's newest base checkpoint covers.
     pub sealed_epochs: u32,
-    /// How many of the sealed epochs have been read back and verified.
+    /// How many of the epochs in `sealed_epochs` have been read back from the bucket and verified.
     pub verified_epochs: u32,
     /// This replica's totals for the bucket since the process started.
     pub counters: BucketCounters,

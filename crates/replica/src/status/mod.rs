@@ -22,7 +22,8 @@ pub enum Role {
     Backup,
     /// The replica has no primary at present.
     ChangingView,
-    /// The replica is still suspect after a restart, is loading its state machine, or has stopped.
+    /// The replica is not serving normally: it has not caught up since a restart, is loading its
+    /// state machine, or has stopped.
     Recovering,
 }
 
@@ -58,7 +59,8 @@ pub struct Status {
     pub damaged_blocks: u64,
     /// How many blocks the replica has yet to fetch to catch up.
     pub missing_blocks: u64,
-    /// Why writes are being refused and what would end that, or empty if all is well.
+    /// Why writes are being refused, and what the operator can do about it. It is empty if nothing
+    /// is wrong.
     pub trouble: String,
     /// How many maintenance tasks are running: flushes, compactions and checkpoints.
     pub maintenance: usize,
@@ -84,16 +86,19 @@ pub struct Status {
     pub peer_clocks: Vec<PeerClockStatus>,
     /// Every other replica that has been heard from since this one started.
     pub peers: Vec<PeerStatus>,
-    /// The founding that this replica belongs to, once it has joined one.
+    /// The founding (ledger ID and incarnation) that this replica belongs to, or `None` until it
+    /// has joined a cluster.
     pub founding: Option<Founding>,
-    /// The incarnation that the last restore began, or 0 if there has been none. Feed cursors
-    /// include it, so that a cursor from before a restore can be recognized.
+    /// The incarnation that the most recent restore created, or 0 if the ledger has never been
+    /// restored. Feed cursors include this number, so that a cursor from before a restore can be
+    /// recognized.
     pub incarnation: u64,
     /// The position of the last `Restored` entry.
     pub restored_at: Option<Position>,
     /// Whether the operator has yet to open the ledger after a restore.
     pub closed: bool,
-    /// The peers that are ignored, because they were last heard with a disk of another founding.
+    /// The peers that are ignored because, when last heard, their disks held another ledger or
+    /// another incarnation of this ledger.
     pub foreign_peers: ReplicaSet,
     /// The peers that are ignored, because their committed log differs from this replica's.
     pub diverged_peers: ReplicaSet,
@@ -131,7 +136,8 @@ pub struct FlowStatus {
 pub struct MemoryStatus {
     /// The bytes used by the accounts.
     pub accounts: u64,
-    /// The bytes used by the open holds. Their table never shrinks from its largest size.
+    /// The bytes used by the open holds. The table of holds never shrinks, so this reflects the
+    /// largest number that have been open at once.
     pub holds: u64,
     /// The bytes used by the filters and fence pointers of the ID index.
     pub id_index: u64,
@@ -143,10 +149,10 @@ pub struct MemoryStatus {
 /// own clock.
 #[derive(Clone, Copy, Debug)]
 pub struct ClockBounds {
-    /// The lower bound. A hold expires when this reaches its deadline.
+    /// The lower bound on the time. A hold expires when this bound reaches the hold's deadline.
     pub earliest: f64,
-    /// The upper bound, with which batches are stamped. It is `None` while the clocks disagree too
-    /// much, and holds are then rejected.
+    /// The upper bound on the time, which is used as the timestamp of new batches. It is `None`
+    /// while the clocks disagree too much, and holds are then rejected.
     pub latest: Option<f64>,
 }
 
@@ -192,7 +198,8 @@ pub struct Counters {
     pub catch_up_bytes: u64,
     /// Blocks fetched from the archive, for a repair or to catch up, because no peer had them.
     pub blocks_from_archive: u64,
-    /// Blocks of new batches sent to backups, as the primary or as a relay. Each copy counts.
+    /// Blocks of new batches that this replica sent to backups, as the primary or as a relay. A
+    /// block sent to several backups counts once for each.
     pub pushed_blocks: u64,
     /// Blocks that a scrub has verified.
     pub scrubbed_blocks: u64,
@@ -213,8 +220,8 @@ pub struct Counters {
     pub checkpoints: u64,
     /// How long each append to the log took to be flushed, or to fail.
     pub log_appends: DurationHistogram,
-    /// How long each superblock took to be flushed. A batch is acked after one append and one
-    /// superblock.
+    /// How long each superblock write took to be flushed. A replica acks a batch after one log
+    /// append and one superblock write.
     pub superblock_flushes: DurationHistogram,
 }
 

@@ -1,15 +1,15 @@
 //! The superblock: the small record from which a replica starts. It holds the view, the head of the
 //! log, the checkpoint, and which cluster the disk belongs to.
 //!
-//! This module defines its contents. `writer` keeps it up to date, and `recovery` reads it at
-//! startup. [`mendlog_store::superblock`] stores it in six slots, four in a main file and two in a
-//! spare file, so that it survives damage and torn writes. That module defines the terms *slot*,
-//! *copy*, *pair* and *version*.
+//! This module defines the superblock's contents. `writer` keeps it up to date, and `recovery`
+//! reads it at startup. [`mendlog_store::superblock`] stores it in six slots, four in a main file
+//! and two in a spare file, so that it survives damage and torn writes. That module defines the
+//! terms *slot*, *copy*, *pair* and *version*.
 //!
-//! Log blocks are flushed first, then a superblock with the new head, and only then is anything
-//! acked (rule 13). That tells a torn write from corruption, as in Protocol-Aware Recovery. A bad
-//! block beyond the superblock's head was never acknowledged, and is ignored. A bad block before it
-//! is damage, and must be repaired.
+//! Log blocks are flushed first, then a superblock with the new head, and only then are the blocks
+//! acked (rule 13). This order lets a replica distinguish a torn write from corruption, as in
+//! Protocol-Aware Recovery. A bad block beyond the superblock's head was never acknowledged, and is
+//! ignored. A bad block before the head is damage, and must be repaired.
 
 mod origin;
 mod pruned;
@@ -70,7 +70,8 @@ pub(crate) struct Critical {
     pub floor: PruneFloor,
     /// A committed log block that no replica could supply. Writes are halted while it is set.
     pub loss: Option<Loss>,
-    /// Which founding of the cluster this disk belongs to.
+    /// Which founding (ledger ID and incarnation) this disk belongs to, or how far the replica has
+    /// got in joining one.
     pub membership: Membership,
     /// The ID window that was given to `mendlog format`. The replica proposes it when it leads, but
     /// only the window recorded in the log takes effect.
@@ -89,8 +90,9 @@ pub(crate) struct Gap {
     pub from: u32,
     /// The segment after the last one that is missing.
     pub until: u32,
-    /// If nonzero, the log is also missing from the checkpoint up to this block index. That happens
-    /// if the replica went back to a checkpoint before the missing segments, to recompute a table.
+    /// If nonzero, the log is also missing from the checkpoint up to this block index. This happens
+    /// when a replica recomputes a table from a checkpoint that precedes segments it has not
+    /// fetched.
     pub tail: u64,
 }
 
@@ -134,8 +136,8 @@ pub(crate) struct Hints {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Loss {
     pub block: BlockRef,
-    /// Whether other blocks are lost too. They are not recorded, so after a restart a scrub finds
-    /// them again.
+    /// Whether other blocks are lost too. Their addresses are not recorded, so after a restart the
+    /// replica runs a scrub to find them again.
     pub more: bool,
 }
 
@@ -145,7 +147,8 @@ pub(crate) struct Loss {
 pub struct RecordedLog {
     /// The highest view promised or followed.
     pub view: View,
-    /// The latest view whose whole starting log the replica has held.
+    /// The log view: the latest view that the replica has installed, by storing the whole log that
+    /// the view started from.
     pub log_view: View,
     /// The end of the log.
     pub head: Head,
@@ -154,7 +157,8 @@ pub struct RecordedLog {
 }
 
 impl RecordedLog {
-    /// Decodes a block of the superblock file. Returns `None` if its first copy is not intact.
+    /// Decodes a block of the superblock file. Returns `None` if the first copy of the superblock
+    /// in that block is not intact.
     pub fn decode(block: &[u8]) -> Option<Self> {
         let copy = superblock::decode_first_copy(block)?;
         let state = Superblock::deserialize(&mut &copy.contents[..]).ok()?.state;
@@ -173,9 +177,9 @@ pub enum OpenError {
     /// The disk belongs to another replica or cluster.
     #[error("it belongs to replica {replica} of {:?}, a cluster of {}", cluster.name, cluster.replicas)]
     Mismatch {
-        /// The cluster that its superblock names.
+        /// The cluster that the disk's superblock names.
         cluster: Cluster,
-        /// The replica that its superblock names.
+        /// The replica that the disk's superblock names.
         replica: ReplicaId,
     },
     /// The disk has this format version, which is not the current one.
@@ -196,7 +200,7 @@ pub enum OpenError {
 }
 
 impl Superblock {
-    /// Writes and flushes this superblock, blocking.
+    /// Writes and flushes this superblock, and blocks until it is durable.
     pub fn write(&self, disk: &dyn Disk, writer: &mut Writer, change: Change) -> io::Result<()> {
         writer.write(disk, &borsh::to_vec(self)?, change)
     }

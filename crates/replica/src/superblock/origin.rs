@@ -1,8 +1,9 @@
 //! Works out which ledger a log belongs to, when its disk has no superblock to say so.
 //!
-//! Every block names its ledger, but not its incarnation, since `mendlog recover` keeps the blocks.
-//! Two things show that a log has been through a recovery: the file that the recovery left, and
-//! blocks from the views after it.
+//! Every block names its ledger ID. A block does not name its incarnation, since `mendlog recover`
+//! starts a new incarnation without rewriting any blocks. Instead, two things show that a log has
+//! been through a recovery: the backup file that the recovery left, and blocks whose views are
+//! later than the recovery.
 
 use std::io;
 
@@ -24,11 +25,13 @@ const SAMPLED_BLOCKS: u64 = 8;
 /// How many log blocks one read covers (1 MiB).
 const STRIDE: usize = 256;
 
-/// How many of the newest log files with an intact block are read to find the log's highest view.
-/// The very last file may hold only blocks that a later view abandoned.
+/// How many of the newest log files that have an intact block are read to find the log's highest
+/// view. One file is not enough, since the last file may hold only blocks that a later view
+/// abandoned.
 const NEWEST_FILES: usize = 2;
 
-/// What the files of a disk without a superblock show about its founding.
+/// What the files on a disk without a superblock show about which ledger and incarnation the disk
+/// belongs to.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub(crate) struct LogOrigin {
     /// The ledger of each block that was sampled.
@@ -38,8 +41,8 @@ pub(crate) struct LogOrigin {
 }
 
 impl LogOrigin {
-    /// Samples the start of the log, and reads its end. If no block is intact and some reads
-    /// failed, it also returns one of the errors.
+    /// Samples the start of the log, and reads its newest files. If no block is intact and some
+    /// reads failed, one of the read errors is returned as well.
     pub fn read(disk: &dyn Disk, geometry: Geometry) -> io::Result<(Self, Option<String>)> {
         let (ledgers, failure) = ledgers_in_log(disk)?;
         let mut origin = Self {
@@ -68,8 +71,9 @@ impl LogOrigin {
         Ok((origin, failure))
     }
 
-    /// Reads one log file, and returns whether it has any intact block. Skipping a bad sector is
-    /// safe: it can only make the log seem to be from before a recovery.
+    /// Reads one log file, and returns whether it has any intact block. Unreadable blocks are
+    /// skipped. That is safe, because missing a block can only make the log seem older than a
+    /// recovery, which keeps the disk from joining the recovered cluster.
     fn read_file(&mut self, disk: &dyn Disk, file: FileName, file_blocks: u32) -> io::Result<bool> {
         disk.check_access(file)?;
         let sampled = self.ledgers.len();
@@ -116,13 +120,15 @@ impl LogOrigin {
         self.newest_view
     }
 
-    /// The generation of the latest recovery that has left its file on the disk.
+    /// The generation (recovery count) of the latest recovery that left a backup file on the disk,
+    /// or 0 if none did.
     pub fn marked_generation(&self) -> u64 {
         self.marked_generation
     }
 
-    /// Whether joining `founding` could overwrite entries that do not belong to it: the log is of
-    /// another ledger, or was left out of the recovery that began that incarnation.
+    /// Whether this disk must not join `founding`, because joining could overwrite entries that do
+    /// not belong to it. That is so if the log is of another ledger, or if the disk was left out of
+    /// the recovery that created the founding's incarnation.
     pub fn excludes(&self, founding: Founding) -> bool {
         let logged_generation = Founding::generation_of(self.newest_view);
         let was_left_out = self.marked_generation.max(logged_generation) < founding.generation();
@@ -130,10 +136,10 @@ impl LogOrigin {
     }
 }
 
-/// The ledger ID of each block in a sample of a disk's log. It keeps a disk that has lost its
-/// superblock from being overwritten by another founding.
+/// The ledger ID of each block in a sample of a disk's log. The IDs are used to keep a disk that
+/// has lost its superblock from joining another cluster, which would overwrite its log.
 ///
-/// If no block is intact and some reads failed, it also returns one of the errors.
+/// If no block is intact and some reads failed, one of the read errors is returned as well.
 pub(crate) fn ledgers_in_log(disk: &dyn Disk) -> io::Result<(Vec<LedgerId>, Option<String>)> {
     let mut ledgers = Vec::new();
     let mut failure = None;

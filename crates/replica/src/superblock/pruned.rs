@@ -1,9 +1,9 @@
-//! Infers from the files that history was pruned, when the superblock does not say so.
+//! Infers from a disk's files that history was pruned, when the superblock does not say so.
 //!
 //! The prune floor is recorded before any file is removed, so this matters only if the superblock
-//! has been lost or put back to an older copy. Without it the missing files would look like damage,
-//! and the log would seem to end where the old superblock says, because the blocks that lead on
-//! from there are gone.
+//! has been lost or replaced with an older copy. Without this inference, the pruned files would
+//! look like damage. The log would also seem to end at the old superblock's head, because the
+//! blocks that follow that head have been deleted.
 
 use std::io;
 
@@ -25,8 +25,8 @@ pub(crate) fn floor_on_disk(
 fn last_absent_epoch(store: &Store, files: &[FileName], checkpoint: Checkpoint) -> Option<Epoch> {
     let manifest = Manifest::read_listing(store, checkpoint).ok()?;
     let is_absent = |name| files.binary_search(&FileName::Table(name)).is_err();
-    // An epoch counts as pruned even if some of its segment indexes remain, since a power cut can
-    // bring back files that were removed just before it.
+    // Count an epoch as pruned if its epoch table and any one of its segment indexes are gone.
+    // Other indexes may remain, since a power cut can undo the removal of recently deleted files.
     let is_gone = |epoch: &&Epoch| {
         is_absent(epoch.table.name) && epoch.span().map(SegmentIndex::table_name).any(is_absent)
     };
@@ -37,8 +37,8 @@ fn last_absent_epoch(store: &Store, files: &[FileName], checkpoint: Checkpoint) 
     archived.rfind(is_gone).copied()
 }
 
-/// Raises the prune floor in `state` to where the files show it to be. If the recorded checkpoint
-/// has been deleted too, the state moves on to the newest checkpoint on the disk, as in a state
+/// Raises the prune floor in `state` to match the files on the disk. If the checkpoint in `state`
+/// has been deleted too, `state` moves on to the newest checkpoint on the disk, as in a state
 /// transfer. Nothing is changed for a replica that has never pruned, since it can replay its whole
 /// history instead.
 ///
@@ -69,8 +69,8 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
     if floor == PruneFloor::default() {
         return Ok(None);
     }
-    // Do not rely on a checkpoint that state transfer was still fetching. Its tables may be missing
-    // because they never arrived.
+    // Do not keep a checkpoint that state transfer was still fetching. Its tables may never have
+    // arrived.
     let is_whole = critical.gap.is_none_or(|gap| !gap.lacks_checkpoint_tables);
     if is_whole && critical.checkpoint.is_some_and(|it| is_usable(&it, floor)) {
         critical.floor = floor;

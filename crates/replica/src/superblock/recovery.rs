@@ -1,9 +1,9 @@
-//! Works out a replica's state from its disk, at a start and in the offline tools (rules 2 and 14).
+//! Works out a replica's state from its disk, at startup and in the offline tools (rules 2 and 14).
 //!
-//! It reads the superblock, and then the log beyond the superblock's head. It overwrites nothing
-//! but the damage that an interrupted repair was about to. A read that fails is never taken for a
-//! blank block or an absent file: if the outcome could depend on one, [`Recovered::obstacle`] says
-//! so, and the replica waits (see `replica/unreadable.rs`).
+//! Recovery reads the superblock, and then the log beyond the superblock's head. Its only writes
+//! finish interrupted repairs. A read that fails is never mistaken for a blank block or an absent
+//! file. If the outcome could depend on a failed read, [`Recovered::obstacle`] is set, and the
+//! replica waits (see `replica/unreadable.rs`).
 
 use std::io;
 use std::ops::Range;
@@ -24,13 +24,13 @@ use crate::config::{FLUSH_ATTEMPTS, MAX_WRITE_BLOCKS};
 use crate::walk::last_block;
 use crate::{Cluster, Founding};
 
-/// The most blocks that a crash can leave beyond the newest superblock's head. It is the size of
+/// The most blocks that a crash can leave beyond the newest superblock's head, which is the size of
 /// the largest single log write.
 const UNRECORDED_BLOCKS: u64 = (MAX_WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
 /// How many blocks are read at a time.
 const STRIDE: u64 = 256;
-/// The most times that the disk is read at startup. If the newest superblock may be lost, the disk
-/// is read again until two passes agree.
+/// The most times that the disk is read at startup. If the newest superblock may have been lost,
+/// the disk is reread until two passes in a row give the same state.
 const PASSES: u32 = 6;
 
 /// What a starting replica has found on its disk.
@@ -39,21 +39,24 @@ pub(crate) struct Recovered {
     pub has_superblock: bool,
     pub state: State,
     pub reading: Reading,
-    /// Between the head and this index, the log's files may hold what an interrupted write left.
+    /// The log files may hold the remains of an interrupted write between the head and this block
+    /// index.
     pub debris_end: u64,
     /// Which ledger and founding the log's blocks belong to. It is filled in only for a disk that
     /// has no superblock.
     pub logged: LogOrigin,
-    /// The error from a failed read that matters: had it succeeded, it might have given a newer
-    /// `state`, or shown that the disk is another replica's. The replica waits while this is set.
+    /// The error from a failed read that could change the outcome. Had the read succeeded, it might
+    /// have given a newer `state`, or shown that the disk belongs to another replica. The replica
+    /// waits while this is set.
     pub obstacle: Option<String>,
-    /// The last epoch that counts as pruned only because its files are missing.
+    /// The last epoch that is treated as pruned because its files are missing, although the
+    /// superblock did not record it as pruned.
     pub absent_epoch: Option<Epoch>,
 }
 
 impl Recovered {
-    /// A placeholder for a disk that cannot be read yet. Nothing is ever written or promised based
-    /// on it.
+    /// A placeholder for a disk that cannot be read yet. The replica never writes or promises
+    /// anything on the basis of this placeholder.
     pub fn unknown() -> Self {
         let mut state = State::default();
         state.critical.hard_state.empty = true;
@@ -69,25 +72,28 @@ impl Recovered {
         }
     }
 
-    /// Whether the replica would count as empty, rather than as only unsure of its head.
+    /// Whether the replica would count as empty, with no bound on what it may have acknowledged.
+    /// This is false for a replica that has lost only the exact end of its log, and knows an upper
+    /// bound for it.
     pub fn is_empty(&self) -> bool {
         self.state.critical.hard_state.empty && self.state.critical.hard_state.ceiling.is_none()
     }
 }
 
-/// Reads a replica's own disk at startup, and flushes what a killed process may have left
+/// Reads a replica's own disk at startup, and flushes anything that a killed process may have left
 /// unflushed.
 ///
-/// [`OpenError::Io`] means that a file cannot be opened or listed, and is worth another try. Any
-/// other error is final.
+/// [`OpenError::Io`] means that a file cannot be opened or listed, and the caller should try again.
+/// Any other error is final.
 pub(crate) fn recover(
     disk: &Arc<dyn Disk>,
     cluster: &Cluster,
     me: ReplicaId,
 ) -> Result<Recovered, OpenError> {
     let mut found = recover_once(disk, cluster, me)?;
-    // Read again, because a read can return wrong bytes without failing, and this result will soon
-    // be written to the superblock.
+    // If the newest superblock may have been lost, read the disk again until two passes agree. A
+    // read can return wrong bytes without failing, and the result will soon overwrite the
+    // superblock.
     for _ in 1..PASSES {
         if found.reading.doubt == Doubt::None || found.obstacle.is_some() {
             break;
@@ -100,6 +106,7 @@ pub(crate) fn recover(
     Ok(found)
 }
 
+/// Reads the disk once, and works out the replica's state from it.
 fn recover_once(
     disk: &Arc<dyn Disk>,
     cluster: &Cluster,
@@ -118,8 +125,9 @@ fn recover_once(
         return Err(io::Error::other(cause).into());
     }
     match decoded {
-        // A replica writes no log until its superblock names a founding. This one names none but
-        // has a log beside it, so it must have been copied in from elsewhere. Ignore it.
+        // Ignore a superblock that names no founding if the disk also has a log. A replica writes
+        // no log until its superblock names a founding, so this superblock must have been copied in
+        // from another disk.
         Ok(superblock)
             if superblock.state.critical.membership.founding().is_none() && has_log(&**disk)? =>
         {
@@ -147,8 +155,9 @@ fn recover_once(
     }
 }
 
-/// Reads the superblock's slots, leaving out those that were copied in from another replica or
-/// another founding. `owner` is the replica that the directory should belong to, if that is known.
+/// Reads the superblock's slots, leaving out any that were copied in from another replica's or
+/// another cluster's disk. `owner` is the cluster and replica that the directory should belong to,
+/// if known.
 pub(crate) fn read_own_superblock(
     disk: &dyn Disk,
     owner: Option<(&Cluster, ReplicaId)>,
@@ -157,13 +166,13 @@ pub(crate) fn read_own_superblock(
     let found = Superblock::decode(&reading).ok().zip(owner);
     let has_other_owner =
         found.is_some_and(|((superblock, _), owner)| (&superblock.cluster, superblock.me) != owner);
-    // One misdirected write can fill a slot, so one slot does not make the directory another
-    // replica's.
+    // If only one slot names another replica, ignore that slot. A single misdirected write can fill
+    // one slot, so one slot does not prove that the directory is the other replica's.
     let is_stray = reading.owned_slots == 1 && has_other_owner;
     if let Some(stray) = reading.newest.as_ref().filter(|_| is_stray) {
         let rest = superblock::read_without(disk, stray.directory);
-        // If no other superblock is readable, the unreadable slots may be the other replica's too,
-        // so keep the first reading.
+        // Keep the first reading if ignoring that slot leaves no superblock while some slots are
+        // unreadable. The unreadable slots may belong to the other replica too.
         if rest.newest.is_some() || rest.unreadable.is_empty() {
             reading = rest;
         }
@@ -171,9 +180,10 @@ pub(crate) fn read_own_superblock(
     Ok(without_another_foundings_superblock(disk, &reading)?.unwrap_or(reading))
 }
 
-/// Detects that the apparent superblock belongs to another founding than the log does, and if so
-/// returns a reading of the slots without it. It is discarded only if it fills just one slot, or if
-/// a superblock of the log's own ledger fills at least two.
+/// Detects a superblock that names a different ledger than the disk's log does, and returns a
+/// reading of the slots without that superblock. The superblock is discarded only if it fills just
+/// one slot, or if a superblock of the log's own ledger fills at least two. Otherwise this returns
+/// `None`.
 fn without_another_foundings_superblock(
     disk: &dyn Disk,
     reading: &Reading,
@@ -204,8 +214,8 @@ fn without_another_foundings_superblock(
         return Ok(None);
     }
     let rest = superblock::read_without(disk, owner.directory);
-    // Fail if the second reading has discarded slots that were unreadable in the first. They may
-    // hold the true owner's superblock.
+    // Fail if the second reading has discarded slots that were unreadable in the first. Those slots
+    // may hold the superblock that really belongs to this disk.
     if let Some(cause) =
         first_error(reading).filter(|_| rest.unreadable.len() < reading.unreadable.len())
     {
@@ -217,8 +227,8 @@ fn without_another_foundings_superblock(
     Ok((has_rival || reading.owned_slots == 1).then_some(rest))
 }
 
-/// The state of a disk with no superblock, which counts as empty. Its log, if it has one, decides
-/// which founding it may join.
+/// The state of a disk with no superblock, which counts as empty. If the disk has a log, the log's
+/// blocks decide which ledger the replica may join.
 fn recover_without_superblock(
     disk: &Arc<dyn Disk>,
     cluster: &Cluster,
@@ -265,24 +275,26 @@ pub(crate) fn first_error(reading: &Reading) -> Option<String> {
         .map(|(file, error)| format!("cannot read {file}: {error}"))
 }
 
-/// Works out the state, allowing for a newer superblock that may have been lost (rule 14).
+/// Works out the replica's state, allowing for a newer superblock that may have been lost (rule
+/// 14). The result depends on what the lost superblock could have recorded, and on what the log
+/// holds beyond the surviving superblock's head:
 ///
-/// | The lost superblock could have said | The log beyond the head | So the replica |
+/// | The lost superblock could have recorded | The log beyond the head | So the replica |
 /// |---|---|---|
-/// | Nothing that was acted on | | Takes any whole batches that follow the head |
-/// | That the log grew | Ends cleanly | Takes the head from the log |
-/// | That the log grew | Ends in damage | May have acked that too, and reports where it ends |
-/// | That the log grew | May have lost its last file | Counts as empty, since any amount may be gone |
-/// | Anything | | Counts as empty, since it may have promised anything |
+/// | Nothing that the replica acted on | (any) | Takes any whole batches that follow the head |
+/// | A longer log | Ends cleanly | Takes the head from the log |
+/// | A longer log | Ends in damaged blocks | May have acked the damaged blocks, so reports their end as an upper bound |
+/// | A longer log | May have lost its last file | Counts as empty, since any amount may be gone |
+/// | Anything | (any) | Counts as empty, since it may have promised anything |
 ///
-/// A replica that counts as empty keeps its blocks, and serves them to any peer that knows their
-/// hashes.
+/// A replica that counts as empty keeps its blocks, and serves them to any peer that asks for them
+/// by hash.
 pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
     let absent_epoch = account_for_pruning(store, &mut state)?;
     let hard_state = state.critical.hard_state;
-    // The lost superblock could have acked more only if the replica had installed its current view.
-    // A replica acks only in a view that it has installed, and stops once it has promised a later
-    // one.
+    // The replica can have acked blocks beyond this superblock's head only if it had installed its
+    // current view. A replica acks only in a view that it has installed, and stops acking once it
+    // has promised a later view.
     let may_have_acked_more =
         reading.doubt == Doubt::Growth && is_installed(hard_state) && !hard_state.empty;
 
@@ -327,9 +339,11 @@ fn is_installed(hard_state: HardState) -> bool {
 }
 
 /// The head of the newest checkpoint on the disk that lies in the log between `recorded` and
-/// `head`. Checkpoints are committed, so it can serve as the commit point. That matters because a
-/// candidate holds all its log beyond the commit point in memory, which could be too much if an old
-/// superblock's commit point were used.
+/// `head`.
+///
+/// A checkpoint covers only committed entries, so its head can serve as the commit point. An old
+/// superblock's commit point could be much further back. That would be a problem because a
+/// candidate holds all of its log beyond the commit point in memory.
 fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Option<Head>> {
     let files = store.disk().list()?;
     let mut heads = checkpoints_on_disk(store, &files).map(|checkpoint| checkpoint.head);
@@ -337,10 +351,11 @@ fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Op
     Ok(heads.find(|it| is_within(it) && store.read(last_block(*it)).is_ok()))
 }
 
-/// Calls [`resolve`], and then flushes the superblock and the log beyond its head. Otherwise the
-/// replica could rely on blocks that are not durable, and a power cut could destroy them together
-/// with the next superblock. A failed flush may have dropped them, so the caller must then try
-/// again.
+/// Calls [`resolve`], and then flushes the superblock and the log beyond the superblock's head.
+///
+/// Without the flush, the replica could rely on blocks that are not durable, and a power cut could
+/// destroy those blocks together with the next superblock. A failed flush may have dropped the
+/// blocks, so after an error the caller must read the disk again.
 fn resolve_durably(recorded: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
     let found = resolve(recorded, reading, store)?;
     let files = log_files(store, recorded.head.blocks..found.debris_end)?;
@@ -349,7 +364,7 @@ fn resolve_durably(recorded: State, reading: Reading, store: &Store) -> io::Resu
     Ok(found)
 }
 
-/// The parts of a range of the log that have a file, one for each file.
+/// Splits a range of log blocks by file, leaving out the blocks whose files do not exist.
 fn log_files(store: &Store, within: Range<u64>) -> io::Result<Vec<Range<u64>>> {
     let size = u64::from(store.geometry().log_file_blocks);
     let blocks = |file| {
@@ -403,10 +418,11 @@ fn log_end(store: &Store, from: u64) -> io::Result<u64> {
 }
 
 /// Whether a starting replica may move its head to the end of a batch that it has found beyond its
-/// superblock's head, given the batch's `view`.
+/// superblock's head. `view` is the view in which the batch was written.
 fn may_adopt(hard_state: HardState, view: View) -> bool {
-    // Never raise the log view of an empty replica, since its ceiling is valid only for the current
-    // one. Nor raise it to a view after a recovery, which belongs to another incarnation.
+    // A batch of a later view would raise the log view, which is forbidden in two cases. If the
+    // replica is marked empty, its upper bound on what it acked (`ceiling`) is valid only for its
+    // current log view. And a view from after a recovery belongs to another incarnation.
     let is_same_incarnation =
         Founding::generation_of(view) == Founding::generation_of(hard_state.log_view);
     view == hard_state.log_view && is_installed(hard_state)
@@ -415,9 +431,9 @@ fn may_adopt(hard_state: HardState, view: View) -> bool {
 
 /// What the log's files hold beyond the recorded head.
 struct Tail {
-    /// The recorded head, or the end of a later batch.
+    /// The head that the replica takes: the superblock's head, or the end of a later batch.
     head: Head,
-    /// The view whose log `head` is the end of.
+    /// The log view that goes with `head`.
     log_view: View,
     /// The index after the last block that is damaged.
     damage_end: u64,
@@ -427,18 +443,21 @@ struct Tail {
 }
 
 impl Tail {
-    /// Reads forward from the `recorded` head, and moves the head over whole batches of the log
-    /// view or a later view. Any other block is left over from an abandoned view.
+    /// Reads the log forward from the `recorded` head, and moves the head over whole batches of the
+    /// replica's log view or a later view. Any other block is left over from an abandoned view. A
+    /// batch of a later view also raises the log view, because a primary appends blocks only after
+    /// the log that its view started from.
     ///
     /// If the superblock is known to be the newest, only batches that follow the head without a
-    /// break are taken. After a crash this replica never acked them, but they may be the only proof
-    /// that a peer which is unsure of its own head has lost nothing. If the superblock was restored
-    /// from a backup, this replica did ack them, and there may be any number. A primary adds blocks
-    /// only after its view's starting log, so a batch of a later view raises the log view too.
+    /// break are taken. After a crash, this replica never acked such batches. They are kept because
+    /// they may be the only proof that a peer which is unsure of its own head has lost nothing. If
+    /// instead the superblock was restored from a backup, this replica did ack the batches, and
+    /// there may be any number of them.
     ///
-    /// If a newer superblock may have been lost (`in_doubt`), every file is read to its end. Since
-    /// the log view was raised, the log has grown only by that view's blocks, and a view has only
-    /// one log. So a block of that view is a valid head, whatever is missing before it.
+    /// If a newer superblock may have been lost (`in_doubt`), every file is read to its end, and a
+    /// block of the current log view is accepted even if blocks before it are missing. That is safe
+    /// because a view has only one log, and this replica's log has grown only by that view's blocks
+    /// since it installed the view.
     fn scan(
         store: &Store,
         recorded: Head,
@@ -490,18 +509,19 @@ impl Tail {
         found.ok()?
     }
 
-    /// Whether the log may once have gone further, with nothing left on the disk to show it.
+    /// Whether the end of the log may have been lost without leaving damaged blocks to show it.
     fn may_be_cut_short(&self, store: &Store, recorded: &State, reading: &Reading) -> bool {
-        // If the main superblock file is lost, a log file may have been lost with it. That would
-        // leave a log that ends exactly at the end of a file.
+        // Suspect a lost log file if the main superblock file is gone and the log ends exactly at
+        // the end of a file. Whatever removed the superblock file may have removed the last log
+        // file too.
         let fills_last_file = self
             .used_end
             .is_multiple_of(store.geometry().log_file_blocks.into());
         if reading.has_only_spares() && fills_last_file {
             return true;
         }
-        // Files are written in whole blocks, so one that ends within the next block has been
-        // truncated.
+        // Suspect truncation if the last file ends partway through a block, since files are written
+        // only in whole blocks.
         let (file, offset) = store.geometry().place(Address::Log(self.used_end));
         if store
             .disk()
@@ -510,8 +530,8 @@ impl Tail {
         {
             return true;
         }
-        // A log that lacks the recorded head's own block has been cut off, unless that block is yet
-        // to be fetched.
+        // Suspect truncation if the last block of the recorded log is absent, unless state transfer
+        // had yet to fetch that block.
         let State { critical, head, .. } = recorded;
         let fetched_from = critical.gap.map_or(0, |gap| {
             gap.tail

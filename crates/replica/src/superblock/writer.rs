@@ -1,7 +1,8 @@
 //! Writes the superblock, one write at a time, and regularly reads it back to find damage.
 //!
-//! At each poll the replica passes the state that it wants recorded. Everything that changes during
-//! one write goes in the next, so under load one superblock covers many batches.
+//! At each poll the replica passes in the state that it wants recorded. All the changes made while
+//! one write is in flight go into the next write, so under load one superblock write covers many
+//! batches.
 
 use std::io;
 
@@ -20,7 +21,8 @@ use crate::{Event, Lane, ScrubReport};
 pub(crate) struct LogActivity {
     /// Whether a write to the log is in flight.
     pub is_writing: bool,
-    /// Up to this block index, the log's files may hold damaged or leftover blocks beyond its head.
+    /// The log files may hold damaged or leftover blocks between the log's head and this block
+    /// index.
     pub debris_end: u64,
 }
 
@@ -39,13 +41,13 @@ pub(crate) struct SuperblockWriter {
     /// How many more writes to make even if nothing changes, in order to refresh damaged or stale
     /// slots. Two writes in a row rewrite every slot.
     renewals: u8,
-    /// Whether this process has flushed a superblock. The one read at startup may never have been
-    /// flushed, so no promise is based on it.
+    /// Whether this process has flushed a superblock. The superblock that was read at startup may
+    /// never have been flushed, so the replica makes no promise until this is true.
     booted: bool,
     check_at: Instant,
     checking: bool,
-    /// The totals from all finished checks of the superblock. A check finishes once any damage that
-    /// it found is repaired.
+    /// The totals from all finished checks of the superblock. A check counts as finished once any
+    /// damage that it found has been repaired.
     pub checked: ScrubReport,
     found_damaged: Option<u64>,
 }
@@ -81,7 +83,8 @@ impl SuperblockWriter {
         &self.durable.state
     }
 
-    /// The critical fields on the disk, once this process has flushed them.
+    /// The critical fields that are durable on the disk, or `None` until this process has flushed a
+    /// superblock.
     pub fn critical(&self) -> Option<&Critical> {
         self.booted.then_some(&self.state().critical)
     }
@@ -113,10 +116,11 @@ impl SuperblockWriter {
 
     /// Starts a write or a check, if one is due.
     ///
-    /// If a power cut destroys a superblock in flight, the restarted replica takes the head from
-    /// the log. That is exact only if the log ends cleanly. So no superblock is written during a
-    /// log write. And if leftover or damaged blocks (debris) lie beyond the head, the superblock is
-    /// written to the spare file too.
+    /// If a power cut destroys a superblock while it is being written, the restarted replica must
+    /// take its head from the log. That gives the exact head only if the log ends cleanly, which
+    /// leads to two rules. No superblock is written while the log is being written. And if leftover
+    /// or damaged blocks lie beyond the head, the superblock is also written to the spare file, so
+    /// that a copy survives.
     pub fn poll(&mut self, cx: &mut Context, wanted: State, log: LogActivity) {
         if self.busy || !cx.due(self.not_before) {
             return;
@@ -170,6 +174,7 @@ impl SuperblockWriter {
         });
     }
 
+    /// The kind of write that is needed to record `wanted`, or `None` if no write is due.
     fn change(&self, cx: &mut Context, wanted: &State) -> Option<Change> {
         let have = self.state();
         if wanted.critical != have.critical || self.renewals == 2 {
@@ -240,6 +245,8 @@ impl SuperblockWriter {
         self.found_damaged.unwrap_or(0)
     }
 
+    /// Counts a finished check of the superblock, once any slots that it found damaged have been
+    /// rewritten.
     fn conclude_check(&mut self, cx: &mut Context) {
         if let Some(damaged) = self.found_damaged.take_if(|_| self.renewals == 0) {
             cx.counters.repaired_blocks += damaged;
