@@ -1,8 +1,8 @@
 //! Measures how long a stream's answers take, so that a payment is not sent if its deadline would
 //! pass before its answer arrived.
 //!
-//! Such a payment fails as not sent, which its caller can safely retry. Had it been sent, its
-//! outcome would be unknown.
+//! Such a payment fails with a "not sent" error, so its caller can safely retry. If the payment
+//! were sent and then timed out, its outcome would be unknown.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +12,8 @@ use tokio::time::Instant;
 use crate::batcher::Batcher;
 use crate::request::Request;
 
-/// A payment is sent only if its remaining time is this many times the last measured latency, since
-/// the next answer may be slower.
+/// A payment is sent only if its remaining time is more than this multiple of the last measured
+/// latency, since the next answer may be slower.
 const MARGIN: u32 = 2;
 
 /// The latest measurement of a stream's latency.

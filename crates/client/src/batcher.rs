@@ -1,15 +1,15 @@
 //! Merges payments into requests, and tracks the unanswered requests and the callers waiting for
 //! each. It does no I/O: the [`pipeline`](crate::pipeline) drives it.
 //!
-//! A payment is sent at once if the window has room, so an idle client adds no delay. Payments that
-//! find the window full wait and are sent together, so batches grow with the load. One caller's
-//! transfers are never split and never end with a linked transfer, so merging can neither cut a
-//! chain nor join two.
+//! The *window* limits how many requests may be in flight. A payment is sent at once if the window
+//! has room, so an idle client adds no delay. Payments that find the window full wait and are sent
+//! together, so batches grow with the load. One caller's transfers are never split and never end
+//! with a linked transfer, so merging can neither cut a chain nor join two chains.
 //!
-//! A payment is *waiting* until it is put in a request, and if it fails before then, nothing ran.
-//! Afterwards it is *in flight*, and without an answer its outcome is unknown. So a payment with
-//! too little time left is not sent. Otherwise, with a backlog as long as the deadline, every
-//! payment would run and none would be answered in time.
+//! A payment is *waiting* until it is put in a request. If it fails while waiting, it has certainly
+//! not run. Afterwards it is *in flight*, and without an answer its outcome is unknown. So a
+//! payment with too little time left is not sent. Otherwise, once the backlog took a whole deadline
+//! to clear, every payment would run but none would be answered in time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -27,8 +27,8 @@ use crate::{Error, Options, Receipts, Result, Transfer, Unresolved};
 /// The most transfers in flight, which is enough to keep a cluster busy. More would only lengthen
 /// its queues, and increase what must be resent after a failure.
 const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
-/// The most requests that may be in flight just after a stream has failed. Resending everything at
-/// once would not help a cluster that was too busy to answer.
+/// The most requests that may be in flight just after a stream has failed. The cluster may have
+/// been too busy to answer, and resending everything at once would make that worse.
 const WINDOW_AFTER_FAILURE: usize = 32;
 /// How many requests each answer adds to the window of in-flight requests, unless the last failure
 /// was overload. After a fail-over a busy bank has thousands of payments waiting, and merely
@@ -52,16 +52,16 @@ impl Caller {
         }
     }
 
-    /// The latest time at which the caller may be told of its timeout: 1% after its deadline. This
-    /// slack lets one pass over a long queue expire many callers, so that the passes cannot occupy
-    /// the thread.
+    /// The latest time at which the caller may be told of its timeout: its deadline plus 1% of the
+    /// time allowed. This slack lets one pass over a long queue expire many callers at once, so
+    /// that such passes stay infrequent.
     fn latest(&self) -> Instant {
         self.deadline + self.time_allowed / 100
     }
 
-    /// Whether a payment that is sent `now` would be answered before this caller's deadline, if an
-    /// answer takes the time `answer`. It is always true while the caller has half its time left,
-    /// however slow answers have been.
+    /// Whether a payment that is sent `now` would be answered before this caller's deadline,
+    /// assuming that an answer takes the duration `answer`. This is always true while the caller
+    /// has more than half its time left, however slow answers have been.
     fn has_time_for(&self, answer: Duration, now: Instant) -> bool {
         now + answer.min(self.time_allowed / 2) < self.deadline
     }
@@ -94,7 +94,8 @@ pub(crate) struct InflightRequest {
 }
 
 impl InflightRequest {
-    /// A request with one caller, who is resolving `write`.
+    /// Wraps a write whose outcome is unknown for resending, with `caller` as the only caller
+    /// waiting for it.
     pub fn for_one(write: Unresolved, caller: Caller) -> Self {
         Self {
             request: write.request,
@@ -107,8 +108,8 @@ impl InflightRequest {
         self.shares.iter().map(|(_, caller)| caller.latest()).min()
     }
 
-    /// Gives each caller its part of the answer. After an error the outcome is unknown to all of
-    /// them.
+    /// Gives each caller its part of the answer. If `answer` is an error, each caller is normally
+    /// told that its outcome is unknown.
     pub fn complete(self, answer: Result<Receipts>) {
         for (items, caller) in self.shares {
             caller.respond(match &answer {
@@ -203,8 +204,9 @@ impl Batcher {
         }
     }
 
-    /// The entry for `request`, which is queued for resending unless it is in flight or queued
-    /// already. So a request is resent once, however many callers resolve it.
+    /// Returns the record for `request`, and queues the request for resending unless it is already
+    /// in flight or queued. So a request is resent only once, however many callers ask to resolve
+    /// it.
     fn request_of(&mut self, request: Arc<Request>) -> &mut InflightRequest {
         match self.in_flight.get_mut(&request.number) {
             Some(inflight) => inflight,
@@ -274,7 +276,7 @@ impl Batcher {
         })
     }
 
-    /// Completes the request that `wire` answers, and grows the window.
+    /// Completes the request that `wire` answers, and grows the window of in-flight requests.
     pub fn answer(&mut self, wire: &WriteResponseView) -> Result<(), Failure> {
         let inflight = self
             .in_flight
@@ -292,8 +294,8 @@ impl Batcher {
         Ok(())
     }
 
-    /// Queues everything that was in flight for resending, because the stream has ended, and
-    /// shrinks the window.
+    /// Handles the end of a stream: queues every in-flight request for resending, and shrinks the
+    /// window of in-flight requests.
     pub fn requeue(&mut self, overloaded: bool) {
         (self.window, self.growth) = match overloaded {
             true => ((self.in_flight.len() / 2).max(1), 1),

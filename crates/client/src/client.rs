@@ -61,7 +61,7 @@ pub enum Sender {
 /// Where [`Client::search_transfers`] looks. The default is every sender's IDs in the ID window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Search {
-    /// The sender whose transfer IDs are searched, as for [`Client::transfers_from`].
+    /// The sender whose transfer IDs are searched. `None` searches as [`Client::transfers`] does.
     pub sender: Option<Sender>,
     /// Inclusive start of the time range to search. If `since` or `until` is set, the search covers
     /// the entries logged in that range instead of the ID window (the recent history in which
@@ -90,11 +90,12 @@ pub struct Found {
 pub struct Statement {
     /// The log position as of which the statement was read.
     pub position: u64,
-    /// The account as of `position`, whichever page this is.
+    /// The account's state as of `position`. This is its current state even on a page of older
+    /// transfers.
     pub account: AccountState,
     /// Accepted transfers that name the account, newest first.
     pub entries: Vec<Entry>,
-    /// For each of `entries`, the account's balance just after it.
+    /// The account's balance just after each transfer in `entries`.
     pub balances: Vec<i64>,
 }
 
@@ -139,8 +140,8 @@ impl Client {
     /// Makes one transfer, and returns its log position. A refusal is [`Error::Refused`].
     ///
     /// If you have sent the same transfer with this ID before, even from another process, this
-    /// returns its original outcome. If you have sent a different transfer with this ID, it is
-    /// [`Error::IdConflict`].
+    /// returns the original outcome. If you have sent a different transfer with this ID, this
+    /// returns [`Error::IdConflict`].
     pub async fn pay(&self, transfer: Transfer) -> Result<u64> {
         self.submit(vec![transfer]).await?.all_accepted()
     }
@@ -158,13 +159,14 @@ impl Client {
     }
 
     /// Like [`submit`](Self::submit), for transfers that have probably been sent before. It looks
-    /// them up first and sends only the chains that are not found, so that repeating a large job
-    /// does not fill the log with duplicates. Each look-up and the write have a deadline of their
-    /// own. After [`Error::Unknown`], call this again.
+    /// the transfers up first and sends only the chains that are not found, so that repeating a
+    /// large job does not fill the log with duplicates. Each look-up and the write have a deadline
+    /// of their own. After [`Error::Unknown`], call this again.
     ///
-    /// It never pays twice, however long ago the first time was: a transfer that may have left the
-    /// ID window is looked for in the archive, from its date on. For one with no date that means
-    /// all of history, which can take too long.
+    /// This never pays twice, however long ago a transfer was first sent. If a transfer may be
+    /// older than the ID window (the recent history in which IDs are remembered), the archive is
+    /// searched from the transfer's date on. For a transfer with no date, all of history must be
+    /// searched, which may exceed the deadline.
     pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
         check_transfers(transfers)?;
         // Take the time before searching, so that an ID which the searches do not find is known to
@@ -211,8 +213,8 @@ impl Client {
     }
 
     /// Searches the history before the ID window for the caller's earlier entries with the IDs of
-    /// `transfers`. It skips IDs that were found in the window (`recent`), and transfers whose
-    /// dates are too new for that history.
+    /// `transfers`. It skips IDs that were already found in the window (`recent`), and transfers
+    /// that were created after the window's start.
     async fn archived_owners(
         &self,
         transfers: &[Transfer],
@@ -242,8 +244,8 @@ impl Client {
         }
     }
 
-    /// Opens from 1 to 10,000 accounts. A bank may open only its own, with no overdraft, in a
-    /// currency in which it already has one.
+    /// Opens from 1 to 10,000 accounts. A bank may open accounts only for itself, with no
+    /// overdraft, and in a currency in which it already has an account.
     pub async fn create_accounts(&self, accounts: Vec<Account>) -> Result<Receipts> {
         check_all(&accounts, Account::check)?;
         self.write(Items::Accounts(accounts)).await
@@ -268,9 +270,9 @@ impl Client {
             })
     }
 
-    /// Finds out the outcome of a write by resending the identical request. If the write ran, this
-    /// returns its original answer. If not, it runs now. After another [`Error::Unknown`], call
-    /// this again.
+    /// Finds out the outcome of a write by resending the identical request. If the write has
+    /// already run, this returns its original answer. Otherwise the write runs now. After another
+    /// [`Error::Unknown`], call this again.
     pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
         let due = self.due();
         // Prefer the stream. An outage can leave thousands of writes to resolve, and unary calls
@@ -323,8 +325,8 @@ impl Client {
         .await
     }
 
-    /// Looks up one ID as [`transfers`](Self::transfers) does. It is [`Error::Invalid`] if several
-    /// senders have used the ID.
+    /// Looks up one ID as [`transfers`](Self::transfers) does. Returns [`Error::Invalid`] if the ID
+    /// matches entries from several senders.
     pub async fn transfer(&self, id: Uuid) -> Result<Option<Entry>> {
         let mut entries = self.transfers(&[id]).await?;
         require(
@@ -351,8 +353,8 @@ impl Client {
         Ok(self.look_up(Some(sender), (None, None), ids).await?.entries)
     }
 
-    /// Like [`transfers`](Self::transfers), but it can search any range of time, and says what it
-    /// cannot know.
+    /// Like [`transfers`](Self::transfers), but can search any range of time. The result also lists
+    /// the IDs that were not found but may have been used before the ID window.
     pub async fn search_transfers(&self, search: Search, ids: &[Uuid]) -> Result<Found> {
         let times = (
             search.since.map(nanos_since_1970),
@@ -385,8 +387,9 @@ impl Client {
         self.read(limit as usize, |services| async move {
             let request = api::GetStatementRequest {
                 account: account.0,
-                // In the API, position 0 means "start from the newest entry". So if the caller
-                // passed 0, send 1, which gives the empty page that the caller asked for.
+                // In the API, position 0 means "start from the newest entry". A caller who passes
+                // `Some(0)` is asking for the entries below position 0, so send 1 instead, which
+                // gives the same empty page.
                 before_position: before.map_or(0, |position| position.max(1)),
                 limit,
                 since: period.since.map(nanos_since_1970),
@@ -406,8 +409,8 @@ impl Client {
         .await
     }
 
-    /// Reads a bank's limits and its number of open holds. A bank may ask only about itself, which
-    /// is also what `None` means for it. For the operator, `None` returns the defaults, and then
+    /// Reads a bank's limits and its number of open holds. A bank may ask only about itself, by
+    /// passing its own number or `None`. For the operator, `None` returns the defaults, and then
     /// every bank that has its own limit or an open hold.
     pub async fn limits(&self, bank: Option<u32>) -> Result<Vec<BankLimits>> {
         self.read(1, |services| async move {
@@ -442,8 +445,8 @@ impl Client {
         Feed::new(self.route.clone(), self.deadline, after)
     }
 
-    /// Looks up each transfer that the ledger reported as a duplicate ID, and substitutes its
-    /// original outcome if it is the same transfer.
+    /// Looks up each ID that the ledger reported as a duplicate. If the earlier transfer with that
+    /// ID is identical, its receipt replaces the `DuplicateId` receipt.
     async fn with_first_outcomes(&self, answered: Answered, due: Instant) -> Result<Receipts> {
         let Answered {
             request,

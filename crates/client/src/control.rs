@@ -15,54 +15,56 @@ use crate::AccountId;
 pub enum Control {
     /// Changes one limit.
     SetLimit {
-        /// `None` changes the default, which applies to every bank that has no value of its own.
+        /// The bank whose limit changes. `None` changes the cluster-wide default, which applies to
+        /// every bank that has no value of its own.
         bank: Option<u32>,
         /// The limit to change.
         limit: Limit,
-        /// The new value. `None` resets a bank to the default, or the default to its built-in
-        /// value.
+        /// The new value. `None` removes the setting. A bank with no setting inherits the
+        /// cluster-wide default, and an unset default uses the built-in value.
         value: Option<u64>,
     },
-    /// Records that history has been archived. The cluster logs it, and it cannot be sent.
+    /// Records that history has been archived. The cluster logs this control itself; clients cannot
+    /// send it.
     Archived {
         /// How many epochs, counted from the start of the log, are archived.
         epochs: u32,
     },
-    /// Lets writes resume although some archived entries are lost.
+    /// Lets writes resume although some entries have been lost from the archive.
     AcceptArchiveLoss {
         /// How many epochs, counted from the start of the log, may contain the accepted losses.
         epochs: u32,
     },
     /// Marks a restore from the archive, and follows the last restored entry. `mendlog restore`
-    /// logs it, and it cannot be sent.
+    /// logs this control; clients cannot send it.
     Restored {
-        /// The ID of the log's history from this entry on.
+        /// The log's new incarnation: an identifier for the log's history from this entry on.
         incarnation: u64,
         /// The incarnation whose log was restored.
         parent_incarnation: u64,
-        /// The hash of the block in the parent's log that holds the last entry that was kept, in
-        /// hex.
+        /// The hash, in hex, of the block in the parent incarnation's log that contains the last
+        /// restored entry.
         parent_hash: String,
     },
-    /// Opens a restored ledger to writes and expiries.
+    /// Lets a restored ledger accept writes and expire holds again.
     Open {
         /// The restored ledger's incarnation, from a replica's status. With any other value the
         /// outcome is `NotPermitted`.
         incarnation: u64,
     },
     /// Sets the minimum size of the ID window, which is the recent history in which the ledger
-    /// detects reused transfer IDs. Only the cluster logs this.
+    /// detects reused transfer IDs. The cluster logs this control itself; clients cannot send it.
     SetIdWindow {
         /// The window covers at least this many seconds, by the cluster's clock.
         seconds: u32,
         /// The window also covers at least this many of the newest entries, however old they are.
         entries: u64,
     },
-    /// Advances the start of the ID window (its horizon), so that older transfer IDs are forgotten.
-    /// Only the cluster logs this.
+    /// Advances the start of the ID window (its horizon), so that older transfer IDs can be reused.
+    /// The cluster logs this control itself; clients cannot send it.
     MoveHorizon {
-        /// The last position that has left the ID window. Entries at or before it no longer reserve
-        /// their transfer IDs.
+        /// The last position that has left the ID window. The transfer IDs of entries at or before
+        /// this position can be reused.
         position: u64,
         /// A transfer whose `created_at` is at or before this time is refused as too old. In
         /// nanoseconds since 1970.
@@ -70,7 +72,8 @@ pub enum Control {
         /// How many epochs, counted from the start of the log, have left the ID window.
         epochs: u32,
     },
-    /// Freezes or unfreezes an account's debits and credits. Voids and expiries are never stopped.
+    /// Freezes or unfreezes an account's debits and credits. A freeze never prevents a hold from
+    /// being voided or from expiring.
     FreezeAccount {
         /// The account.
         account: AccountId,
@@ -84,14 +87,15 @@ pub enum Control {
         /// The account.
         account: AccountId,
     },
-    /// Changes an account's overdraft limit, even to less than it already uses.
+    /// Changes an account's overdraft limit. The new limit may be lower than the account's current
+    /// overdraft.
     SetOverdraftLimit {
         /// The account.
         account: AccountId,
         /// The new limit.
         overdraft_limit: u64,
     },
-    /// Suspends or resumes a bank, or releases its holds.
+    /// Suspends a bank, resumes it, or suspends it and expires all holds on its accounts.
     SetBankStatus {
         /// The bank's number.
         bank: u32,
@@ -127,14 +131,15 @@ pub enum Limit {
     /// The most holds that all banks together may have open, not counting each bank's
     /// [`Limit::ReservedHolds`]. It is set for the whole cluster, and not per bank.
     TotalOpenHolds,
-    /// Transfers of every kind that a bank may send in a second.
+    /// How many transfers, of any kind, a bank may send in a second.
     TransfersPerSecond,
     /// How many new client IDs a bank may use in an hour. Each [`Client::new`](crate::Client::new)
     /// creates one.
     NewClientsPerHour,
     /// How many accounts a bank may open for itself.
     OwnAccounts,
-    /// How many of the last 30 days' payments a bank may have returned.
+    /// The most payments that a bank may have returned, in part or in full. Only payments made in
+    /// the last 30 days count.
     ReturnedPayments,
 }
 
@@ -156,8 +161,8 @@ pub struct LimitValue {
     pub limit: Limit,
     /// The value that is in force.
     pub value: u64,
-    /// Whether the operator set this value. If not, a bank's value is the default, and the default
-    /// is the built-in value.
+    /// Whether the operator set this value explicitly. If not, a bank inherits the cluster-wide
+    /// default, and an unset default uses the built-in value.
     pub is_set: bool,
 }
 

@@ -85,8 +85,8 @@ impl Hold {
 
 impl Client {
     /// Returns the current state of the hold at a log position. [`pay`](Self::pay), a feed and
-    /// [`transfer`](Self::transfer) all report a hold's position. `None` unless the entry there is
-    /// an accepted hold that names one of the caller's accounts.
+    /// [`transfer`](Self::transfer) all report a hold's position. Returns `None` unless the entry
+    /// at `position` is an accepted hold that names one of the caller's accounts.
     pub async fn hold(&self, position: u64) -> Result<Option<Hold>> {
         Ok(self.holds(&[position]).await?.pop())
     }
@@ -107,9 +107,10 @@ impl Client {
 
     /// Reads up to `limit` (at most 1,000) of the open holds that debit a bank's accounts, soonest
     /// deadline first. For the next page, pass this page's last hold as `after`. A page with fewer
-    /// than `limit` is the last.
+    /// than `limit` holds is the last page.
     ///
-    /// A bank may ask only about itself, which is what `None` means. The operator must name a bank.
+    /// A bank may ask only about itself, by passing its own number or `None`. The operator must
+    /// name a bank.
     pub async fn open_holds(
         &self,
         bank: Option<u32>,
@@ -131,11 +132,11 @@ impl Client {
     }
 
     /// Reads up to `limit` (at most 1,000) of a bank's accounts, in the order of opening. For the
-    /// next page, pass this page's last account as `after`. A page with fewer than `limit` is the
-    /// last.
+    /// next page, pass this page's last account as `after`. A page with fewer than `limit` accounts
+    /// is the last page.
     ///
-    /// A bank may ask only about itself, which is what `None` means. For the operator, `None` lists
-    /// every account.
+    /// A bank may ask only about itself, by passing its own number or `None`. For the operator,
+    /// `None` lists every account.
     pub async fn list_accounts(
         &self,
         bank: Option<u32>,
@@ -156,8 +157,9 @@ impl Client {
         .await
     }
 
-    /// Returns the position of the last entry that was logged at or before `time`, or 0 if none
-    /// was. The answer can grow until an entry with a later time has been logged.
+    /// Returns the position of the last entry that was logged at or before `time`, or 0 if there is
+    /// none. The answer is final only once an entry with a later time has been logged. Until then,
+    /// a later call may return a higher position.
     pub async fn position_at(&self, time: SystemTime) -> Result<u64> {
         self.read(1, |services| async move {
             let request = api::GetLogPositionRequest {

@@ -18,8 +18,9 @@ use crate::{Account, Control, Transfer};
 #[allow(missing_docs, reason = "`Display` below says what each means")]
 pub enum Outcome {
     Accepted,
-    /// In a transfer's [`Receipt`]: you have sent a *different* transfer with this ID, which may
-    /// have moved money. In an [`Entry`] it may also mean that the same transfer was sent again.
+    /// The ID has been used before. In a transfer's [`Receipt`], this means that you have sent a
+    /// *different* transfer with this ID, which may have moved money. In an [`Entry`], it may also
+    /// mean that the same transfer was sent again.
     DuplicateId,
     AccountNotFound,
     NotPermitted,
@@ -119,7 +120,8 @@ impl Outcome {
 /// The durable answer for one account or transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Receipt {
-    /// The item's permanent position in the log. Refused items have one too.
+    /// The item's permanent position in the log. Refused items are logged too, and so also have
+    /// positions.
     pub position: u64,
     /// Whether the item was accepted, and if not, why.
     pub outcome: Outcome,
@@ -132,9 +134,9 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use = "some of the items may have been refused"]
 pub struct Receipts {
-    /// The position of this call's first item. The others follow it without gaps. A transfer that
-    /// had been sent [earlier](Receipt::earlier) ran at another position, which
-    /// [`iter`](Self::iter) reports.
+    /// The position of this call's first item. The other items follow it without gaps. If a
+    /// transfer had been sent [earlier](Receipt::earlier), [`iter`](Self::iter) reports the
+    /// position of the earlier transfer instead.
     pub first_position: u64,
     /// The outcome of each item.
     pub outcomes: Vec<Outcome>,
@@ -162,14 +164,15 @@ impl Receipts {
             })
     }
 
-    /// Replaces the receipt of item `index` with the one from when it was first sent.
+    /// Replaces the receipt of item `index` with `first`, the receipt that the same transfer got
+    /// when it was first sent.
     pub(crate) fn set_earlier(&mut self, index: usize, first: Receipt) {
         self.outcomes[index] = first.outcome;
         self.earlier.insert(index, first.position);
     }
 
-    /// The receipts of a range of items. Call this only before [`set_earlier`](Self::set_earlier),
-    /// whose effect it drops.
+    /// The receipts of a range of items. The result loses the positions recorded by
+    /// [`set_earlier`](Self::set_earlier), so slice first.
     pub(crate) fn slice(&self, items: Range<usize>) -> Self {
         let first_position = self.first_position + items.start as u64;
         Self {

@@ -11,10 +11,11 @@ use crate::{Outcome, Receipt, Receipts};
 /// What the client's calls return.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a call did not succeed. Only [`Error::Unknown`] leaves any doubt about what the call did.
+/// Why a call did not succeed. Only [`Error::Unknown`] leaves any doubt about what this call did.
 ///
-/// `Unavailable`, `Invalid` and `Denied` say nothing about an earlier call with the same transfer
-/// ID. Only after `Refused` is it safe to send a payment again with a new ID.
+/// `Unavailable`, `Invalid` and `Denied` mean that this call did nothing, but an earlier call with
+/// the same transfer ID may still have moved money. Only after `Refused` is it safe to send a
+/// payment again with a new ID.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {
     /// The ledger refused the item, now or when it was first sent. No money has moved under its ID.
@@ -26,14 +27,15 @@ pub enum Error {
     /// again.
     #[error("the ID is already used by a different transfer or an open account (logged at position {})", .0.position)]
     IdConflict(Receipt),
-    /// The transfer's date is outside the ID window. It did not run now, but may have when it was
-    /// first sent: find out with [`Client::search_transfers`](crate::Client::search_transfers)
-    /// before you pay again.
+    /// The transfer's date is outside the ID window (the recent history in which IDs are
+    /// remembered). The transfer did not run now, but may have run when it was first sent. Check
+    /// with [`Client::search_transfers`](crate::Client::search_transfers) before you pay again.
     #[error("the transfer's date is outside the ID window, so it may have run before (logged at position {})", .0.position)]
     TooOld(Receipt),
-    /// The write may have run, or may still run: no answer came, or its ID was already used and the
-    /// look-up failed. Do not resend it with new IDs. Pass this to
-    /// [`Client::resolve`](crate::Client::resolve) to learn the outcome.
+    /// The write may have run, or may still run. Either no answer came, or the write's ID was
+    /// already used and the earlier transfer could not be looked up. Do not resend the write with
+    /// new IDs. Pass the [`Unresolved`] to [`Client::resolve`](crate::Client::resolve) to learn the
+    /// outcome.
     #[error("the outcome is unknown: {}", .0.cause)]
     Unknown(Unresolved),
     /// No answer came by the deadline. If the call was a write, it was never sent, so retry it with
@@ -55,12 +57,12 @@ pub enum Error {
     StaleCursor(String),
 }
 
-/// A write whose outcome is unknown. It holds the whole request, so that exactly the same one can
+/// A write whose outcome is unknown. It holds the whole request, so that the identical request can
 /// be resent.
 #[derive(Clone)]
 pub struct Unresolved {
     pub(crate) request: Arc<Request>,
-    /// This caller's items within the request, which may also hold those of other callers.
+    /// This caller's items within the request. The request may also hold other callers' items.
     pub(crate) items: Range<usize>,
     pub(crate) cause: String,
 }
@@ -90,15 +92,15 @@ pub(crate) fn require(holds: bool, rule: &str) -> Result<()> {
 }
 
 impl Request {
-    /// The error for the caller that owns `items`, when the request failed with `error` after an
-    /// attempt that may have run.
+    /// Returns the error to give the caller whose items are `items`, when the request failed with
+    /// `error` after an attempt that may have run. The result is normally [`Error::Unknown`].
     pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
         let cause = match error {
             // Validation is deterministic, so no earlier attempt can have run either.
             Error::Invalid(_) => return error,
             Error::Unavailable(cause) => cause,
-            // Any other error leaves the outcome unknown. Permission, for example, may have been
-            // withdrawn after an attempt that ran.
+            // Any other error leaves the outcome unknown. For example, after `Denied`, an earlier
+            // attempt may have run before the caller's permission was withdrawn.
             other => other.to_string(),
         };
         Error::Unknown(Unresolved {
@@ -110,8 +112,8 @@ impl Request {
 }
 
 impl Receipt {
-    /// Returns the position if the item was accepted, and otherwise [`Error::Refused`] or
-    /// [`Error::IdConflict`].
+    /// Returns the position if the item was accepted, and otherwise [`Error::IdConflict`],
+    /// [`Error::TooOld`] or [`Error::Refused`].
     pub fn accepted(self) -> Result<u64> {
         match self.outcome {
             Outcome::Accepted => Ok(self.position),
@@ -125,9 +127,10 @@ impl Receipt {
 impl Receipts {
     /// Returns the first item's position if all items were accepted.
     ///
-    /// Otherwise the error is [`Error::IdConflict`] if any item has a conflict, or else
-    /// [`Error::Refused`] for the first item that was refused for a reason other than its chain.
-    /// Items outside that chain may have been accepted, so do not resend them all with new IDs.
+    /// Otherwise, if any item may have run earlier, the error is [`Error::IdConflict`] or
+    /// [`Error::TooOld`] for that item. If none may have, the error is [`Error::Refused`] for the
+    /// first item whose outcome is a refusal other than `ChainFailed`. Items outside the refused
+    /// item's chain may have been accepted, so do not resend all the items with new IDs.
     pub fn all_accepted(&self) -> Result<u64> {
         let decisive = self.iter().min_by_key(|receipt| match receipt.outcome {
             Outcome::DuplicateId | Outcome::TooOld => 0,

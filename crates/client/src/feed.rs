@@ -1,9 +1,10 @@
 //! [`Feed`], a stream of log entries that survives the failure of any replica.
 //!
-//! A feed remembers its position, and after a failure continues from there at the next replica.
-//! Silence alone does not show a failure, because the log may just be idle. So a silent replica is
-//! sent a linearizable read, which it can answer only if it is up to date and can reach a quorum. A
-//! bank's feed is rarely silent, because a healthy replica keeps reporting its position.
+//! A feed remembers its position, and after a failure continues from there at the next replica. A
+//! stream that delivers nothing has not necessarily failed, because the log may just be idle. So
+//! the feed probes a silent replica with a linearizable read, which the replica can answer only if
+//! it is up to date and can reach a quorum. A bank's feed rarely needs probing, because a healthy
+//! replica keeps reporting its position even when the bank has no entries.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -113,9 +114,9 @@ impl Feed {
         }
     }
 
-    /// States the [`incarnation`](Self::incarnation) from which the starting position was read. The
-    /// default is the one before any restore. If a restore has discarded that position, reading
-    /// fails with [`Error::StaleCursor`].
+    /// Sets the [`incarnation`](Self::incarnation) of the log from which the starting position was
+    /// read. The default is 0, the incarnation before any restore. If a restore has discarded the
+    /// starting position, reading fails with [`Error::StaleCursor`].
     pub fn in_incarnation(self, incarnation: u64) -> Self {
         Self {
             incarnation,
@@ -135,18 +136,18 @@ impl Feed {
         self.interruptions
     }
 
-    /// The position up to which all of this feed's entries have been returned. Store it once they
-    /// are processed, and a later feed can resume after it. For a bank it is usually beyond the
-    /// bank's last entry.
+    /// The position up to which all of this feed's entries have been returned. Store this position
+    /// after processing the entries, so that a later feed can resume after it. For a bank's feed,
+    /// the position is usually beyond the bank's last entry.
     pub fn position(&self) -> u64 {
         self.after
     }
 
-    /// Returns the next entries, at least one, or `None` at the end.
+    /// Returns the next entries, at least one, or `None` at the end of the feed.
     ///
-    /// This waits for as long as a healthy cluster has nothing new, and fails once no replica has
-    /// been healthy for the client's deadline. After an error, or after dropping the future, call
-    /// it again: no entry is lost.
+    /// This waits indefinitely while the cluster is healthy but has nothing new. It fails if no
+    /// replica has been healthy for the length of the client's deadline. After an error, or after
+    /// dropping the future, you can call this again without losing any entry.
     pub async fn next(&mut self) -> Result<Option<Vec<Entry>>> {
         loop {
             match self.next_or_progress().await? {

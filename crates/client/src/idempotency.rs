@@ -1,10 +1,11 @@
 //! Makes transfers idempotent across processes: a transfer that is resent with the same ID gets its
 //! original outcome.
 //!
-//! The client's own retries end with its process. After a crash a payment goes in a new request,
-//! and if it ran before, the ledger reports only a duplicate ID. That is not a refusal, because the
-//! money may have moved. So the [`Client`](crate::Client) looks up the ID's owner, which is the
-//! first transfer that used it, and this module compares the two.
+//! Within one process, the client retries with the same request number, and the cluster returns the
+//! original answer. After a crash, a payment is sent in a new request, and if it ran before, the
+//! ledger reports only a duplicate ID. The caller must not treat that as a refusal, because the
+//! money may have moved. So the [`Client`](crate::Client) looks up the first transfer that used the
+//! ID (the ID's *owner*), and this module compares that transfer with the resent one.
 
 use std::collections::HashMap;
 use std::ops::Range;
@@ -13,8 +14,8 @@ use uuid::Uuid;
 
 use crate::{Entry, Operation, Outcome, Receipt, Receipts, Transfer};
 
-/// For each of some transfer IDs, the caller's transfer that first used it (its *owner*), with that
-/// transfer's receipt. An ID has several owners if it was used again after leaving the ID window.
+/// Maps transfer IDs to the caller's earlier transfers that used them (their *owners*), with those
+/// transfers' receipts. An ID has several owners if it was used again after leaving the ID window.
 #[derive(Default)]
 pub(crate) struct Owners(HashMap<Uuid, Vec<(Transfer, Receipt)>>);
 
@@ -50,8 +51,8 @@ impl Owners {
         self.0.contains_key(&id)
     }
 
-    /// The position of the first owner of `id` whose outcome was not `TooOld`. Such an outcome is
-    /// skipped because it does not show whether the ID had been used before.
+    /// The position of the first earlier transfer with `id` whose outcome was not `TooOld`. A
+    /// `TooOld` outcome is skipped because it does not show whether the ID had been used before.
     pub fn judged(&self, id: Uuid) -> Option<u64> {
         let mut receipts = self.0.get(&id)?.iter().map(|(_, receipt)| receipt);
         receipts
@@ -59,11 +60,11 @@ impl Owners {
             .map(|receipt| receipt.position)
     }
 
-    /// For each transfer of one chain, returns its original receipt if an identical transfer owns
-    /// its ID.
+    /// For each transfer of one chain, returns the original receipt if an identical transfer was
+    /// sent earlier with the same ID.
     ///
-    /// A chain must never appear partly accepted. That could happen if it shared some transfers
-    /// with an earlier accepted chain, so those transfers get `None`.
+    /// A chain must never appear partly accepted. So if only some of the chain's transfers were
+    /// accepted earlier, as part of a different chain, those transfers get `None`.
     pub fn first_receipts(&self, chain: &[Transfer]) -> Vec<Option<Receipt>> {
         let first_receipt = |transfer: &Transfer| {
             let same = self
@@ -91,9 +92,9 @@ impl Owners {
         receipts
     }
 
-    /// If an ID in `chain` already has an owner here, returns the receipts that the ledger would
+    /// If an earlier transfer has used an ID in `chain`, returns the receipts that the ledger would
     /// give if it still remembered that ID: `DuplicateId` for the reused IDs, and `ChainFailed` for
-    /// the rest.
+    /// the rest of the chain.
     pub fn conflict(&self, chain: &[Transfer]) -> Option<Vec<Receipt>> {
         let owner = chain.iter().find_map(|transfer| self.judged(transfer.id))?;
         let receipt = |transfer: &Transfer| match self.judged(transfer.id) {
@@ -111,13 +112,13 @@ impl Owners {
         Some(chain.iter().map(receipt).collect())
     }
 
-    /// Replaces the receipt of each duplicate with the original one, if the two transfers are
-    /// identical.
+    /// Replaces each `DuplicateId` receipt with the earlier transfer's receipt, if the two
+    /// transfers are identical.
     pub fn restore_first_outcomes(&self, transfers: &[Transfer], receipts: &mut Receipts) {
         for chain in chains(transfers) {
             for (index, first) in chain.clone().zip(self.first_receipts(&transfers[chain])) {
-                // Replace only duplicates. An ID can occur twice in one request, and its first
-                // occurrence was not sent earlier.
+                // Replace only `DuplicateId` receipts. If an ID occurs twice in this request, the
+                // look-up finds the first occurrence, which must not be marked as sent earlier.
                 if let Some(first) =
                     first.filter(|_| receipts.outcomes[index] == Outcome::DuplicateId)
                 {

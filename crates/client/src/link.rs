@@ -1,15 +1,17 @@
 //! A connection to one replica ([`Link`]), and the ways that an attempt on it can fail
 //! ([`Failure`]).
 //!
-//! A link opens with a status call. A frozen process still accepts TCP connections, and with TLS
-//! 1.3 a client learns that its certificate was rejected only when it reads. No write is sent to a
-//! replica that has not answered that call, so when a cluster is down, callers learn that nothing
-//! ran instead of getting an unknown outcome.
+//! A link opens with a status call, because a successful connection proves little: a frozen process
+//! still accepts TCP connections, and with TLS 1.3 a client learns that its certificate was
+//! rejected only when it reads. No write is sent to a replica that has not answered the status
+//! call. So when a cluster is down, callers learn that nothing ran instead of getting an unknown
+//! outcome.
 //!
 //! Each time the client switches to a replica it makes a new link, which reuses the previous link's
-//! connection if that still works. Silence is usually the cluster's fault rather than the
-//! connection's, and redialing each time would use up ports and the replicas' time during an
-//! outage. Only one task dials a replica at a time, however many callers are waiting.
+//! connection if the connection still works. A timeout usually means a problem in the cluster
+//! rather than a broken connection, and redialing after every timeout would use up ports and the
+//! replicas' time during an outage. Only one task dials a replica at a time, however many callers
+//! are waiting.
 
 use std::error::Error as StdError;
 use std::sync::{Arc, OnceLock};
@@ -48,13 +50,13 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(6);
 /// After a failed connection attempt, further attempts fail with the same error for about this long
 /// instead of connecting again.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
-/// The HTTP/2 receive window of a stream. It is far below the connection's, so that an unread feed
-/// cannot block the answers to payments.
+/// The HTTP/2 receive window of a stream, in bytes. It is far below the connection's window, so
+/// that an unread feed cannot block the answers to payments.
 const STREAM_WINDOW: u32 = 4 << 20;
 /// The HTTP/2 receive window of a connection, in bytes.
 const CONNECTION_WINDOW: u32 = 1 << 30;
-/// The most memory for one decoded response. A full message of small entries is many times its
-/// encoded size.
+/// The most memory for one decoded response, in bytes. A full message of small entries takes many
+/// times its encoded size once decoded.
 const DECODED_LIMIT: usize = 256 << 20;
 
 /// A replica's `host:port`.
@@ -89,7 +91,7 @@ pub(crate) enum Failure {
     Unavailable(String),
     /// The replica refused the call because of overload or a rate limit.
     Overloaded(String),
-    /// One side rejected the other's certificate. Another replica might accept it.
+    /// One side rejected the other's certificate. The attempt may still succeed at another replica.
     Untrusted(String),
     /// Every replica would give this error, and nothing ran.
     Final(Error),
@@ -177,7 +179,8 @@ impl Link {
         }
     }
 
-    /// A new link to the same replica. It reuses this link's connection, or its attempt to connect.
+    /// Creates a new link to the same replica. The new link reuses this link's connection, or
+    /// shares its attempt to connect if that attempt is unfinished or has just failed.
     pub fn renewed(&self) -> Self {
         let gap = REDIAL_GAP.mul_f32(0.5 + fastrand::f32() / 2.0);
         let (kept, opening) = match self.opened() {
@@ -226,7 +229,7 @@ impl Link {
         Ok(())
     }
 
-    /// The problem that the replica reported in its last status, if any.
+    /// The problem that the replica reported in its last status response, if any.
     pub fn trouble(&self) -> Option<String> {
         let trouble = self.opened()?.0.ok()?.trouble.lock().clone();
         (!trouble.is_empty()).then_some(trouble)

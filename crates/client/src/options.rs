@@ -15,17 +15,18 @@ use crate::{Error, Result};
 pub struct Options {
     /// How long a call may take, with all its retries. The default is 10 s.
     pub deadline: Duration,
-    /// How long to wait for a silent replica before trying another. The client extends this for
-    /// large requests, when answers are usually slow, and for payments at a replica whose status
-    /// shows that it is up. The default is 200 ms.
+    /// How long to wait for a silent replica before trying another. The client waits longer for
+    /// large requests, and when recent answers have been slow. It also waits longer for a payment
+    /// if the replica's status shows that the replica is up. The default is 200 ms.
     pub attempt_timeout: Duration,
-    /// Roughly how long the client's first replica must be healthy before the client returns to it.
-    /// Returning rebalances the load after a fail-over. The default is 30 s.
+    /// After a fail-over, roughly how long the client's first-choice replica must be healthy before
+    /// the client switches back to it. Switching back rebalances the load. The default is 30 s.
     pub return_after: Duration,
     /// Whether concurrent payments may share a request. The default is true.
     pub merge: bool,
-    /// The most requests of transfers that may be unanswered at once. Later payments wait, and are
-    /// merged meanwhile. The default is 16. Raise it if `merge` is off.
+    /// The most requests of transfers that may be unanswered at once. Further payments wait, and
+    /// the waiting payments are merged into larger requests. The default is 16. Raise it if `merge`
+    /// is off.
     pub max_in_flight: usize,
     /// Whether to try replicas in the order given, for example the nearest first. By default each
     /// client shuffles them, which spreads clients over the cluster.
@@ -74,8 +75,8 @@ impl Tls {
             reason = "ring has no post-quantum key exchange, but builds anywhere"
         )]
         let mut provider = rustls::crypto::ring::default_provider();
-        // Put X25519 first. The client sends a key share only for its first group, and one that the
-        // replicas lack would cost a round trip.
+        // Put X25519 first. The client sends a key share only for its first group, so starting with
+        // a group that the replicas do not support would cost an extra round trip.
         provider
             .kx_groups
             .sort_by_key(|group| group.name() != rustls::NamedGroup::X25519);

@@ -1,8 +1,9 @@
 //! The sending half of the `StreamTransfers` call, which writes all ready requests as one chunk.
 //!
-//! The RPC library's own sender passes 32 messages each time its task runs, each in its own HTTP/2
-//! frame. On a busy runtime that limits a stream to well below its connection's capacity. So the
-//! library opens the call and reads the responses, and this module supplies the request body.
+//! The RPC library's own sender passes only 32 messages each time its task runs, each in its own
+//! HTTP/2 frame. On a busy runtime, this limits a stream to well below its connection's capacity.
+//! So the library only opens the call and reads the responses, and this module supplies the request
+//! body.
 
 use std::sync::Arc;
 

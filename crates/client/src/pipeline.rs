@@ -20,8 +20,8 @@ use crate::outbox;
 use crate::request::Numbering;
 use crate::route::{AnswerLatency, Retries, Route};
 
-/// The least time between two checks for expired deadlines, since each is a pass over all waiting
-/// payments.
+/// The least time between two checks for expired deadlines, since each check is a pass over all
+/// waiting payments.
 const DEADLINE_GRAIN: Duration = Duration::from_millis(10);
 /// The duration that the pipeline's timer is set to when no deadline is pending.
 const IDLE_TIMER: Duration = Duration::from_secs(3600);
@@ -194,8 +194,9 @@ impl Pipeline {
 
     fn enqueue(&mut self, command: Command) {
         match command {
-            // This request has already timed out on a stream that has never answered, and may be
-            // dead. Resend it as a unary call, which can try other replicas.
+            // This request has already timed out on a stream that has never answered anything, so
+            // the stream may be dead. Resend the request as a unary call, which can try other
+            // replicas.
             Command::Resolve(write, caller) if self.batcher.is_on_silent_stream(&write.request) => {
                 self.send_unary(InflightRequest::for_one(*write, caller));
             }
@@ -230,8 +231,8 @@ impl Pipeline {
         now
     }
 
-    /// Resends a request as a unary call. An error that ends a stream does not say which request
-    /// caused it, but a unary call's error does.
+    /// Resends a request as a unary call, to find out whether this request caused an error. An
+    /// error that ends a stream does not say which of the stream's requests caused it.
     fn send_unary(&self, inflight: InflightRequest) {
         let Some(deadline) = inflight.deadline() else {
             return;

@@ -7,9 +7,9 @@
 //! does not help. Switching is costly when every client does it at once, so a replica whose status
 //! shows that it is up gets more time.
 //!
-//! The first replica in a client's order is its *home*. While it uses another, it probes its home
-//! periodically, and returns once that has been healthy for a while. Otherwise each restart would
-//! leave one replica idle and the others busier.
+//! The first replica in a client's order is its *home*. While the client uses another replica, it
+//! probes its home periodically, and switches back once the home has been healthy for a while.
+//! Otherwise each restart would leave one replica idle and the others busier.
 
 use std::future::pending;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -36,19 +36,21 @@ const TIMEOUT_PER_ITEM: Duration = Duration::from_micros(50);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// The longest back-off delay.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
-/// How long a replica may keep reporting overload before the client switches to another. A bank's
-/// share and rate limits are the same at every replica, so switching usually gains nothing. But one
-/// replica may have a poor link or be short of memory.
+/// How long a replica may keep reporting overload before the client switches to another replica. A
+/// bank's share and rate limits are the same at every replica, so switching usually gains nothing.
+/// The client does switch in the end, in case this one replica has a poor link or is short of
+/// memory.
 const MAX_OVERLOADED: Duration = Duration::from_secs(3);
-/// The longest that a write can be queued: 750 ms at its replica and as long again at the primary,
-/// with a margin. Resending it sooner would only add a copy to the same queues.
+/// The longest that a healthy cluster keeps a write queued: 750 ms at the receiving replica, 750 ms
+/// at the primary, and a margin. Resending the write sooner would only add a copy to the same
+/// queues.
 const MAX_QUEUED: Duration = Duration::from_millis(1750);
 /// The most unary writes in flight. After an outage every caller has a write to resolve, and
 /// sending all at once would cause another outage.
 const WRITES_AT_ONCE: usize = 32;
 /// A replica counts as slow if the status call that opens its link takes longer than
-/// [`Options::attempt_timeout`] divided by this. That call needs no primary, so its limit need not
-/// allow for a fail-over.
+/// [`Options::attempt_timeout`] divided by this constant. The status call needs no primary, so its
+/// limit need not allow time for a fail-over.
 const SLOW_OPEN_DIVISOR: u32 = 4;
 /// The extra time that a write waits at a replica that is up, as a multiple of
 /// [`Options::attempt_timeout`].
@@ -70,7 +72,8 @@ pub struct Stats {
 /// The links to all replicas, and which one is in use. All of a client's calls share it.
 pub(crate) struct Route {
     pub options: Options,
-    /// Limits the unary writes, which the pipeline's window does not cover.
+    /// Limits how many unary writes are in flight. The batcher's limit on in-flight requests covers
+    /// only streamed writes.
     write_permits: Semaphore,
     addresses: Vec<Address>,
     state: Mutex<RouteState>,
@@ -101,8 +104,9 @@ impl RouteState {
     }
 }
 
-/// Whether a call reads or writes, which decides how long a silent replica is waited for. A read
-/// moves on sooner, because each replica has its own read queues and another may be faster.
+/// Whether a call reads or writes, which decides how long to wait for a silent replica. A read
+/// switches replicas sooner, because each replica has its own read queues and another replica may
+/// be faster.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CallKind {
     Read,
@@ -112,8 +116,8 @@ pub(crate) enum CallKind {
 /// A call that ended without an answer.
 pub(crate) struct GaveUp {
     pub error: Error,
-    /// Whether some attempt reached a replica, and was not answered with an error which rules out
-    /// that it ran.
+    /// Whether the call may have run: some attempt was sent to a replica, and did not get an error
+    /// that proves that it did not run.
     pub may_have_run: bool,
 }
 
@@ -165,9 +169,9 @@ impl Route {
 
     /// Waits until `link` is open.
     ///
-    /// Replicas tend to fail a site at a time. So if the replica that the client has switched to is
-    /// slow to answer, the next one is tried in parallel. If that answers first, `link` counts as
-    /// silent.
+    /// Replicas tend to fail a whole site at a time. So if the client has just switched to a
+    /// replica that is slow to answer, it also starts to open a link to the next replica. If the
+    /// next replica answers first, `link` fails as silent.
     pub async fn open(&self, link: &Arc<Link>) -> Result<Arc<Services>, Failure> {
         let overtaken = async {
             let began = Instant::now();
@@ -204,8 +208,8 @@ impl Route {
         let began = Instant::now();
         let mut end = began + left;
         if timeout_at(end, services.is_up()).await.unwrap_or(false) {
-            // Each healthy status extends the wait only a little, so a replica that fails meanwhile
-            // is soon abandoned.
+            // Extend the wait in small steps, each after a healthy status response, so that a
+            // replica that fails during the wait is soon abandoned.
             end += self.options.attempt_timeout * EXTRA_WAIT_FACTOR;
             while end < began + MAX_QUEUED {
                 sleep_until(end - self.options.attempt_timeout / 2).await;
@@ -221,8 +225,8 @@ impl Route {
         sleep_until(end).await;
     }
 
-    /// Completes when an unanswered attempt, whose timeout is at `limit`, should try another
-    /// replica.
+    /// Completes when an unanswered attempt should be retried at another replica. `limit` is the
+    /// attempt's normal timeout, which may be extended for a write.
     async fn attempt_timer(&self, kind: CallKind, services: &Services, limit: Instant) {
         if kind == CallKind::Write {
             let half = limit.saturating_duration_since(Instant::now()) / 2;
@@ -234,8 +238,8 @@ impl Route {
         }
     }
 
-    /// Switches to the next replica if `failed` is still the link in use. Many calls may see one
-    /// link fail, and only the first causes a switch.
+    /// Switches to the next replica if `failed` is still the link in use. Many calls may see the
+    /// same link fail, but only the first of them causes a switch.
     fn leave(&self, failed: &Arc<Link>) {
         let state = &mut *self.state.lock();
         if Arc::ptr_eq(&state.links[state.current], failed) {
@@ -253,17 +257,18 @@ impl Route {
         }
     }
 
-    /// Probes the home replica, and returns the client to it once it is healthy. Stops if the
-    /// client is dropped.
+    /// Probes the home (first-choice) replica about every `gap`, and switches the client back to it
+    /// once it is healthy. Stops if the client is dropped.
     async fn probe_home(route: Weak<Self>, gap: Duration) {
         let mut healthy = 0;
         let mut moves_before = None;
         while healthy < PROBES {
-            // Add jitter, so that clients that left together do not return together.
+            // Add jitter, so that clients that left their home replica together do not all switch
+            // back together.
             sleep(gap.mul_f32(0.5 + fastrand::f32())).await;
             let Some(route) = route.upgrade() else { return };
-            // Do not return while the client is still switching between replicas, since that would
-            // only add another switch.
+            // Do not switch back while the client is still failing over between other replicas,
+            // since that would only add another switch.
             let moves = route.stats().moves;
             let settled = moves_before.is_none_or(|before| before == moves);
             moves_before = Some(moves);
@@ -345,8 +350,9 @@ impl Route {
     /// Runs `attempt`, a call with `items` items, on one replica after another until it is answered
     /// or `deadline` passes.
     ///
-    /// An attempt that times out keeps running alongside the next one, and the first answer wins.
-    /// Cancelling it would discard a slow read's work each time, and the read might never finish.
+    /// An attempt that times out keeps running alongside the next attempt, and the first answer
+    /// wins. If timed-out attempts were cancelled, a slow read would restart each time, and might
+    /// never finish.
     pub async fn call<T, F>(
         &self,
         kind: CallKind,
@@ -480,8 +486,8 @@ pub(crate) struct Retries {
     untrusted_in_a_row: usize,
     silences: u32,
     cause: Option<Error>,
-    /// Whether the stored error (`cause`) was reported by a replica. Such an error is more
-    /// informative than a refused connection, and is not replaced by one.
+    /// Whether the stored error (`cause`) was reported by a replica. A replica's error is more
+    /// informative than a timeout or a connection error, so those do not replace it.
     cause_is_from_replica: bool,
 }
 

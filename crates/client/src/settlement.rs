@@ -1,5 +1,5 @@
-//! Banks' positions, settlement cycles and returns: their types, and the [`Client`] calls that read
-//! them.
+//! Banks' settlement positions, settlement cycles and returned payments: their types, and the
+//! [`Client`] calls that read them.
 
 use mendlog_api as api;
 use serde::Serialize;
@@ -18,7 +18,7 @@ pub struct Totals {
     pub sent: u128,
     /// The sum of other banks' payments to this bank, in minor units.
     pub received: u128,
-    /// `received - sent`. Over all banks, it sums to 0 in each currency.
+    /// `received - sent`. In each currency, the `net` values of all banks sum to 0.
     pub net: i128,
     /// How many payments make up `sent`.
     pub sent_count: u64,
@@ -26,7 +26,7 @@ pub struct Totals {
     pub received_count: u64,
 }
 
-/// A bank's position in one currency, in the open cycle.
+/// A bank's settlement position in one currency, in the open settlement cycle.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct BankPosition {
     /// The bank's totals so far in the open cycle.
@@ -36,7 +36,7 @@ pub struct BankPosition {
     /// units.
     pub held: u128,
     /// The bank's net debit cap, if the operator has set one. A payment or hold is refused if it
-    /// would raise `held - net` above this.
+    /// would raise `held - totals.net` above the cap.
     pub net_debit_cap: Option<u64>,
 }
 
@@ -79,7 +79,7 @@ pub struct Cycle {
     pub opened_at: u64,
     /// When this cycle was closed, in nanoseconds since 1970.
     pub closed_at: u64,
-    /// The totals of each bank and currency, sorted by bank and then currency. Those with nothing
+    /// The totals of each bank and currency, sorted by bank and then currency. Totals with nothing
     /// sent or received are left out.
     pub totals: Vec<Totals>,
 }
@@ -87,7 +87,7 @@ pub struct Cycle {
 /// A payment, with the details that are needed to pay it back with a return.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Returnable {
-    /// The original payment, as a return must name it.
+    /// The details of the original payment, which a return must quote.
     pub original: Original,
     /// The account that a return debits, which is the one that the payment credited.
     pub debit: AccountId,
@@ -98,8 +98,9 @@ pub struct Returnable {
 }
 
 impl Client {
-    /// Reads a bank's status and its positions in the open cycle. A bank may ask only about itself,
-    /// which is also what `None` means for it. For the operator, `None` means every bank.
+    /// Reads a bank's status and its settlement positions in the open cycle. A bank may ask only
+    /// about itself, by passing its own number or `None`. For the operator, `None` means every
+    /// bank.
     pub async fn positions(&self, bank: Option<u32>) -> Result<Positions> {
         self.read(1, |services| async move {
             let request = api::GetPositionsRequest {
@@ -112,8 +113,9 @@ impl Client {
         .await
     }
 
-    /// Reads a closed cycle, or with `None` the last one. `bank` is as for [`Self::positions`]. It
-    /// fails with [`Error::NotFound`](crate::Error::NotFound) if the cycle has not been closed.
+    /// Reads a closed settlement cycle, or the most recently closed cycle if `cycle` is `None`.
+    /// `bank` is as for [`Self::positions`]. Fails with [`Error::NotFound`](crate::Error::NotFound)
+    /// if the cycle has not been closed.
     pub async fn cycle(&self, cycle: Option<u64>, bank: Option<u32>) -> Result<Cycle> {
         self.read(1, |services| async move {
             let request = api::GetCycleRequest {

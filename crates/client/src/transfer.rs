@@ -19,7 +19,8 @@ pub enum TransferKind {
         /// How long the hold stays open, from one second to 30 days.
         timeout_seconds: u32,
     },
-    /// Moves the amount, which is at most the hold's, and releases the rest.
+    /// Closes a hold: moves the transfer's amount, which may not exceed the hold's amount, and
+    /// releases the rest of the hold.
     Post {
         /// The ID of the hold to post.
         hold_id: Uuid,
@@ -102,8 +103,9 @@ impl Original {
 /// void, which has its own ID.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Transfer {
-    /// The transfer's ID, in the sending bank's own namespace. The first entry to use an ID owns it
-    /// permanently, even if that entry is refused.
+    /// The transfer's ID, in the sending bank's own namespace. The first entry to use an ID
+    /// reserves it, even if that entry is refused. The ID stays reserved for as long as that entry
+    /// is in the ID window (the recent history in which IDs are remembered).
     pub id: Uuid,
     /// What the transfer does.
     #[serde(flatten)]
@@ -114,13 +116,14 @@ pub struct Transfer {
     pub credit: AccountId,
     /// The amount in the currency's minor units, at least 1.
     pub amount: u64,
-    /// Whether the transfer is chained to the next one in the same call, so that both are accepted
-    /// or neither is.
+    /// Whether the transfer is chained to the next transfer in the same call, so that both are
+    /// accepted or neither is.
     pub linked: bool,
     /// The sender's own text, at most 35 bytes.
     pub reference: String,
     /// Why a hold is voided or a payment returned: up to four capital letters or digits, such as
-    /// ISO 20022's `AC04`. It may be empty, and on other kinds it must be.
+    /// ISO 20022's `AC04`. It is optional for a void or a return, and must be empty for other kinds
+    /// of transfer.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub reason: String,
     /// When the sender first created the transfer, in nanoseconds since 1970. If this is older than
@@ -179,7 +182,9 @@ impl Transfer {
         }
     }
 
-    /// Sets an ID of your own, such as the payment's UETR.
+    /// Sets an ID of your own, such as the payment's UETR (its ISO 20022 end-to-end reference).
+    /// This also clears [`created_at`](Self::created_at); use
+    /// [`with_id_and_date`](Self::with_id_and_date) to keep a date.
     pub fn with_id(self, id: Uuid) -> Self {
         Self {
             id,
@@ -188,8 +193,9 @@ impl Transfer {
         }
     }
 
-    /// Sets an ID of your own, and the time at which you first created the transfer. Pass the same
-    /// time on every retry, and the transfer is never paid twice.
+    /// Sets an ID of your own, and the time at which you first created the transfer. If you pass
+    /// the same ID and time on every retry, the transfer is never paid twice, however late the
+    /// retry.
     pub fn with_id_and_date(self, id: Uuid, created_at: SystemTime) -> Self {
         Self {
             id,

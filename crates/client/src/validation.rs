@@ -13,7 +13,7 @@ const MAX_REFERENCE_BYTES: usize = 35;
 const MAX_REASON_BYTES: usize = 4;
 
 impl Account {
-    /// Validates the account's fields. Sending it does this too.
+    /// Validates the account's fields. The client also does this before sending the account.
     pub fn check(&self) -> Result<()> {
         require(self.id.0 != 0, "an account's ID cannot be 0")?;
         require(self.bank != 0, "the bank cannot be 0")?;
@@ -37,7 +37,7 @@ fn check_overdraft_limit(limit: u64) -> Result<()> {
 }
 
 impl Control {
-    /// Validates the control's fields. Sending it does this too.
+    /// Validates the control's fields. The client also does this before sending the control.
     pub fn check(&self) -> Result<()> {
         require(
             !matches!(self, Self::SetIdWindow { .. } | Self::MoveHorizon { .. }),
@@ -69,7 +69,7 @@ impl Control {
 }
 
 impl Transfer {
-    /// Validates the transfer's fields. Sending it does this too.
+    /// Validates the transfer's fields. The client also does this before sending the transfer.
     pub fn check(&self) -> Result<()> {
         require(!self.id.is_nil(), "a transfer's ID cannot be nil")?;
         require(

@@ -10,9 +10,9 @@ const EPOCH: Duration = Duration::from_secs(1_798_761_600);
 /// How a machine's two clocks differ from real time.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
-    /// The speed of the monotonic clock: how many nanoseconds it counts in 1,024 real ones.
+    /// The speed of the monotonic clock: how many nanoseconds it counts in 1,024 real nanoseconds.
     pub rate: u64,
-    /// Nanoseconds by which the wall clock is ahead.
+    /// How many nanoseconds the wall clock is ahead of real time. Negative if the clock is behind.
     pub skew: i64,
 }
 

@@ -83,15 +83,17 @@ pub enum Fault {
     WipedDisk,
     /// A disk is replaced by an earlier image of itself.
     RolledBackDisk,
-    /// The superblock's files, or all the others, are replaced by earlier versions.
+    /// Either the superblock's files, or all files except the superblock's, are replaced by earlier
+    /// versions.
     RolledBackFiles,
-    /// A disk of a founded cluster is formatted again.
+    /// An operator mistakenly formats a disk of an existing cluster again.
     MistakenFormat,
     /// A disk is replaced by one that holds another ledger.
     ForeignDisk,
     /// Blocks of another ledger overwrite this disk's.
     ForeignBlocks,
-    /// Replicas crash, or are partitioned or wiped, while the cluster is being founded.
+    /// Replicas crash, or are partitioned or wiped, while a new cluster is starting for the first
+    /// time.
     InterruptedFounding,
     /// A replica's process is killed.
     Kill,
@@ -143,7 +145,7 @@ pub enum Fault {
     UnacknowledgedPut,
     /// A bucket returns wrong bytes for some gets.
     GarbledGet,
-    /// A bucket sometimes denies having an object that it has.
+    /// A bucket sometimes answers "not found" for an object that it has.
     FalseNotFound,
     /// Some of a bucket's listings leave out keys.
     StaleList,
@@ -189,17 +191,17 @@ pub enum Mark {
     ResumedAfterLoss,
     /// A view started, other than in a cold start.
     ViewStarted,
-    /// A cold start: a view started without enough confirmed replicas to rely on, as after a
-    /// cluster-wide power cut.
+    /// A cold start: a view started when too few replicas were confirmed as having up-to-date
+    /// disks, as after a cluster-wide power cut.
     ColdStart,
-    /// A cold start happened while some running replica had an old disk.
+    /// A cold start happened while some running replica's disk had been rolled back.
     ColdStartWithOldDisk,
-    /// The cluster survived several old disks at once.
+    /// The cluster survived several disks being rolled back at once.
     SeveralOldDisks,
     /// A primary stepped down.
     PrimaryResigned,
     /// A candidate could not fetch the log that a replica reported in its `DoViewChange`, and chose
-    /// another log (rule 8).
+    /// another replica's log instead (rule 8 of the view change protocol).
     ReportSetAside,
     /// A replica truncated uncommitted batches.
     TailTruncated,
@@ -209,7 +211,8 @@ pub enum Mark {
     FormattedDiskRebuilt,
     /// A replica stopped because its disk holds another ledger.
     ForeignDiskStopped,
-    /// A formatted majority did not found a second ledger.
+    /// A majority of the disks were formatted by mistake, and those replicas did not start a second
+    /// ledger.
     SecondFoundingRefused,
     /// A replica took a checkpoint.
     CheckpointMade,
@@ -224,12 +227,12 @@ pub enum Mark {
     AdoptedLackingAccountTables,
     /// A replica finished fetching the history before its checkpoint.
     HistoryFetched,
-    /// The primary logged a move of the ID window's horizon.
+    /// The primary logged an entry that advances the start of the ID window.
     HorizonMoved,
-    /// A transfer ID was used again, after the entry that first owned it had left the ID window.
+    /// A transfer ID was used again, after the entry that first used it had left the ID window.
     ForgottenIdReused,
-    /// A request was refused because its client had skipped its number, and that number is now at
-    /// or below the client's request floor.
+    /// A request was refused as too old: its client had skipped the request's number, and a later
+    /// request from that client had already left the ID window.
     NumberLapsed,
     /// A replica noticed a failed write or flush.
     WriteFailureSeen,
@@ -247,9 +250,9 @@ pub enum Mark {
     WriteAcknowledged,
     /// A read was answered.
     ReadAnswered,
-    /// A feed follower read entries from the in-memory tail.
+    /// A feed subscriber read entries from the in-memory tail.
     FeedReadTail,
-    /// A feed follower fell behind the tail, and read history instead.
+    /// A feed subscriber fell behind the in-memory tail, and read history instead.
     FeedFellBack,
     /// A retry of an acknowledged write was answered.
     RetryAnswered,
@@ -303,9 +306,10 @@ pub enum Mark {
     RestoredToEnd,
     /// A cluster was restored to a position or a time.
     RestoredToPoint,
-    /// A restore began from a base checkpoint.
+    /// A restore began from an archived end-of-epoch checkpoint, instead of from the start of the
+    /// log.
     RestoredFromCheckpoint,
-    /// A restore took entries from old disks that the archive lacked.
+    /// A restore found entries on old disks that were missing from the archive, and kept them.
     RestoreSalvagedEntries,
     /// A restore was cut short, and run again.
     RestoreInterrupted,
@@ -321,7 +325,7 @@ pub enum Mark {
     AwaitedArchive,
     /// A block that no peer had was fetched from the archive.
     RepairedFromArchive,
-    /// A replica raised its prune floor, below which it deletes local history.
+    /// A replica pruned more of its local history.
     HistoryPruned,
     /// A read or a late retry was answered from the archive.
     OldReadAnswered,

@@ -17,8 +17,8 @@ impl Rng {
         )))
     }
 
-    /// Creates an independent generator. With one for each part of the world, a change in how often
-    /// one part draws does not change the choices of the others.
+    /// Creates an independent generator. Each part of the world has its own, so that a change in
+    /// how often one part draws does not change the other parts' choices.
     pub fn fork(&mut self) -> Self {
         Self::new(self.any())
     }

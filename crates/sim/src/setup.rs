@@ -134,8 +134,8 @@ impl Setup {
             scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),
             budget: !rng.one_in(4),
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
-            // Allow a clock drift of 4%, because clocks in random runs drift far more than real
-            // ones.
+            // Let replicas assume that their clocks drift by up to one part in 25 (4%), because
+            // clocks in random runs drift far more than real clocks.
             clock_accuracy: 25,
             last_position: Tuning::default().last_position,
         };
@@ -200,7 +200,8 @@ impl Setup {
     }
 
     /// Puts the sites so far apart that no quorum can answer the primary within an eighth of a
-    /// heartbeat. That makes backups count acks themselves, and answer writes from their own state.
+    /// heartbeat interval. At that distance, backups count acks themselves and answer writes from
+    /// their own state, so the run tests the cross-site commit path.
     fn spread_over_sites(&mut self, rng: &mut Rng) {
         let heartbeat = self.tuning.heartbeat;
         self.site_latency = rng.span(heartbeat / 12, heartbeat / 4);
@@ -210,8 +211,8 @@ impl Setup {
     }
 
     /// The part of a message's delay that is due to distance. The replicas are spread evenly over
-    /// three sites in a row, so the outer two are twice as far from each other as from the middle
-    /// one.
+    /// three sites in a row, so the two outer sites are twice as far from each other as from the
+    /// middle site.
     pub fn distance(&self, from: ReplicaId, to: ReplicaId) -> Duration {
         let site = |replica: ReplicaId| u32::from(replica.0) * SITES / u32::from(self.replicas);
         self.site_latency * site(from).abs_diff(site(to))

@@ -24,7 +24,8 @@ pub struct History {
     writes: BTreeMap<RequestId, Write>,
     reads: Vec<(CallToken, Answer)>,
     hashes: BTreeMap<Position, Hash>,
-    /// For each feed follower: whose feed it reads, and all its pages so far, joined into one.
+    /// For each feed subscriber: the caller whose feed it reads, and all the pages that it has
+    /// received, joined into one.
     feeds: Vec<(Caller, Page)>,
     /// The highest position that any client has been told of.
     seen: Position,
@@ -72,7 +73,7 @@ impl History {
         CallToken(self.calls.len() as u64 - 1)
     }
 
-    /// Registers a feed follower, and returns the number under which it reports its pages.
+    /// Registers a feed subscriber, and returns the number under which it reports its pages.
     pub(crate) fn begin_feed(&mut self, feed: Caller) -> usize {
         self.feeds.push((
             feed,
@@ -84,6 +85,8 @@ impl History {
         self.feeds.len() - 1
     }
 
+    /// Appends a page to what a feed subscriber has received, and checks that the feed has not
+    /// moved backward.
     pub(crate) fn receive_page(&mut self, follower: usize, page: Page) {
         let (feed, received) = &mut self.feeds[follower];
         ensure!(
@@ -98,7 +101,7 @@ impl History {
         self.seen = self.seen.max(page.through);
     }
 
-    /// Forgets what a follower has received after position `last`.
+    /// Forgets what a feed subscriber has received after position `last`.
     pub(crate) fn rewind_feed(&mut self, follower: usize, last: Position) {
         let (_, received) = &mut self.feeds[follower];
         received.entries.retain(|entry| entry.position <= last);
@@ -184,8 +187,8 @@ impl History {
         }
     }
 
-    /// Forgets the answers about entries from position `lost` on, which an offline recovery has
-    /// given up.
+    /// Forgets the answers that concern entries from position `lost` on, because an offline
+    /// recovery or a restore has discarded those entries.
     pub(crate) fn forget_from(&mut self, lost: Position) {
         let last = Position(lost.0 - 1);
         self.seen = self.seen.min(last);
@@ -301,7 +304,8 @@ impl Write {
     }
 
     /// Checks the answers that clients got for request `id`. `ran` is the request and the receipt
-    /// that the log shows under that ID, if any.
+    /// that the log shows under that ID, if any. `has_lapsed` says that the request number is too
+    /// old to run, because a later request from the same client has left the ID window.
     fn check(&self, id: &RequestId, ran: Option<&(Request, Receipt)>, has_lapsed: bool) {
         if let Some((_, receipt)) = &self.acknowledged {
             ensure!(

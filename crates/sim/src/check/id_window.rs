@@ -1,7 +1,8 @@
-//! The ID window as `ledger.proto` describes it, for the model.
+//! The reference model's version of the ID window, as `ledger.proto` describes it.
 //!
-//! The model cannot see epochs, so it does not predict when the horizon moves. It follows the log,
-//! and checks that each move respects the window's guarantees.
+//! The model knows nothing of epochs, so it does not predict when the start of the window (the
+//! horizon) moves. It takes each move from the log, and checks that the move respects the window's
+//! guarantees.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +13,7 @@ use mendlog_state::Entry;
 use super::{Guarantee, ensure};
 use crate::seconds;
 
-/// How far in the future a transfer may be dated.
+/// How far in the future a transfer may be dated, in seconds.
 const FUTURE_SECONDS: u64 = 3600;
 
 #[derive(Default)]
@@ -32,8 +33,8 @@ impl WindowModel {
         created_at.is_some_and(|date| date <= self.horizon.time || date > latest)
     }
 
-    /// Whether this request may no longer run, because its number is at or below its client's
-    /// request floor.
+    /// Whether this request may no longer run, because its client has an equal or higher request
+    /// number among the entries that have left the ID window.
     pub fn has_lapsed(&self, id: RequestId) -> bool {
         self.request_floors.get(&(id.caller, id.client)) >= Some(&id.number)
     }
@@ -66,8 +67,9 @@ impl WindowModel {
                 let is_archived = (1..=self.archived_epochs).contains(&to.epochs);
                 goes_forward && keeps_window && is_archived && self.move_to(to, log)
             }
-            // A move of the horizon may be refused: a dated transfer that was logged just before it
-            // may need a later horizon time than the one proposed.
+            // The ledger may legitimately refuse to advance the window. A dated transfer that was
+            // logged just before this entry may require a later cutoff time than the primary
+            // proposed.
             (Control::MoveHorizon(_), Outcome::NotPermitted) => true,
             _ => false,
         };
@@ -79,8 +81,9 @@ impl WindowModel {
         );
     }
 
-    /// Moves the horizon to `to`, and raises the clients' request floors. Returns whether the new
-    /// horizon's time is at or after the date of every transfer that leaves the window.
+    /// Moves the start of the ID window to `to`, and updates `request_floors` with the requests
+    /// that leave the window. Returns whether `to.time` is at or after the date of every transfer
+    /// that leaves.
     fn move_to(&mut self, to: Horizon, log: &[Entry]) -> bool {
         let Position(start) = self.horizon.position;
         let mut is_covered = true;

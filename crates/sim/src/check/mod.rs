@@ -43,7 +43,7 @@ pub enum Guarantee {
     Verified,
     /// Damaged replicas repair themselves, and reach the same state.
     Convergent,
-    /// A replica with an old or empty disk catches up before it counts.
+    /// A replica with an old or empty disk catches up before it counts toward any quorum.
     Wary,
     /// Outcomes and times follow the ledger's rules.
     Ledger,

@@ -23,7 +23,8 @@ use crate::seconds;
 pub(crate) struct Model {
     money: Money,
     pub(crate) window: WindowModel,
-    /// For each ID, every entry that has ever owned it, oldest first.
+    /// For each transfer ID, the sender and position of every entry that used the ID and was not
+    /// refused as a duplicate, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
     /// The deadlines of all the holds that have ever been accepted under each [`HoldName`].
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
@@ -32,8 +33,8 @@ pub(crate) struct Model {
     /// Each accepted immediate transfer and post, by position, with the time and the log
     /// incarnation in which it was logged.
     payments: BTreeMap<Position, (Transfer, Timestamp, u64)>,
-    /// The key that authenticates the original payment in a return. These seals are the one thing
-    /// that the model computes with the product's code.
+    /// The key for the authentication codes (seals) by which a return proves its original payment.
+    /// These codes are the only thing that the model computes with the product's own code.
     seal_key: Option<SealKey>,
 }
 
@@ -61,7 +62,7 @@ struct Money {
     limit_changes: Vec<SetLimit>,
     /// The log incarnation that the last restore began, or 0 if there has been no restore.
     incarnation: u64,
-    /// Whether the operator has yet to open the ledger after the last restore.
+    /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
     closed: bool,
     scheme: SchemeModel,
 }
@@ -75,7 +76,7 @@ impl Model {
         self.account(id).is_some_and(|state| owns(caller, state))
     }
 
-    /// Whether only controls may be logged, because of a restore.
+    /// Whether the ledger is closed after a restore, so that only controls may be logged.
     pub(crate) fn is_closed(&self) -> bool {
         self.money.closed
     }
@@ -88,7 +89,8 @@ impl Model {
             .map(|(&(id, ..), &(.., deadline))| (id, deadline))
     }
 
-    /// Whether a hold that `expiry` names had timed out by `time`. It may have been closed since.
+    /// Whether a hold that `expiry` names had timed out by `time`, whether or not the hold is still
+    /// open.
     pub(crate) fn was_due(&self, expiry: Transfer, time: Timestamp) -> bool {
         self.timeouts
             .get(&hold_name(expiry))
@@ -103,7 +105,8 @@ impl Model {
         last.filter(|_| is_open).map(|&(_, position)| position)
     }
 
-    /// Each entry that has ever owned the ID, by its sender and position. Oldest first.
+    /// The sender and position of every entry that used this ID and was not refused as a duplicate,
+    /// oldest first.
     pub(crate) fn owners(&self, id: TransferId) -> &[(Caller, Position)] {
         self.owners.get(&id).map_or(&[], Vec::as_slice)
     }
@@ -147,7 +150,7 @@ impl Model {
             })
     }
 
-    /// The expected answer to a read of positions.
+    /// The expected answer to a read of banks' settlement positions.
     pub(crate) fn banks(&self, caller: Caller, asked: Option<BankId>) -> Vec<BankState> {
         let Money {
             accounts, scheme, ..
@@ -182,7 +185,7 @@ impl Model {
         }
     }
 
-    /// The expected answer to a read of a cycle.
+    /// The expected answer to a read of a closed settlement cycle.
     pub(crate) fn cycle(
         &self,
         caller: Caller,
@@ -200,7 +203,8 @@ impl Model {
         Some(cycle)
     }
 
-    /// The expected answer to a read of a payment to return.
+    /// The expected answer to a read of the details that are needed to return the payment at
+    /// `position`.
     pub(crate) fn returnable(
         &self,
         caller: Caller,
@@ -232,7 +236,8 @@ impl Model {
         })
     }
 
-    /// Whether a transfer is a return that states a real payment, and reverses its accounts.
+    /// Whether a transfer is a return that quotes a real payment correctly, with the payment's
+    /// debit and credit accounts swapped.
     fn is_genuine_return(&self, transfer: Transfer, now: Timestamp) -> bool {
         let TransferKind::Return { original, .. } = transfer.kind else {
             return false;
@@ -244,8 +249,8 @@ impl Model {
             })
     }
 
-    /// Derives the key for sealing returnable payments, if this is the operator's first request.
-    /// Call it before running each request.
+    /// Derives the key that authenticates returnable payments, if this is the operator's first
+    /// request. Call this before running each request.
     pub(crate) fn note_request(&mut self, id: RequestId, time: Timestamp) {
         if id.caller == Caller::Operator {
             self.seal_key
@@ -380,7 +385,8 @@ impl Model {
         outcomes
     }
 
-    /// Gives a transfer's ID to its sender. Returns false if that sender has used the ID before.
+    /// Records that `caller` has used a transfer's ID. Returns false if `caller` has already used
+    /// the ID within the ID window.
     fn claim(&mut self, caller: Caller, transfer: Transfer, position: Position) -> bool {
         let is_new = self.owners(transfer.id).iter().all(|&(sender, position)| {
             sender != caller || position <= self.window.horizon.position
@@ -586,8 +592,9 @@ impl Money {
         has_reached(Limit::OpenHolds) || has_reached(Limit::ReservedHolds) && total_reached
     }
 
-    /// Applies one transfer. `chain_total` is what its chain moves or holds, up to and including
-    /// this transfer. `is_genuine` says whether it is a return of a real payment.
+    /// Applies one transfer. `chain_total` is the amount that the transfer's chain moves or holds,
+    /// up to and including this transfer. `is_genuine` says whether the transfer is a return of a
+    /// real payment.
     fn transfer(
         &mut self,
         caller: Caller,
@@ -646,7 +653,7 @@ impl Money {
         Outcome::Accepted
     }
 
-    /// The reason to refuse a transfer, if any. If several apply, it is the first in
+    /// The reason to refuse a transfer, if any. If several reasons apply, returns the first in
     /// `ledger.proto`'s order.
     fn refusal(
         &self,

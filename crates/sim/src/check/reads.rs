@@ -1,5 +1,5 @@
 //! The expected answer to each kind of read, computed from the log and the model at the answer's
-//! position. The history checker compares every read with it.
+//! position. The history checker compares every actual answer with the expected answer.
 
 use std::ops::RangeInclusive;
 
@@ -190,7 +190,8 @@ fn placed_hold(entry: &Entry) -> Option<PlacedHold> {
     })
 }
 
-/// The first accepted entry after a hold that names it.
+/// The entry that closed a hold: the first accepted post, void or expiry after the hold that has
+/// the hold's ID and accounts.
 fn closed_by(log: &[Entry], hold: PlacedHold) -> Option<&Entry> {
     let name = (Some(hold.id), hold.debit, hold.credit);
     log[hold.position.0 as usize..].iter().find(|entry| {

@@ -1,9 +1,9 @@
-//! The checker of the log's times against real time, which no replica can know.
+//! Checks the log's timestamps against the simulator's true time, which no replica can know.
 //!
-//! A hold can last its full timeout by the log's times and still expire early in real time, if the
-//! log's time stood still and then jumped. This checker detects that. The guarantee requires a
-//! quorum of replicas whose clocks have always been right (four of six), so the checker stops once
-//! too many clocks have been wrong.
+//! A hold can last its full timeout by the log's timestamps and still expire early in real time, if
+//! the log's time stood still and then jumped. This checker detects such early expiries. The
+//! guarantee requires a quorum of replicas whose clocks have always been right (four of six), so
+//! the checker stops once too many clocks have been wrong.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,8 +18,8 @@ use crate::{Clock, Coverage, Mark, Setup, millis, seconds};
 
 /// A clock whose error is greater than this counts as wrong.
 const MAX_RIGHT_ERROR: Duration = millis(250);
-/// A hold may expire this much too early in real time, plus the difference between the clocks that
-/// count as right.
+/// How much too early a hold may expire in real time. The check also allows twice the largest error
+/// of any clock that counts as right.
 const TOLERANCE: Duration = millis(50);
 /// How far the log's time may be ahead of a right clock.
 const MAX_AHEAD: Duration = seconds(2);
@@ -61,8 +61,8 @@ impl RealTimeChecker {
         }
     }
 
-    /// Forgets the commits from position `lost` on. An offline recovery has given those entries up,
-    /// and their positions will be reused.
+    /// Forgets the commits from position `lost` on. An offline recovery or a restore has discarded
+    /// those entries, and their positions will be reused.
     pub(crate) fn forget_from(&mut self, lost: Position) {
         self.committed.split_off(&lost);
     }

@@ -1,5 +1,6 @@
-//! The model's view of the scheme, as `ledger.proto` describes it: banks' statuses, caps and
-//! totals, and returns. It is part of what a failed chain rolls back.
+//! The reference model's version of the payment scheme, as `ledger.proto` describes it: banks'
+//! statuses, net debit caps and settlement totals, and returned payments. A failed chain of
+//! transfers rolls this state back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use mendlog_ledger::{
 
 use crate::seconds;
 
-/// For how long a payment can be returned.
+/// How long after a payment it can still be returned, in seconds.
 const RETURN_SECONDS: u64 = 30 * 24 * 3600;
 
 #[derive(Clone, Default)]
@@ -92,7 +93,8 @@ impl SchemeModel {
         returns.map(|&(.., amount)| u128::from(amount)).sum()
     }
 
-    /// How many payments that can still be returned were first returned by `caller`.
+    /// How many payments count toward `caller`'s limit on returned payments: those whose first
+    /// return `caller` sent, and that are still recent enough to be returned.
     pub fn returned_payments(&self, caller: Caller, now: Timestamp) -> u64 {
         let mut seen = BTreeSet::new();
         let firsts = self.returns.iter().filter(|it| seen.insert(it.0.position));

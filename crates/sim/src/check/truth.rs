@@ -1,10 +1,14 @@
 //! The checker that watches the disks, and so knows what is really committed.
 //!
-//! It records every log block that becomes durable, and which replicas could have acknowledged it.
+//! The checker records every log block that becomes durable, and which replicas could have
+//! acknowledged the block. Only *confirmed* replicas count: replicas that have established, since
+//! they last started, that their disks are up to date.
+//!
 //! When a replica treats a head as committed, that head must lie on the single committed chain. A
-//! quorum of confirmed replicas must also have flushed its blocks and, all in the same view, a
-//! superblock that covers it. The blocks alone are not enough, because a restart may ignore those
-//! beyond the superblock's head. Every view must start with all that earlier views committed.
+//! quorum of confirmed replicas must also have flushed the log up to that head and, all in the same
+//! view, a superblock that covers the head. The log blocks alone are not enough, because a restart
+//! may ignore blocks beyond the superblock's head. Every view must start with all the entries that
+//! earlier views committed.
 //!
 //! So a protocol error is caught when it is made, even if no later fault exposes it to a client.
 
@@ -25,11 +29,11 @@ pub struct GroundTruth {
     quorum: usize,
     /// Every block that has ever been durable, and the replicas that have held it while confirmed.
     blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
-    /// For each replica, the blocks that it has flushed but that do not count until it is
-    /// confirmed.
+    /// For each replica, the blocks that it has flushed but that do not count toward a quorum yet,
+    /// because the replica has not been confirmed as up to date since it started.
     flushed_while_suspect: Vec<Vec<Hash>>,
-    /// For each replica, the log state in its last flushed superblock. It does not count toward a
-    /// quorum until the replica is confirmed.
+    /// For each replica, the log state in its last flushed superblock. The superblock does not
+    /// count toward a quorum until the replica has been confirmed as up to date.
     flushed_superblocks: Vec<Option<RecordedLog>>,
     /// For each view, the highest head that each confirmed replica has flushed in a superblock of
     /// that view.
@@ -51,7 +55,8 @@ pub struct Loss {
     pub location: BlockLocation,
     /// Its bytes within that block.
     pub span: Range<usize>,
-    /// The replicas in that set that wrote the block. The entry can be put back on any of them.
+    /// The replicas in that set that once wrote the block. The entry's bytes can be restored on any
+    /// of these replicas.
     pub holders: ReplicaSet,
 }
 
@@ -89,8 +94,8 @@ impl GroundTruth {
         self.pruned
     }
 
-    /// Resets the pruned position after a restore has replaced every disk. `blocks` is the highest
-    /// prune floor that the restore wrote, as a number of log blocks.
+    /// Resets the pruned position after a restore has replaced every disk. `blocks` is the most log
+    /// blocks that the restore left out, as already pruned, from any replica's disk.
     pub(crate) fn observe_restored_floor(&mut self, blocks: u64) {
         let below = self.committed[..blocks as usize].last();
         self.pruned = below.map_or(Position(0), LogBlock::last);
@@ -132,7 +137,8 @@ impl GroundTruth {
         self.flushed_superblocks[replica.index()] = RecordedLog::decode(block);
     }
 
-    /// Counts all that a replica has flushed toward quorums, now that it is known to be confirmed.
+    /// Counts a replica's flushed blocks and superblock toward quorums, now that the replica has
+    /// been confirmed as up to date.
     pub(crate) fn observe_confirmed(&mut self, replica: ReplicaId) {
         for hash in self.flushed_while_suspect[replica.index()].drain(..) {
             self.blocks
@@ -230,9 +236,9 @@ impl GroundTruth {
         );
     }
 
-    /// Checks that a replica is right to treat `head` as committed. `view` is called only if no
-    /// replica knew of this commit before, in which case `replica` is the one that counted the
-    /// acks.
+    /// Checks that a replica is right to treat `head` as committed. `view` returns the replica's
+    /// view. It is called only if no replica knew of this commit before, which means that `replica`
+    /// itself counted the quorum of acks.
     pub(crate) fn observe_commit(
         &mut self,
         replica: ReplicaId,

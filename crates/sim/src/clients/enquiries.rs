@@ -32,7 +32,7 @@ impl Enquiries {
         }
     }
 
-    /// Remembers where a request's holds were logged.
+    /// Remembers the log positions of a request's holds, for later queries.
     pub(super) fn note_write(&mut self, request: &Request, receipt: &Receipt) {
         for (operation, nth) in request.operations().zip(0..) {
             let kind = operation.as_transfer().map(|transfer| transfer.kind);
@@ -63,7 +63,8 @@ impl Enquiries {
         }
     }
 
-    /// Sometimes draws a query. `account` and `somewhere` are a random account and position.
+    /// Returns a random query one time in three. The query may use `account` and `somewhere`, which
+    /// are a random account and a random log position.
     pub(super) fn read(&mut self, account: AccountId, somewhere: Position) -> Option<Query> {
         let limit = self.rng.scale(1..=20) as usize;
         let bank = BankId(self.rng.within(1..=self.banks) as u32);
@@ -96,7 +97,8 @@ impl Enquiries {
         })
     }
 
-    /// The time of some entry, a nanosecond either side of it, or an extreme.
+    /// Draws a time to query: the time of a known entry, a nanosecond before or after that time, or
+    /// an extreme value.
     fn time(&mut self) -> Timestamp {
         match self.rng.pick(self.times.iter().copied()) {
             Some(time) if !self.rng.one_in(8) => Timestamp(time.0 + self.rng.within(0..=2) - 1),

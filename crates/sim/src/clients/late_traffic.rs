@@ -1,5 +1,6 @@
 //! Traffic that tests the ID window: dated transfers, payments that are sent again much later in
-//! new requests, skipped numbers that are used late, and clients that come and go.
+//! new requests, request numbers that are skipped and then used late, and new clients that send
+//! only a few requests.
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::{
@@ -24,8 +25,8 @@ pub(crate) struct LateTraffic {
 
 impl LateTraffic {
     /// Draws a small ID window, which the run will soon fill, or `None` for the default window.
-    /// Most runs with an archive get a small window. So do a few without an archive, in which the
-    /// window's size must make no difference.
+    /// Most runs with an archive get a small window. A few runs without an archive get one too, to
+    /// check that no entry leaves the window while nothing is archived.
     pub fn draw_window(setup: &Setup) -> Option<IdWindow> {
         let mut rng = Rng::new(setup.seed.rotate_left(23));
         let has_window = if setup.buckets > 0 {

@@ -9,7 +9,7 @@ use mendlog_state::Query;
 use super::workload::BANKS;
 use crate::Rng;
 
-/// The limits that this module changes. `scheme.rs` changes the other two.
+/// The limits that this module changes. `scheme.rs` changes `OwnAccounts` and `ReturnedPayments`.
 const CHANGED: [Limit; 5] = [
     Limit::OpenHolds,
     Limit::ReservedHolds,

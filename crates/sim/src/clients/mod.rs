@@ -21,7 +21,7 @@ use limits::LimitChanges;
 use scheme::SchemeTraffic;
 use workload::Workload;
 
-/// With this many calls waiting or in flight, the clients start no new ones.
+/// The clients start no new calls while this many calls are scheduled or in flight.
 const MAX_OUTSTANDING: usize = 48;
 
 /// All the background clients, with their scheduled and outstanding calls.
@@ -50,7 +50,8 @@ pub(crate) struct Clients {
 enum ClientTask {
     /// A write, which is retried until it is answered.
     Write(Request),
-    /// A change of limits. It is sent until it is answered, and only then is the next one made.
+    /// A change of limits. It is retried until it is answered, and the next change is drawn only
+    /// after that.
     Limits(Request),
     /// A call drawn by [`SchemeTraffic`]. If it is a write, it is retried until it is answered.
     Scheme(Call),
@@ -112,7 +113,7 @@ impl Clients {
             .unwrap_or(Duration::MAX)
     }
 
-    /// Stops starting new calls. Those already started are still retried.
+    /// Stops starting new calls. Calls that have already started are still retried.
     pub(crate) fn wind_down(&mut self) {
         self.next = None;
     }
@@ -218,8 +219,8 @@ impl Clients {
         self.plan(world.now(), task);
     }
 
-    /// Sometimes schedules a concurrent request under the same number: either an early retry, or
-    /// one with different contents.
+    /// Sometimes schedules a second, concurrent request with the same request ID as `request`:
+    /// either an early retry, or a request with different contents.
     fn maybe_send_beside(&mut self, now: Duration, request: &Request) {
         let copy = match self.rng.below(30) {
             0..=3 => request.clone(),
@@ -235,8 +236,9 @@ impl Clients {
         ClientTask::Once(Call::Read(caller, query))
     }
 
-    /// Schedules a read of the limits, and the next change to them. The last change lifts the rate
-    /// limits, so that every request can succeed in the end.
+    /// Schedules a read of the limits, and the next change to them. Once the clients are winding
+    /// down, the change lifts the rate limits instead, so that every outstanding request can
+    /// succeed.
     fn plan_next_limits(&mut self, now: Duration, later: Duration) {
         let Some(mut limits) = self.limits.take() else {
             return;

@@ -1,8 +1,9 @@
-//! A simulated operator and banks who run the scheme during a random run: they freeze and close
-//! accounts, suspend banks, set caps, close cycles, return payments, and read the results.
+//! A simulated operator and banks that use the payment scheme's features during a random run: they
+//! freeze and close accounts, suspend banks, set net debit caps, close settlement cycles, return
+//! payments, and read the results.
 //!
-//! They make one call at a time, beside the other clients and on the same accounts. Most controls
-//! lift a restriction, so that most of the other clients' payments still go through.
+//! They make one call at a time, concurrently with the other clients and on the same accounts. Most
+//! controls lift a restriction, so that most of the other clients' payments still go through.
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
@@ -18,8 +19,8 @@ use crate::Rng;
 /// The lowest number of the accounts that banks open in this module. It is far above the account
 /// numbers that the other clients use.
 const FIRST_OWN_ACCOUNT: u64 = 3_000_000;
-/// How many of the lowest-numbered accounts count as busy. The other clients use those accounts
-/// most.
+/// This module's controls mostly target accounts 1 to `BUSY_ACCOUNTS`, because the other clients
+/// use the lowest-numbered accounts most.
 const BUSY_ACCOUNTS: u64 = 6;
 
 /// Draws the calls that this module makes. It sends writes under a client ID of its own.
@@ -143,7 +144,8 @@ impl SchemeTraffic {
         self.write(Caller::Bank(bank), &accounts)
     }
 
-    /// Sends a few returns of one payment, some of them chained, and some with a false original.
+    /// Draws a request with a few returns of one payment. Some of the returns are chained, and some
+    /// quote the payment's details wrongly.
     fn return_payment(&mut self) -> Call {
         let payment = self.returnable[self.rng.below(self.returnable.len())];
         let count = self.rng.within(1..=3);

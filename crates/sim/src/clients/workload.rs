@@ -45,8 +45,8 @@ impl Workload {
             }
         });
         let mut clients: Vec<RequestId> = clients.collect();
-        // Give a bank the same client ID as the operator, to check that their requests are kept
-        // apart.
+        // Give a bank the same client ID as the operator, to check that the ledger keeps the two
+        // callers' requests apart.
         clients[0].caller = Caller::Operator;
         clients.push(RequestId {
             caller: bank_of(0),

@@ -41,9 +41,9 @@ impl Cluster {
             .unwrap_or(0)
     }
 
-    /// Asserts that the archive catches up. Every bucket must come to hold the whole committed log
-    /// and every epoch that has ended, an `Archived` entry must record that, and all running
-    /// replicas must report a healthy archive with no lag.
+    /// Asserts that the archive catches up. Every bucket must eventually hold the whole committed
+    /// log and every epoch that has ended. An `Archived` entry must record those epochs, and all
+    /// running replicas must report a healthy archive with no lag.
     #[track_caller]
     pub fn assert_archived(&mut self) -> &mut Self {
         let has_converged = |cluster: &Self| {

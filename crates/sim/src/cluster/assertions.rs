@@ -89,8 +89,9 @@ impl Cluster {
                 .iter()
                 .map(|replica| self.world.call(replica, Call::StateHash))
                 .collect();
-            // An expiry may be committed between two of the calls, so unequal results are retried.
-            // The history checker fails the run if two hashes for one position differ.
+            // Retry if the hashes differ, because an expiry may be committed between two of the
+            // calls. This hides no divergence: the history checker fails the run if two hashes for
+            // the same position differ.
             let hashes: Vec<_> = tokens
                 .into_iter()
                 .map(|token| self.response(token))
@@ -192,7 +193,8 @@ impl Cluster {
             );
         }
         self.assert_converges();
-        // A replica's own prune floor exempts blocks from the check below, so check the floor first.
+        // The check below ignores blocks that a replica says it has pruned. So first check that
+        // each replica was allowed to prune that far.
         for replica in running.iter() {
             let epochs = self.status(replica.0).pruned_epochs;
             self.world.check_floor(replica, epochs);

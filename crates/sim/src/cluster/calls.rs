@@ -110,7 +110,7 @@ impl Cluster {
             let succeeded =
                 |cluster: &Self, token| matches!(cluster.world.responses.get(&token), Some(Ok(_)));
             // Randomize the wait between attempts. A fixed interval could stay in step with a
-            // flapping link, and always find it down.
+            // flapping link, so that every attempt found the link down.
             let silence = self.world.rng.about(SILENCE);
             self.wait(silence, silence, |cluster| {
                 tokens.iter().any(|&token| succeeded(cluster, token))

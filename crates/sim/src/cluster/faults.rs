@@ -209,8 +209,9 @@ impl Cluster {
         })
     }
 
-    /// Allows these replicas to start as empty. Otherwise the checkers treat that as discarding a
-    /// healthy disk.
+    /// Tells the checkers that these replicas may start as empty, meaning with no usable
+    /// superblock. Otherwise the checkers fail the run, because the replica would seem to have
+    /// discarded a healthy disk.
     pub fn may_be_empty(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, |world, replica| {
             world.machine(replica).condition.empty = true
@@ -277,7 +278,7 @@ impl Cluster {
     }
 
     /// Runs a separate cluster with the same name for `blocks` commits, and returns images of its
-    /// disks.
+    /// disks. They stand for the disks of an earlier cluster that this one replaced.
     pub fn earlier_founding(&self, blocks: usize) -> Vec<Image> {
         let setup = &self.world.setup;
         let mut earlier = Self::with(Setup {

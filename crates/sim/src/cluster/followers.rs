@@ -1,10 +1,11 @@
-//! Simulated clients that follow a feed, using the product's own [`Tail`] and [`Cursor`] as the
-//! server does.
+//! Simulated feed subscribers, which the code calls *followers*. They use the product's own
+//! [`Tail`] and [`Cursor`], as the server does.
 //!
-//! Each replica that has a follower keeps a tail, which is filled by [`Call::Tail`]. A follower
-//! reads its pages from that tail, or from history when it has fallen behind. After a refusal it
-//! resumes at another replica, from the last position that it was told. All that it receives goes
-//! in the [`History`](crate::History), to be checked against the model.
+//! Each replica that has a subscriber keeps a tail of recent entries, which is filled by
+//! [`Call::Tail`]. A subscriber reads its pages from that tail, or from history when it has fallen
+//! behind. After a refusal, the subscriber resumes at another replica from the last position that
+//! it reached. Every page is recorded in the [`History`](crate::History), to be checked against the
+//! model.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,21 +22,21 @@ use crate::{Mark, Rng, Setup, World, millis};
 /// How long to wait before calling again, after a replica has refused a call.
 const RETRY_PAUSE: Duration = millis(200);
 
-/// How a simulated feed follower behaves.
+/// How a simulated feed subscriber behaves.
 #[derive(Clone, Copy, Debug)]
 pub struct FollowerSpec {
-    /// Whose feed it reads.
+    /// The caller whose feed the subscriber reads.
     pub feed: Caller,
-    /// The replica that it connects to first.
+    /// The replica that the subscriber connects to first.
     pub replica: u8,
-    /// The follower's mean pause between pages, once it has caught up.
+    /// The subscriber's mean pause between pages, once it has caught up.
     pub pause: Duration,
-    /// The most entries that the follower asks for in one call. After receiving that many, it makes
-    /// another call.
+    /// The most entries that the subscriber asks for in one call. After receiving that many, it
+    /// makes another call.
     pub limit: Option<usize>,
 }
 
-/// All of a cluster's followers.
+/// All of a cluster's feed subscribers, and the replicas' tails that they read from.
 pub(crate) struct Followers {
     rng: Rng,
     tail_capacity: usize,
@@ -50,18 +51,19 @@ struct ReplicaTail {
 
 struct Follower {
     spec: FollowerSpec,
-    /// The number that identifies this follower when it reports pages to the history checker.
+    /// The number that identifies this feed subscriber when it reports pages to the history
+    /// checker.
     number: usize,
     replica: ReplicaId,
     cursor: Cursor,
     through: Position,
     was_in_tail: bool,
-    /// When the follower last asked for a page of history.
+    /// When the feed subscriber last asked for a page of history.
     asked_at: Duration,
     next: Next,
 }
 
-/// What a tail or a follower is waiting for.
+/// What a replica's tail or a feed subscriber is waiting for.
 #[derive(Clone, Copy)]
 enum Next {
     Time(Duration),
@@ -80,7 +82,8 @@ impl Followers {
         }
     }
 
-    /// When a tail or a follower next needs to act, if no response arrives before then.
+    /// When a replica's tail or a feed subscriber next needs to act, if no response arrives before
+    /// then.
     pub(crate) fn next_due(&self) -> Duration {
         let all = self
             .tails
@@ -97,8 +100,8 @@ impl Followers {
         times.min().unwrap_or(Duration::MAX)
     }
 
-    /// Moves back any follower that is beyond `last`, as a client does once its cursor has been
-    /// refused after a restore.
+    /// Moves any feed subscriber that is beyond position `last` back to `last`. A real client does
+    /// the same when its cursor is refused after a restore.
     pub(crate) fn rewind(&mut self, world: &mut World, last: Position) {
         self.tails.clear();
         for follower in &mut self.followers {
@@ -109,7 +112,8 @@ impl Followers {
         }
     }
 
-    /// Lets every tail and follower take its response, or make its next call if that is due.
+    /// Lets every replica's tail and every feed subscriber handle its response, or make its next
+    /// call if the call is due.
     pub(crate) fn act(&mut self, world: &mut World) {
         self.tails.retain(|&replica, _| {
             self.followers
@@ -206,9 +210,9 @@ impl Follower {
         }
     }
 
-    /// The extra time that a follower needs to reach `end` if it asks for only a few entries in
-    /// each call. A call takes up to two linearizable reads of two round trips each, and a few disk
-    /// reads for each entry.
+    /// The extra time that a feed subscriber needs to reach `end` if it asks for only a few entries
+    /// in each call. A call takes up to two linearizable reads of two round trips each, and a few
+    /// disk reads for each entry.
     fn time_for_calls(&self, setup: &Setup, end: Position) -> Duration {
         let Some(limit) = self.spec.limit else {
             return Duration::ZERO;
@@ -227,7 +231,7 @@ impl Follower {
 }
 
 impl Cluster {
-    /// Starts a client that follows a feed from the start of the log, in the background of the
+    /// Starts a feed subscriber that reads from the start of the log, in the background of the
     /// test.
     pub fn follow(&mut self, spec: FollowerSpec) -> &mut Self {
         self.followers.followers.push(Follower {
@@ -243,15 +247,17 @@ impl Cluster {
         self
     }
 
-    /// Sets how many entries each replica's tail keeps. By default that is drawn from the seed.
+    /// Sets how many recent entries each replica keeps in memory for its feed subscribers. By
+    /// default the number is drawn from the seed.
     pub fn keep_in_tails(&mut self, entries: usize) -> &mut Self {
         self.followers.tail_capacity = entries;
         self.followers.tails.clear();
         self
     }
 
-    /// Waits until every follower has reached the highest position that any client has seen, and
-    /// then stops them. What they received is checked with the rest of the history.
+    /// Waits until every feed subscriber has reached the highest position that any client has seen,
+    /// and then stops the subscribers. The pages that they received are checked later, with the
+    /// rest of the history.
     #[track_caller]
     pub fn assert_followers_catch_up(&mut self) -> &mut Self {
         let end = self.world.history.seen();

@@ -14,8 +14,8 @@ use crate::check::{Guarantee, ensure};
 use crate::{Machine, Mark, Rng, SimulatedDisk, World, numbers};
 
 impl Cluster {
-    /// Surveys a stopped replica's disk. Checks that the survey writes nothing, and passes it
-    /// through its file encoding.
+    /// Surveys a stopped replica's disk, and checks that the survey writes nothing. The result is
+    /// encoded and decoded again, as it would be when an operator copies it between machines.
     pub fn survey(&self, replica: u8) -> Result<Survey, RecoveryError> {
         let machine = &self.world.machines[usize::from(replica)];
         assert!(!machine.is_up(), "replica {replica} is running");
@@ -50,8 +50,8 @@ impl Cluster {
         applied
     }
 
-    /// Checks a report's claims, and makes the checkers treat its kept log as the committed log
-    /// from now on.
+    /// Checks a recovery report's claims, and makes the checkers treat the log that the recovery
+    /// kept as the committed log from now on.
     #[track_caller]
     pub fn accept_recovery(&mut self, report: &Report) {
         self.world.trace(format_args!("== recovered: {report:?}"));
@@ -83,8 +83,9 @@ impl Cluster {
     }
 
     fn assignment(&self, replica: u8) -> Assignment {
-        // The real command labels an empty directory by its inode and time, which change when it is
-        // wiped. The boot count serves here, because a replica always runs between two wipes.
+        // The label must change when a disk is wiped. The real command derives it from the
+        // directory's inode and time. The simulator uses the boot count, which works because a
+        // replica always runs between two wipes.
         let label = self.world.machines[usize::from(replica)].boots();
         Assignment {
             cluster: self.world.setup.cluster(),
@@ -167,8 +168,9 @@ impl World {
         })
     }
 
-    /// Checks that no entry is lost that the report calls certain or proven, and that the kept log
-    /// does not stop short of an intact batch.
+    /// Checks a recovery's report against `lost`, the committed blocks that the recovery discarded.
+    /// No entry may be lost that the report promised to keep, and the kept log must not end just
+    /// before a batch that is intact.
     fn check_losses(&self, report: &Report, lost: &[LogBlock], members: ReplicaSet) {
         let Some(first) = lost.first() else { return };
         let position = first.stamp().first;

@@ -15,7 +15,8 @@ use super::Cluster;
 use crate::check::{Guarantee, ensure};
 use crate::{CrashKind, Image, Machine, Mark, Rng, SimulatedDisk, World, replicas};
 
-/// The replica whose simulated connections to the buckets the operator's tools use.
+/// The replica whose simulated connections to the buckets are borrowed by the operator's tools,
+/// such as `mendlog restore`.
 const OPERATOR: ReplicaId = ReplicaId(0);
 
 impl Cluster {
@@ -78,8 +79,9 @@ impl Cluster {
         result
     }
 
-    /// Checks a plan's claims, and makes the checkers treat its log as the committed log from now
-    /// on. `members` have been given the plan, and `salvaged` are the old disks that it read.
+    /// Checks a restore plan's claims, and makes the checkers treat the plan's log as the committed
+    /// log from now on. `members` are the replicas on which the plan was installed, and `salvaged`
+    /// are the old disks that the restore read.
     #[track_caller]
     pub fn accept_restore(&mut self, plan: &Plan, members: ReplicaSet, salvaged: &[Image]) {
         self.world.trace(format_args!(
@@ -181,7 +183,9 @@ impl Cluster {
 }
 
 impl World {
-    /// Returns the last position up to which the old log and the new one have the same entries.
+    /// Checks a restore plan against what was really committed, and resets the checkers to the
+    /// restored log. Returns the last position up to which the old and the restored log have the
+    /// same entries.
     fn accept_restore(&mut self, plan: &Plan, members: ReplicaSet, salvaged: &[Image]) -> Position {
         assert!(
             self.those(Machine::is_up).is_empty(),

@@ -51,9 +51,9 @@ impl Cluster {
     /// Wipes a replica, and runs it until it has chosen a peer's checkpoint to rebuild from.
     #[track_caller]
     pub fn begin_rebuild(&mut self, replica: u8) -> &mut Self {
-        // Drop the replies to the replica's log pulls until it has chosen a checkpoint. A test's
-        // log is so short that the replica could otherwise pull all of it before any peer offers
-        // one.
+        // Drop the replies to the replica's requests for log blocks until it has chosen a
+        // checkpoint. A test's log is so short that the replica could otherwise fetch the whole log
+        // before any peer offers a checkpoint.
         self.wipe([replica])
             .lose(Messages::of("pulled").to([replica]))
             .start([replica]);
@@ -73,7 +73,7 @@ impl Cluster {
     }
 
     /// Commits a transfer, and cuts the primary's power before any backup learns of the commit. The
-    /// client has its acknowledgment, but the backups cannot tell.
+    /// client has its acknowledgment, but the backups do not know that the transfer is committed.
     #[track_caller]
     pub fn commit_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
         let request = self.request(transfer);
@@ -90,9 +90,9 @@ impl Cluster {
         Paid::of(&request, self.world.truth.commit_position())
     }
 
-    /// Makes the primary write a transfer that reaches only these backups, too few to commit it.
-    /// Returns the transfer and the position that it would have. The network keeps blocking it from
-    /// the other backups.
+    /// Makes the primary write a transfer that reaches only these backups, which must be too few to
+    /// commit it. Returns the transfer and the position that it would have. Afterwards the network
+    /// keeps dropping log blocks that are sent to the other backups.
     #[track_caller]
     pub fn write_uncommitted(
         &mut self,
@@ -129,12 +129,13 @@ impl Cluster {
         entries.first().map(|entry| entry.position)
     }
 
-    /// Whether a replica has been confirmed since it last started.
+    /// Whether a replica has been confirmed since it last started: that is, it has established that
+    /// its disk is up to date, and so counts toward quorums.
     pub fn is_confirmed(&self, replica: u8) -> bool {
         self.world.machines[usize::from(replica)].is_confirmed()
     }
 
-    /// Runs until a replica is confirmed.
+    /// Runs until a replica [is confirmed](Self::is_confirmed).
     #[track_caller]
     pub fn run_until_confirmed(&mut self, replica: u8) -> &mut Self {
         self.run_until(&format!("{replica} is confirmed"), |cluster| {
@@ -185,7 +186,7 @@ impl Cluster {
         self
     }
 
-    /// Runs for `span`, and asserts that none of these replicas has been confirmed.
+    /// Runs for `span`, and asserts that none of these replicas [is confirmed](Self::is_confirmed).
     #[track_caller]
     pub fn assert_stay_suspect(
         &mut self,

@@ -29,7 +29,8 @@ struct Slot {
     intended: Bytes,
     actual: Bytes,
     unreadable: bool,
-    /// Whether a power cut destroyed the block during a write, and it has not been written since.
+    /// Whether a power cut destroyed the block during a write, and the block has not been written
+    /// since.
     destroyed: bool,
 }
 
@@ -93,8 +94,8 @@ struct File {
 }
 
 impl File {
-    /// Prepares the file for recycling. Its bytes stay, but none of them is intended by the new
-    /// table.
+    /// Prepares the file to be reused for a new table. The actual bytes stay, and the intended
+    /// bytes become zeros, since the new table has written nothing yet.
     fn into_leftovers(mut self) -> Self {
         self.slots
             .values_mut()
@@ -115,8 +116,8 @@ pub struct Medium {
     /// Files that have been removed since the directory was last flushed. A power cut may bring
     /// them back.
     removed: BTreeMap<FileName, File>,
-    /// The last removed table of each kind, kept for recycling. These use no capacity, because the
-    /// server deletes them when space is short.
+    /// The last removed table of each kind, kept so that its file can be reused. These files do not
+    /// count toward the disk's capacity, because the server deletes them when space is short.
     recyclable: BTreeMap<TableKind, (FileName, File)>,
     /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
     /// drops or tears them.
@@ -195,8 +196,9 @@ impl Medium {
                     .map(|index| file.slots[index].intended.clone()),
             );
         }
-        // Look only at slots written since the last flush. A slot that a failed flush abandoned may
-        // hold an older superblock again.
+        // Tell the checkers which superblock this flush made durable. Consider only the slots
+        // written since the last flush, because a slot from an earlier, failed flush may have
+        // reverted to an older superblock.
         if let (FileName::Superblock, Some(index)) = (name, in_flight.first()) {
             self.flushed_superblock = Some(file.slots[index].intended.clone());
         }
@@ -289,8 +291,8 @@ impl Medium {
         }
     }
 
-    /// Destroys all of a file's unflushed blocks, or each with even odds. Neither the old nor the
-    /// new version of a destroyed block survives.
+    /// Destroys a file's unflushed blocks: either all of them, or each block with probability 1/2.
+    /// Neither the old nor the new version of a destroyed block survives.
     fn destroy_writes_in_flight(&mut self, name: FileName, rng: &mut Rng) {
         let file = self.files.get_mut(&name).expect("it is listed");
         let takes_all = !rng.one_in(3);
@@ -430,8 +432,8 @@ impl Medium {
                     .cloned()
                     .unwrap_or_default();
                 self.edit((name, index), |bytes| bytes.copy_from_slice(&old.actual));
-                // The image may include a write that a power cut later dropped. That block is now
-                // on the disk, so the checkers must be told of it.
+                // The image may include a write that a power cut later dropped. The rollback has
+                // now made that block durable, so report it to the checkers.
                 let is_there =
                     matches!(name, FileName::LogFile(_)) && index * BLOCK < self.length(name);
                 if is_there
@@ -522,7 +524,8 @@ impl Medium {
             .any(|(_, file)| file.missing || is_cut(file) || file.slots.values().any(is_damaged))
     }
 
-    /// Repairs every superblock slot that a power cut destroyed, to its contents before that write.
+    /// Restores every superblock slot that a power cut destroyed to the contents that it had before
+    /// the interrupted write.
     pub(crate) fn undo_destroyed_superblock_writes(&mut self) {
         let files = self
             .files
@@ -549,8 +552,9 @@ impl Medium {
 /// The class of files that a fault applies to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Files {
-    /// All files. A fault that reports no error affects the superblock only while all its copies
-    /// are intact, so that it never silently rolls the disk back.
+    /// All files. A silent fault, such as a lost write, affects the superblock only while all the
+    /// superblock's copies are intact. Otherwise the fault could roll the disk back without the
+    /// simulator accounting for it.
     Any,
     /// The log files.
     Log,

@@ -30,7 +30,7 @@ pub struct ArmedFault {
 }
 
 /// A number of blocks that is less than the distance between the two copies of a superblock. A
-/// misdirected write that is shorter than this cannot hit both.
+/// misdirected write that is shorter than this cannot hit both copies.
 const LESS_THAN_COPIES_APART: usize = 200;
 
 /// The state of a [`SimulatedDisk`], which tests may read and change.
@@ -99,8 +99,8 @@ impl SimulatedDisk {
         result
     }
 
-    /// Starts any operation: counts it, and fails it if the machine has crashed or an outage
-    /// applies. `changes` says whether it modifies the disk.
+    /// Starts any disk operation: counts the operation, and fails it if the machine has crashed or
+    /// an outage applies. `changes` says whether the operation modifies the disk.
     fn begin(
         &self,
         access: Option<Access>,
@@ -139,7 +139,8 @@ impl Drive {
         )
     }
 
-    /// Whether an armed fault of this kind fires on this operation. One that fires is removed.
+    /// Whether an armed fault of this kind fires on this operation. A fault that fires is removed
+    /// from `armed_faults`.
     fn fires(&mut self, fault: Fault, file: FileName) -> bool {
         let reports_error = matches!(fault, Fault::FailedWrite | Fault::FailedFlush);
         let matches_file = |armed: &ArmedFault| match armed.files {
@@ -179,8 +180,8 @@ impl Drive {
         Some((file, self.rng.pick(self.medium.written(file))?))
     }
 
-    /// Chooses where a misdirected write goes. Sometimes that is onto the superblock, but it always
-    /// leaves one copy of each pair intact.
+    /// Chooses where a misdirected write goes. The write sometimes lands on the superblock, but
+    /// each superblock slot has two copies, and one of the two always stays intact.
     fn misdirect_write(&mut self, location: BlockLocation, blocks: usize) -> Option<BlockLocation> {
         let leaves_a_copy = self.medium.superblock_is_whole()
             && self.armed_faults.is_empty()
@@ -191,8 +192,8 @@ impl Drive {
             FileName::SpareSuperblock,
         ]);
         let index = self.rng.of(&[0, 1, 255, 256, 257]);
-        // If a superblock write landed on its own second copy, both copies would be lost, and the
-        // disk would become an old one.
+        // Never let a superblock write land on its own second copy. Both copies of the write would
+        // then be lost, which would silently roll the disk back.
         let is_own_copy = location.0 == file && location.1 % 256 == index % 256;
         if !leaves_a_copy || is_own_copy || self.rng.one_in(2) {
             return self.misdirect(location);

@@ -30,7 +30,7 @@ fn settle_and_crash(cluster: &mut Cluster) {
     cluster.crash(cluster.all());
 }
 
-/// Picks each replica of `among` with even odds, but always leaves one out.
+/// Picks each replica of `among` with probability 1/2, but always leaves at least one replica out.
 fn random_proper_subset(rng: &mut Rng, among: ReplicaSet) -> Vec<u8> {
     let spared = rng.pick(among.iter());
     numbers(
@@ -115,7 +115,7 @@ fn damage_committed(cluster: &mut Cluster, corruptions: &[Corruption]) {
 }
 
 /// Stops the replicas at different checkpoints, and damages each block of each snapshot and
-/// manifest with even odds. Often no replica then has a block intact.
+/// manifest with probability 1/2. Some block is then often damaged on every replica.
 pub(super) fn damaged_snapshots(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
     let laggard = cluster.world.rng.below(3) as u8;
@@ -139,8 +139,8 @@ pub(super) fn damaged_snapshots(case: u64) -> Cluster {
     cluster
 }
 
-/// Makes every file missing, unreadable or the wrong size on up to two replicas. The superblock's
-/// files are affected on at most one.
+/// Damages every file on up to two replicas, by making the file missing, unreadable or the wrong
+/// size. The superblock's files are damaged on at most one replica.
 pub(super) fn file_faults(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
     settle_and_crash(&mut cluster);

@@ -43,8 +43,8 @@ pub enum Experiment {
 pub enum Layout {
     /// Each entry has a block of its own.
     BlockEach,
-    /// All the entries share a block. This is harder: often no replica has it intact, and it must
-    /// be spliced.
+    /// All the entries share a block. This layout is harder to repair: often no replica has the
+    /// block intact, so the block must be rebuilt from the intact parts of several copies.
     OneBlock,
 }
 
@@ -98,8 +98,9 @@ impl Experiment {
     }
 }
 
-/// Starts a damaged cluster and sends it a payment. Checks that it recovers or refuses, according
-/// to what is really on its disks.
+/// Starts a damaged cluster and sends it a payment. Checks that the cluster recovers if every
+/// committed entry still has an intact copy on some disk, and that it refuses the payment
+/// otherwise.
 fn judge(mut cluster: Cluster) -> Verdict {
     let losses = cluster
         .world
@@ -110,7 +111,9 @@ fn judge(mut cluster: Cluster) -> Verdict {
     let mut response = cluster.ask(asked.0, Call::Write(request.clone()));
     let is_copy_out_of_reach = cluster.world.committed_losses(readable).len() > losses.len();
     if is_copy_out_of_reach && response == Err(Rejection::DataLoss) {
-        // The refusal must end with no help, once the replica with the copy gives up its superblock.
+        // The only intact copy is on a replica that cannot read its superblock, so a temporary
+        // refusal is correct. The write must succeed without operator help, once that replica stops
+        // waiting for its superblock and starts serving blocks.
         response = Ok(Reply::Written(cluster.write(&request)));
     }
     let owed = if losses.is_empty() {
@@ -153,8 +156,9 @@ fn judge(mut cluster: Cluster) -> Verdict {
     }
 }
 
-/// The replicas that could read their superblocks when they started. Any other refuses all calls and
-/// serves no blocks for a while, in case the failed reads are only an outage.
+/// The replicas that could read their superblocks when they started. A replica that could not read
+/// its superblock refuses all calls and serves no blocks for a while, in case the read errors are
+/// only temporary.
 fn readable_replicas(cluster: &Cluster) -> ReplicaSet {
     let is_readable = |replica: &ReplicaId| {
         let mut events = cluster.replica_events(replica.0);

@@ -45,7 +45,7 @@ pub enum Requirement {
     /// latency and are never refused.
     Overload,
     /// A bank that sends as fast as it can keeps most of its throughput when a small bank also
-    /// sends, and the small bank's latency is only a little higher than on an idle cluster.
+    /// sends. The small bank's latency must be only a little higher than on an idle cluster.
     Flood,
     /// After an outage, the cluster works through the banks' backlog at nearly its measured peak
     /// throughput.
@@ -259,8 +259,9 @@ impl<'a> Run<'a> {
         let kept = self.traffic.rate(&span, |bank| bank == 1) / self.peak;
         assert!(kept >= 0.7, "the flood kept only {kept:.2} of its rate");
         let [before, beside] = [alone, span].map(|span| self.traffic.p99(&span, |bank| bank == 2));
-        // Requests cannot be split. So a payment can find two full requests ahead of it in the
-        // replication window, and a third on its link to the primary.
+        // Allow time for three full requests, because requests cannot be split. A small bank's
+        // payment can find two full requests ahead of it in the replication window, and a third on
+        // its link to the primary.
         let limit = before * 2 + millis(20).max(self.time_for(30_000));
         assert!(
             beside <= limit,

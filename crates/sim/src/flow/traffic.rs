@@ -170,9 +170,9 @@ impl Traffic {
             / (span.end - span.start).as_secs_f64()
     }
 
-    /// The throughput during `span`, in bytes of log a second. Different mixes of request sizes are
-    /// compared by this rate, because disks and links are limited in bytes, and a transfer takes
-    /// more bytes alone than in a large request.
+    /// The throughput during `span`, in bytes of log a second. Use this rate to compare different
+    /// mixes of request sizes. Disks and links are limited in bytes, and a transfer that is sent
+    /// alone takes more bytes than a transfer in a large request.
     pub fn byte_rate(&self, span: &Range<Duration>) -> f64 {
         let answered = self.samples.iter().filter(|it| span.contains(&it.answered));
         answered.map(|it| it.bytes).sum::<usize>() as f64 / (span.end - span.start).as_secs_f64()

@@ -1,7 +1,7 @@
-//! The archive in random runs: which seeds have one, and how its buckets misbehave.
+//! The archive in random runs: which seeds have an archive, and how its buckets misbehave.
 //!
 //! A liveness phase does not end a bucket's outages or wrong answers, because payments must not
-//! depend on the archive. Those faults are all ended when a run is about to check that everything
+//! depend on the archive. Bucket faults are ended only when a run is about to check that everything
 //! has been archived.
 
 use std::time::Duration;
@@ -17,8 +17,8 @@ use crate::{BucketLie, Cluster, Fault, Rng, Setup, World, micros, millis, second
 /// How long a call to a hung bucket takes to time out. It is shorter than the real timeout, to keep
 /// runs short.
 const HANG: Duration = seconds(4);
-/// If an epoch has at most this many blocks, a run ends by committing until the current epoch is
-/// full, so that there is a fresh epoch to archive.
+/// If an epoch has at most this many blocks, a run ends by committing payments until the current
+/// epoch is full, so that there is a fresh epoch to archive.
 const SHORT_EPOCH_BLOCKS: u32 = 64;
 
 const LIES: [(BucketLie, Fault); 6] = [
@@ -30,8 +30,8 @@ const LIES: [(BucketLie, Fault); 6] = [
     (BucketLie::StaleList, Fault::StaleList),
 ];
 
-/// Injects the buckets' faults. It has its own random number generator, so that it does not change
-/// which other faults a seed produces.
+/// Injects faults into the buckets. It has its own random number generator, so that bucket faults
+/// do not change which other faults a seed produces.
 pub(super) struct BucketFaults {
     rng: Rng,
 }
@@ -43,8 +43,8 @@ impl BucketFaults {
         }
     }
 
-    /// Gives a third of the seeds an archive. Many of those also keep local history for so short a
-    /// time that they prune it.
+    /// Gives a third of the seeds an archive. In half of the runs with an archive, replicas also
+    /// keep local history for so short a time that they prune it.
     pub(super) fn configure(&mut self, setup: &mut Setup) {
         if self.rng.one_in(3) {
             setup.buckets = self.rng.of(&[1, 2, 2]);
@@ -77,7 +77,7 @@ impl BucketFaults {
         }
     }
 
-    /// Perhaps changes how one bucket behaves.
+    /// With probability 1/2, injects a fault into a random bucket or heals that bucket.
     pub(super) fn inject(&mut self, world: &mut World) {
         if world.buckets.is_empty() || self.rng.one_in(2) {
             return;
@@ -85,7 +85,8 @@ impl BucketFaults {
         let nth = self.rng.below(world.buckets.len());
         let bucket = world.buckets[nth].clone();
         if !bucket.service().heals_when_needed {
-            // A replica has had to replay pruned history from this bucket, so it stays healthy.
+            // A replica has needed this bucket in order to replay pruned history, so inject no more
+            // faults into the bucket.
             return;
         }
         let fault = match self.rng.below(12) {
@@ -111,7 +112,8 @@ impl BucketFaults {
                 service.lies.push((lie, self.rng.of(&[0.01, 0.1, 0.3])));
                 fault
             }
-            // Pruned history is only in the buckets, so one of them must stay sound.
+            // Never destroy objects in the last bucket. Pruned history exists only in the buckets,
+            // so one bucket must keep all its objects.
             5 | 6
                 if nth + 1 < world.buckets.len() && bucket.service().foreign_objects.is_none() =>
             {
@@ -146,7 +148,7 @@ impl BucketFaults {
     }
 }
 
-/// Ends the buckets' outages and lies, and empties one that holds another ledger.
+/// Ends the buckets' outages and wrong answers, and empties any bucket that holds another ledger.
 pub(super) fn heal_buckets(world: &mut World) {
     for bucket in &world.buckets {
         bucket.heal();
@@ -157,8 +159,8 @@ pub(super) fn heal_buckets(world: &mut World) {
 }
 
 /// Heals the buckets if history has been pruned and a replica has had to wait for a block that no
-/// peer has. The archive may then hold the only copy. Payments continue without that block, but no
-/// disk can be fully repaired.
+/// peer has. The archive may then hold the only copy of the block. Payments continue without the
+/// block, but no disk can be fully repaired until the archive is reachable.
 pub(super) fn heal_buckets_if_needed(cluster: &mut Cluster) {
     let is_on_no_replica = |event: &Event| matches!(event, Event::AwaitingArchive(_));
     if cluster.world.truth.pruned().0 > 0 && cluster.has_event(is_on_no_replica) {
@@ -174,16 +176,16 @@ pub(super) fn await_healthy_buckets(cluster: &mut Cluster) {
     }
 }
 
-/// Asserts that every bucket comes to hold the whole log again, whatever faults it suffered. That
-/// must need nothing more than a healthy cluster and a scrub.
+/// Asserts that every bucket eventually holds the whole log again, whatever faults it suffered. A
+/// healthy cluster and a scrub must be enough to repair the buckets.
 pub(super) fn assert_archive_recovers(cluster: &mut Cluster) {
     if cluster.world.buckets.is_empty() {
         return;
     }
     let geometry = cluster.world.setup.geometry;
     if geometry.epoch_segments() * geometry.segment_blocks <= SHORT_EPOCH_BLOCKS {
-        // End one more epoch, because the files of the last base checkpoint may have been damaged
-        // on every replica.
+        // End one more epoch, to get a new end-of-epoch checkpoint to upload. The files of the
+        // previous one may have been damaged on every replica.
         let ended = cluster.ended_epochs();
         while cluster.ended_epochs() == ended {
             cluster.assert_serves();

@@ -1,8 +1,9 @@
 //! The nemesis's faults that damage a disk, and the limits that keep them within the guarantees.
 //!
 //! Damage to the log or to tables is not limited: the cluster must stay correct whatever is lost,
-//! though it may refuse to serve. The guarantees do limit lost *state*. So at most one disk is old
-//! at a time, a quorum of disks is always not empty, and no disk is replaced while it holds the
+//! though it may refuse to serve. The guarantees do limit how many replicas may lose their
+//! *protocol state*. So at most one disk is *old* (silently rolled back) at a time, a quorum of
+//! disks is never *empty* (without a usable superblock), and no disk is replaced while it holds the
 //! only copy of a committed block. A fault that would break one of these limits is skipped.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
@@ -45,8 +46,9 @@ impl Nemesis {
                         .rng
                         .of(&[Files::Any, Files::Any, Files::Log, Files::Tables]);
                     let mut drive = world.drive(victim);
-                    // More than three silent faults could make an intact superblock look destroyed.
-                    // Reads that return errors are not limited: see `begin_outage`.
+                    // Arm at most three faults on a disk, because more could make an intact
+                    // superblock look destroyed. Longer runs of read errors are injected by
+                    // `begin_outage`.
                     if drive.armed_faults.len() < 3 {
                         drive.armed_faults.push(ArmedFault {
                             fault,
@@ -62,8 +64,8 @@ impl Nemesis {
         }
     }
 
-    /// Picks a block that the victim has written, often near the end of its log. It picks a
-    /// superblock slot only if all the copies are intact.
+    /// Picks a block that the victim has written, often near the end of its log. A superblock slot
+    /// is picked only if all copies of the superblock are intact.
     fn pick_block(&mut self, world: &World, victim: ReplicaId) -> Option<BlockLocation> {
         let drive = world.drive(victim);
         let medium = &drive.medium;
@@ -96,8 +98,8 @@ impl Nemesis {
         Some((file, self.rng.pick(medium.written(file))?))
     }
 
-    /// Damages a block. Much of a block is often padding, so usually aim at its header or at an
-    /// entry.
+    /// Damages a block. The damage is usually aimed at the block's header or at an entry, because
+    /// much of a block is often padding.
     fn corrupt(
         &mut self,
         world: &mut World,
@@ -146,8 +148,9 @@ impl Nemesis {
     }
 
     /// Damages every copy of an uncommitted block that only an isolated minority has, and restarts
-    /// those replicas. The next candidate must then either splice the block from the damaged
-    /// copies, or choose a log without it (rule 8). Random damage seldom causes either.
+    /// those replicas. The next candidate for primary must then either rebuild the block from the
+    /// damaged copies, or choose a log without the block (rule 8 of the view change protocol).
+    /// Random damage seldom tests either path.
     pub(super) fn damage_uncommitted_tail(&mut self, world: &mut World, side: ReplicaSet) {
         let rest = world.setup.everyone().minus(side);
         let uncommitted = world
@@ -185,8 +188,8 @@ impl Nemesis {
         for victim in victims.iter() {
             world.inject(fault, format_args!("r{victim}, {file}"));
             let medium = &mut world.drive(victim).medium;
-            // A truncated superblock file must keep one copy of each pair, which are its first two
-            // blocks.
+            // Keep the first two blocks of a superblock file, so that truncation leaves one copy of
+            // each superblock slot.
             let least = if is_superblock(file) {
                 2 * BLOCK_SIZE as u64
             } else {
@@ -204,11 +207,12 @@ impl Nemesis {
     }
 
     /// Destroys some or all copies of the superblock. No copy reverts to an earlier version, so the
-    /// disk may become empty but not old.
+    /// replica may have to start as empty, but is never silently rolled back.
     fn destroy_superblock(&mut self, world: &mut World, victim: ReplicaId) {
         let whole = world.drive(victim).medium.superblock_is_whole();
-        // Skip a disk that has been given foreign blocks. Without its superblock, those might be
-        // the only readable blocks, and it would rightly be refused as foreign.
+        // Skip a disk that has been given blocks from another ledger. Without its superblock, those
+        // blocks might be the only readable ones, and the replica would rightly refuse the disk as
+        // another ledger's.
         let could_pass_for_foreign = self.given_foreign_blocks.contains(victim);
         if !whole
             || could_pass_for_foreign
@@ -247,8 +251,8 @@ impl Nemesis {
         }
     }
 
-    /// Wipes or rolls back the victim's disk, or makes it lose superblock writes, if the limits
-    /// allow.
+    /// Wipes or rolls back the victim's disk, or makes the disk lose superblock writes. Does
+    /// nothing if the fault would exceed what the guarantees tolerate.
     fn lose_state(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         let images = &self.images[victim.index()];
         let image = images
@@ -267,8 +271,9 @@ impl Nemesis {
             },
             (Fault::RolledBackFiles, _) if world.machine(victim).foreign => return,
             (Fault::RolledBackFiles, Some(_)) if only_blocks => DiskCondition::default(),
-            // An old superblock over a newer log may refer to blocks that no disk has any more, so
-            // the disk may also have to count as empty.
+            // Count the disk as empty as well as rolled back. An old superblock over a newer log
+            // may refer to blocks that no disk has any more, and the replica then has to discard
+            // its state.
             (Fault::RolledBackFiles, Some(_)) | (Fault::LostSuperblockWrites, _) => DiskCondition {
                 old: true,
                 empty: true,
@@ -335,8 +340,8 @@ impl World {
         let quorum = self.setup.quorum();
         let old = self.those(|machine| machine.condition.old).with(victim);
         let empty = self.those(|machine| machine.condition.empty).with(victim);
-        // An old disk is tolerated in every situation only if any two quorums share at least two
-        // replicas.
+        // A rolled-back disk is always tolerated only if any two quorums share at least two
+        // replicas, since the rolled-back replica may be one of the shared replicas.
         let old_is_allowed = old.len() == 1 && 2 * quorum >= replicas + 2;
         (!condition.old || old_is_allowed)
             && (!condition.empty || replicas - empty.len() >= quorum)

@@ -1,10 +1,10 @@
 //! Random runs with more damage than the guarantees tolerate, to test `mendlog recover`.
 //!
-//! Random faults first leave the replicas with different logs. Then all replicas stop, any number
-//! of disks are destroyed, and an operator recovers from any majority of them, with interruptions.
-//! [`Cluster::accept_recovery`] checks the report. The recovered cluster must then serve the kept
-//! log, and the replicas that were left out must stay out, with their committed entries unchanged.
-//! Some runs do all this twice.
+//! Random faults first leave the replicas with different logs. Then all replicas stop, and any
+//! number of disks are destroyed. An operator recovers the cluster from any majority of the disks,
+//! with interruptions. [`Cluster::accept_recovery`] checks the report. The recovered cluster must
+//! then serve the kept log. The replicas that were left out of the recovery must not rejoin, and
+//! their committed entries must stay unchanged. Some runs do all this twice.
 
 use std::time::Duration;
 
@@ -102,10 +102,10 @@ impl Nemesis {
                 )
             });
         }
-        // Start the replicas first, since that is how an operator usually discovers the damage.
-        // Skip this if the old disks could make up the whole overlap of two quorums, because the
-        // replicas could then legitimately lose entries. Also skip it if no log is left, because
-        // they could then found a new ledger.
+        // Sometimes start the replicas before the recovery, since that is how an operator usually
+        // discovers the damage. Skip this if the rolled-back disks could make up the whole overlap
+        // of two quorums, because the replicas could then legitimately lose entries. Also skip it
+        // if no log is left, because the replicas could then start a new ledger.
         let old = cluster.world.those(|machine| machine.condition.old).len();
         let overlap = 2 * cluster.world.setup.quorum() - everyone.len();
         let has_log = |replica| {
@@ -141,8 +141,8 @@ impl Nemesis {
             0 | 1 => cluster.world.wipe(victim),
             2 => cluster.world.format(victim),
             // If the disk has blocks from another ledger, wipe it instead of deleting its
-            // superblocks. Without them it could look like the other ledger's disk, and would be
-            // refused.
+            // superblocks. Without superblocks, the disk could look like the other ledger's disk,
+            // and would be refused.
             3..=5 if self.given_foreign_blocks.contains(victim) => cluster.world.wipe(victim),
             3 | 4 => _ = cluster.lose_superblocks([victim.0]),
             // Delete the main superblock file only if all copies are intact. Otherwise stray
@@ -192,8 +192,8 @@ impl Nemesis {
         loop {
             let plan = match cluster.plan_recovery(members.clone()) {
                 Err(RecoveryError::NoLedger) => return None,
-                // Nothing is left on this disk to show that it took part in the last recovery, so
-                // the operator wipes it.
+                // This disk has lost the evidence that it took part in the last recovery, so the
+                // planner refuses it as stale. The operator wipes the disk and tries again.
                 Err(RecoveryError::LeftOut { stale, .. })
                     if cluster.world.machine(stale).condition.empty =>
                 {
@@ -215,8 +215,8 @@ impl Nemesis {
         }
     }
 
-    /// Applies the plan to one disk, possibly crashing partway, and returns whether it finished.
-    /// The machine may lose power afterwards in either case.
+    /// Applies the recovery plan to one disk, possibly crashing partway, and returns whether the
+    /// plan was fully applied. The machine may lose power afterwards in either case.
     fn apply(&mut self, cluster: &mut Cluster, plan: &Plan, member: ReplicaId) -> bool {
         cluster.world.drive(member).crash_after_ops =
             self.rng.one_in(8).then(|| self.rng.below(12) as u32);
@@ -299,8 +299,8 @@ fn corrupt_log(world: &mut World, victim: ReplicaId, index: u64, corruption: Cor
         return;
     };
     let used = block.entries().last().map_or(1, |entry| entry.span.end);
-    // If the superblock is damaged too, destroying the end of the log makes an old disk, because
-    // nothing shows that the block was ever written.
+    // If the superblock is damaged too, count the disk as rolled back. Destroying the end of the
+    // log then leaves no evidence that the block was ever written.
     let has_whole_superblock = world.drive(victim).medium.superblock_is_whole();
     world.machine(victim).condition.old |=
         !has_whole_superblock && matches!(corruption, Corruption::Zero | Corruption::GarbleSector);

@@ -1,5 +1,7 @@
-//! The nemesis's faults that involve cluster identity: an interrupted founding, disks that are
-//! formatted by mistake, and disks and blocks from an earlier founding under the same name.
+//! The nemesis's faults that involve cluster identity. A cluster's *founding* is its first start,
+//! when the newly formatted replicas agree on the ledger's identity. The faults are an interrupted
+//! founding, disks that are formatted by mistake, and disks or blocks from an earlier cluster with
+//! the same name.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 
@@ -16,13 +18,14 @@ const EMPTY: DiskCondition = DiskCondition {
     empty: true,
 };
 
-/// The most blocks in the earlier founding's log. Most runs' logs grow past this, so the foreign
-/// log is sometimes longer than the real one and sometimes shorter.
+/// The most blocks in the log of the earlier cluster that supplies foreign disks. Most runs' logs
+/// grow past this length, so the foreign log is sometimes longer than the real log and sometimes
+/// shorter.
 const EARLIER_FOUNDING_BLOCKS: u64 = 24;
 
 impl Nemesis {
-    /// Crashes, partitions and wipes replicas while they found the cluster, and then lets them
-    /// finish.
+    /// Crashes, partitions and wipes replicas while the new cluster is starting for the first time,
+    /// and then lets the replicas finish forming the cluster.
     pub(super) fn disturb_founding(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         let round_trip = Self::round_trip(&cluster.world);
@@ -60,7 +63,8 @@ impl Nemesis {
                 !members(cluster).is_empty()
             })
         {
-            // An empty directory never founds a cluster, so the operator has to format it again.
+            // A replica with a blank directory never starts a new cluster, so the operator has to
+            // format the wiped disks again.
             cluster.format(numbers(wiped)).start(numbers(wiped));
         }
         cluster.run_until("the cluster is founded", |cluster| {
@@ -89,7 +93,8 @@ impl Nemesis {
         }
     }
 
-    /// Copies a block or a whole file of the earlier founding over the victim's own.
+    /// Overwrites one block, or a whole file, on the victim's disk with the same part of an earlier
+    /// cluster's disk.
     fn plant_foreign_blocks(&mut self, world: &mut World, victim: ReplicaId) {
         let foreign = &self.earlier_founding[victim.index()].medium;
         let Some(file) = self.rng.pick(
@@ -117,7 +122,8 @@ impl Nemesis {
         }
     }
 
-    /// Wipes the foreign disks of these replicas, as their error message tells an operator to do.
+    /// Wipes each of these replicas' disks that holds another ledger, as the replica's error
+    /// message tells an operator to do.
     pub(super) fn replace_foreign_disks(&mut self, world: &mut World, among: ReplicaSet) {
         for replica in world
             .those(|machine| machine.foreign)
@@ -129,8 +135,8 @@ impl Nemesis {
     }
 
     /// Formats a majority of the disks, while the other replicas are up, down or partitioned. No
-    /// formatted replica may be confirmed or found a new ledger, and nothing may be missing once
-    /// the real disks are back.
+    /// formatted replica may count toward a quorum or start a new ledger, and no entry may be
+    /// missing once the original disks are put back.
     pub(super) fn format_a_majority(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         let quorum = cluster.world.setup.quorum();

@@ -1,10 +1,11 @@
 //! Random runs: everything about the cluster, its clients and its faults is drawn from a seed.
 //!
 //! A run alternates two phases. In a *fault phase* the [`Nemesis`] injects faults, and only safety
-//! is checked. A *liveness phase* then picks a quorum or more, called the *core*. It ends transient
-//! faults among those replicas only, and restores only the bytes without which they would lack an
-//! entry. Everything else stays broken, and the core must serve. At the end all replicas must
-//! repair themselves, and every answer is checked against the log.
+//! is checked. A *liveness phase* then picks at least a quorum of replicas, called the *core*. It
+//! ends transient faults among the core only, and undoes just enough disk damage for the core to
+//! have one intact copy of each entry. Everything else stays broken, and the core must serve. At
+//! the end of the run, all replicas must repair themselves, and every answer is checked against the
+//! log.
 
 mod archive;
 mod corruption;
@@ -119,7 +120,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     let mut nemesis = Nemesis::draw(rng.fork(), replicas);
     nemesis.bucket_faults = Some(bucket_faults);
     // Usually let the cluster build a log before the first fault. In a third of the runs, inject
-    // faults into the founding instead.
+    // faults while the cluster is starting for the first time instead.
     match rng.of(&[Duration::ZERO, seconds(1), seconds(1)]) {
         Duration::ZERO => nemesis.disturb_founding(&mut cluster),
         head_start => _ = cluster.run_for(head_start),
@@ -168,7 +169,8 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     }
 }
 
-/// In a third of the runs, starts clients that follow the whole log or a bank's feed until the end.
+/// In a third of the runs, starts three feed subscribers, which read the whole log or a bank's feed
+/// until the run ends.
 fn draw_followers(cluster: &mut Cluster, mut rng: Rng) {
     if !rng.one_in(3) {
         return;
@@ -206,8 +208,8 @@ impl Nemesis {
         let began = cluster.world.now();
         cluster.assert_served_by(numbers(core));
         let took = cluster.world.now() - began;
-        // Require service a second time. The first could have come from a primary that was just
-        // about to fail.
+        // Check again after two timeouts. The first answer could have come from a primary that was
+        // just about to fail.
         cluster
             .run_for(cluster.world.setup.tuning.timeout * 2)
             .assert_served_by(numbers(core));
@@ -215,8 +217,9 @@ impl Nemesis {
         took
     }
 
-    /// Makes the smallest changes after which the guarantees require `core` to serve. If `core`
-    /// lacks a committed block, a replica that has it is added. Returns the final core.
+    /// Ends just enough faults for the guarantees to require the replicas in `core` to serve. If no
+    /// replica in `core` has some committed block, a replica that has the block is added to `core`.
+    /// Returns the final set.
     fn prepare_core(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
         for block in world.truth.unpruned() {
@@ -240,8 +243,8 @@ impl Nemesis {
         core
     }
 
-    /// Undoes the damage to each entry that the replicas in `core` need in order to serve, and that
-    /// none of them has intact.
+    /// Restores one copy of each entry that `core` needs in order to serve, if no replica in `core`
+    /// has the entry intact.
     fn put_back_what_is_needed(&mut self, world: &mut World, core: ReplicaSet) {
         let mut losses = world.committed_losses(core);
         let doubtful: Vec<_> = world
@@ -249,8 +252,9 @@ impl Nemesis {
             .iter()
             .flat_map(|block| world.losses(block, core))
             .collect();
-        // Damaged uncommitted entries are restored only if they might have been acknowledged. If a
-        // quorum never wrote them, the cluster must work out for itself that it can drop them.
+        // Restore damaged uncommitted entries only if the replicas cannot rule out that the entries
+        // were acknowledged. If a quorum of replicas never wrote the entries, the cluster must work
+        // out for itself that it can drop them.
         let sound = core.minus(world.those(|machine| machine.condition.empty));
         if doubtful
             .iter()
@@ -324,8 +328,8 @@ impl Nemesis {
         }
     }
 
-    /// Checks that `inspect` points at an entry's own bytes, and that `verify` notices one flipped
-    /// bit in them.
+    /// Checks that `inspect` reports an entry's true location on disk, and that `verify` notices
+    /// one flipped bit in that entry.
     fn check_tools(&mut self, cluster: &mut Cluster, repaired: Position) {
         let replica = ReplicaId(self.rng.below(cluster.all().len()) as u8);
         let kept = cluster.world.truth.pruned().0 + 1..=repaired.0;

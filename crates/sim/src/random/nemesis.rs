@@ -1,9 +1,9 @@
 //! The nemesis, which chooses a random run's faults: which kinds, when, on which replicas and for
 //! how long. The sibling modules implement the individual faults.
 //!
-//! Each seed enables only some kinds (swarm testing), because a fault that is always present hides
-//! the bugs that need its absence. Some faults are targeted: at the primary, at a burst of writes,
-//! or at a replica that has just reported a risky step such as a new view or a checkpoint.
+//! Each seed enables only some kinds of fault (swarm testing), because some bugs appear only when a
+//! certain fault is absent. Some faults are targeted: at the primary, at a burst of writes, or at a
+//! replica that has just reported a risky step such as a new view or a checkpoint.
 
 use std::time::Duration;
 
@@ -17,8 +17,9 @@ use crate::{
 };
 use crate::{millis, numbers, seconds};
 
-/// The faults that the nemesis injects one at a time. A seed tends to enable or disable a family
-/// together. The other kinds happen to messages at random, or result from a crash.
+/// The faults that the nemesis injects one at a time, grouped into families. A seed tends to enable
+/// or disable a whole family. Kinds of fault that are not listed here are applied to messages at
+/// random, or result from a crash.
 #[rustfmt::skip]
 const FAULT_FAMILIES: [&[Fault]; 7] = {
     use Fault::*;
@@ -61,13 +62,15 @@ pub(super) struct Nemesis {
     gap: Duration,
     /// The longest that a transient fault lasts.
     longest: Duration,
-    /// Whether damage may take an entry's last intact copy.
+    /// Whether damage may destroy an entry's last intact copy.
     pub(super) may_lose_entries: bool,
     /// Earlier copies of each disk.
     pub(super) images: Vec<Vec<Image>>,
-    /// The disks of an earlier founding, made when they are first needed.
+    /// The disk images of an earlier cluster with the same name, used as foreign disks. They are
+    /// created when first needed.
     pub(super) earlier_founding: Vec<Image>,
-    /// The replicas whose disks have been given blocks from the earlier founding.
+    /// The replicas whose disks have been given blocks from the earlier cluster in
+    /// `earlier_founding`.
     pub(super) given_foreign_blocks: ReplicaSet,
     scheduled: Vec<(Duration, Action)>,
 }
@@ -304,8 +307,8 @@ impl Nemesis {
         self.scheduled.clear();
     }
 
-    /// If the `nth` replica event marks a risky step, sometimes schedules a fault on that replica
-    /// right after it.
+    /// If the `nth` replica event marks a risky step, such as a new view, sometimes schedules a
+    /// fault on the same replica just after the event.
     fn maybe_target_event(&mut self, world: &World, nth: usize) {
         let (replica, event) = &world.replica_events[nth];
         let odds = match event {

@@ -1,11 +1,13 @@
 //! Quorum stress: a fault phase that targets the view change rules.
 //!
-//! Independent random faults seldom line up as those rules need. A write must be held by a bare
-//! quorum, one of its members must forget it, and the next view must be formed by exactly the wrong
-//! others. So this phase runs in steps. In each step only about a quorum of replicas, the *side*,
-//! is connected. A step ends at a critical moment: a promise is in transit, a view has just
-//! started, or a write has just committed. Between steps, replicas crash together and disks are
-//! rolled back.
+//! Independent random faults seldom produce the cases that those rules exist for. For example, a
+//! write must be held by a bare quorum, one member of that quorum must lose the write, and the next
+//! view must be formed by that member and the replicas that never had the write.
+//!
+//! So this phase runs in steps. In each step only about a quorum of replicas, the *side*, is
+//! connected. A step ends at a critical moment: a view change message is in transit, a view has
+//! just started, or a write has just committed. Between steps, replicas crash together and disks
+//! are rolled back.
 
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::Event;
@@ -107,7 +109,8 @@ impl Nemesis {
         for (from, to) in [(side, rest), (rest, side)] {
             world.network.change(from, to, |link| link.cut = true);
         }
-        // Sometimes connect one replica to both sides, so that two primaries can compete for it.
+        // Sometimes connect one replica to both sides of the partition, so that two primaries can
+        // compete for its vote.
         if let Some(go_between) = self.rng.pick(side.iter()).filter(|_| self.rng.one_in(4)) {
             let go_between = ReplicaSet::NONE.with(go_between);
             world
@@ -179,8 +182,8 @@ impl Nemesis {
         }
     }
 
-    /// Sometimes delivers the messages that earlier steps held back, and chooses which ones this
-    /// step holds or copies.
+    /// Sometimes delivers the messages that earlier steps held back, and chooses which messages
+    /// this step holds back or duplicates.
     fn settle_old_messages(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
         cluster.world.network.rules.clear();
         if self.rng.one_in(2) {

@@ -1,6 +1,6 @@
-//! Restores in random runs. Every disk is lost in the midst of other faults, and an operator
-//! restores the cluster from buckets that may still be misbehaving, perhaps with some of the old
-//! disks. [`Cluster::accept_restore`] checks the plan, and the run then goes on as usual.
+//! Restores in random runs. Every disk is lost while other faults are active. An operator then
+//! restores the cluster from buckets that may still be misbehaving, and sometimes also from some of
+//! the old disks. [`Cluster::accept_restore`] checks the plan, and the run then goes on as usual.
 
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_replica::restore::{
@@ -16,8 +16,8 @@ use crate::{Cluster, CrashKind, Image, Mark, World, millis, numbers, seconds};
 const TRIES: usize = 3;
 
 impl Nemesis {
-    /// Destroys every disk, restores the cluster and opens it. Returns whether the run can go on,
-    /// which it cannot if part of the restored history has no copy left.
+    /// Destroys every disk, restores the cluster and opens it for writes. Returns false, meaning
+    /// that the run must end, if part of the restored history has no copy left.
     pub(super) fn destroy_and_restore(&mut self, cluster: &mut Cluster) -> bool {
         let everyone = cluster.world.setup.everyone();
         let span = self.rng.span(millis(50), seconds(1));

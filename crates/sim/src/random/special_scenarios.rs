@@ -49,8 +49,8 @@ impl Nemesis {
             .trace(format_args!("== entry {position} is to be lost"));
         let holders = cluster.world.holders(&block, everyone);
         let scrubber = self.rng.pick(holders.iter()).expect("it is committed").0;
-        // Wait until the head in the scrubbing replica's superblock covers the entry, because a
-        // scrub reads no further than that head.
+        // Wait until the head in the scrubbing replica's superblock covers the entry. A scrub reads
+        // no further than that head, so it would otherwise miss the damage.
         let has_recorded = |status: Status| status.applied.min(status.durable) >= position;
         cluster
             .run_until("it is durable", |cluster| {
@@ -83,8 +83,9 @@ impl Nemesis {
         let request = cluster.request(transfer(1, 2, 1));
         let response = cluster.ask(self.rng.of(&cluster.all()), Call::Write(request));
 
-        // Some replica may have had the block in its cache, and repaired the others from that.
-        // A block that has been pruned is still in the archive, so it is not lost either.
+        // Skip the check if the entry is not really lost. A replica may have had the block in its
+        // cache and repaired the disks from there, or the block may have been pruned and so be in
+        // the archive.
         let losses = cluster.world.losses(&block, everyone);
         if losses.is_empty() || position <= cluster.world.truth.pruned() {
             return;
@@ -105,9 +106,10 @@ impl Nemesis {
             .reach(Mark::ResumedAfterLoss);
     }
 
-    /// Makes as many clocks wrong as the guarantee allows, all by the same offset, and takes away
-    /// as many replicas with right clocks as a quorum can spare. The remaining replicas must serve,
-    /// and the real-time checker verifies that the holds they accept do not expire early.
+    /// Sets as many clocks wrong as the guarantee allows, all by the same offset. Then stops or
+    /// partitions as many replicas with right clocks as possible while leaving a quorum. The
+    /// remaining replicas must serve, and the real-time checker verifies that the holds they accept
+    /// do not expire early.
     pub(super) fn split_clocks(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         self.prepare_core(cluster, everyone);
@@ -157,8 +159,9 @@ impl Nemesis {
         set_right(cluster.run_for(seconds(3)));
     }
 
-    /// Commits writes on as few replicas as a quorum, possibly in a new view, and returns those
-    /// replicas. After most of them are rolled back, a single one may have the writes.
+    /// Commits writes on a subset of the replicas, often a bare quorum and sometimes in a new view,
+    /// and returns that subset. The caller then rolls back most of the subset, so that only one
+    /// replica may still have the writes.
     fn commit_on_some(&mut self, cluster: &mut Cluster) -> ReplicaSet {
         let everyone = cluster.world.setup.everyone();
         let quorum = cluster.world.setup.quorum();
@@ -179,9 +182,9 @@ impl Nemesis {
         holders
     }
 
-    /// Rolls back as many disks as the guarantees allow. That is three while the other replicas
-    /// keep running. After a cluster-wide power cut, it is three if six replicas come back, or two
-    /// if five do.
+    /// Rolls back as many disks as the guarantees allow. In a cluster of six, three disks may be
+    /// rolled back while the other replicas keep running. After a cluster-wide power cut, three may
+    /// be rolled back if all six replicas restart, or two if only five restart.
     fn roll_several_back(&mut self, cluster: &mut Cluster) {
         let everyone = cluster.world.setup.everyone();
         everyone
@@ -244,8 +247,8 @@ fn fill_every_disk(cluster: &mut Cluster) {
             .filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes)
             .count()
     };
-    // A small reserve can be used up, or freed again, by one burst of writes between two checks of
-    // the free space.
+    // Relax the checks below if the free-space reserve is small. One burst of writes between two
+    // checks of the free space can use up a small reserve, or free it again.
     let is_small = reserve < 1 << 20;
     // Removing an old checkpoint may have freed space, so require a refusal only if every disk is
     // still full.
@@ -258,8 +261,9 @@ fn fill_every_disk(cluster: &mut Cluster) {
             cluster.describe()
         );
     }
-    // A replica stops writing when half its reserve is gone. If that leaves no quorum, a new view
-    // may have no room for its log. That is the only case in which the read may fail.
+    // Reads must still succeed, with one exception. A replica stops writing when half its reserve
+    // is gone. If fewer than a quorum can write, a new view may be unable to start, and the read
+    // may fail.
     let has_run_out = is_small && with_room(reserve / 2) < quorum;
     if !has_run_out {
         cluster.read(Query::Accounts(vec![AccountId(1)]));
@@ -271,7 +275,8 @@ fn fill_every_disk(cluster: &mut Cluster) {
         .assert_serves();
 }
 
-/// Waits until every replica is confirmed and has all the history, and no disk is old or empty.
+/// Waits until every replica is a primary or a backup with all the history, and has recovered from
+/// any rollback or loss of its disk.
 pub(super) fn await_health(cluster: &mut Cluster) {
     let is_healthy = |cluster: &Cluster| {
         cluster

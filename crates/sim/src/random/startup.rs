@@ -11,8 +11,8 @@ use crate::{
 };
 
 /// The most reads that one outage makes fail. A starting replica retries for ten seconds before it
-/// treats sectors as bad, and makes more reads than this in that time. So it must outlast every
-/// such outage.
+/// treats sectors as bad, and makes more than this many reads in that time. So every such outage
+/// ends before the replica gives up.
 const MOST_FAILED_READS: u64 = 300;
 
 impl Nemesis {
@@ -52,8 +52,8 @@ impl Nemesis {
         }
     }
 
-    /// Lets power cuts destroy the blocks being written on any disk from now on, and arranges one
-    /// during a burst of writes.
+    /// From now on, lets a power cut destroy the blocks that are being written on any disk. Also
+    /// schedules power cuts on most replicas during a burst of writes.
     pub(super) fn destroy_writes_in_flight(&mut self, cluster: &mut Cluster) {
         let now = cluster.world.now();
         let round_trip = Self::round_trip(&cluster.world);
@@ -73,8 +73,9 @@ impl Nemesis {
         }
     }
 
-    /// Deletes a log file other than the last. If the limits allow another empty disk, deletes the
-    /// main superblock file too.
+    /// Deletes a log file other than the last, on the victim and possibly on other replicas. Also
+    /// deletes the main superblock file, if the guarantees tolerate one more replica starting as
+    /// empty.
     pub(super) fn lose_middle_file(&mut self, world: &mut World, victim: ReplicaId) {
         for victim in self.victims_with(world, victim).iter() {
             let mut files = world.drive(victim).medium.list();
@@ -108,9 +109,9 @@ impl Nemesis {
         }
     }
 
-    /// Copies sectors of another disk's superblock to the same place on each victim. That disk is a
-    /// peer's, or the one that the victim had in an earlier founding. One copy of each pair stays
-    /// intact.
+    /// Overwrites sectors of the superblock, on the victim and possibly on other replicas, with the
+    /// same sectors from another disk. The other disk is a peer's or an earlier cluster's. One of
+    /// the two copies of each superblock slot stays intact.
     pub(super) fn plant_stray_sectors(&mut self, world: &mut World, victim: ReplicaId) {
         for victim in self.victims_with(world, victim).iter() {
             let peer = self.rng.pick(world.setup.everyone().without(victim).iter());

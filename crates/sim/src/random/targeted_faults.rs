@@ -6,8 +6,8 @@ use mendlog_base::{ReplicaId, ReplicaSet};
 use super::nemesis::{Action, LANES, Nemesis};
 use crate::{Cluster, Fault, Link, Messages, RuleAction, World, millis, numbers, seconds};
 
-/// The kinds of message that may be held back. Delaying one leaves a replica between two steps of
-/// the protocol.
+/// The kinds of message that may be held back. Delaying such a message leaves a replica between two
+/// steps of the protocol.
 pub(super) const KINDS: [&str; 16] = [
     "start-view-change",
     "do-view-change",
@@ -61,8 +61,8 @@ impl Nemesis {
         self.later(world.now(), Action::HealLinks(from, to));
     }
 
-    /// Isolates the primary with too few backups to commit, and sends it writes and reads. That
-    /// side's logs then have entries that the rest may never see.
+    /// Isolates the primary with too few backups to commit, and sends it writes and reads. The
+    /// isolated replicas' logs then have entries that the other replicas may never see.
     pub(super) fn isolate_primary(&mut self, cluster: &mut Cluster) {
         let (Some(primary), Some(clients)) =
             (cluster.leader().map(ReplicaId), &mut cluster.clients)
@@ -87,8 +87,8 @@ impl Nemesis {
         let now = world.now();
         let timeout = world.setup.tuning.timeout;
         clients.burst(now, timeout / 4, Some(primary));
-        // Sometimes freeze the primary too, so that it wakes to a read without knowing that it has
-        // been replaced.
+        // Sometimes pause the primary too, and send it a read just as it resumes, before it can
+        // learn that it has been replaced.
         if self.rng.one_in(3) {
             let freezes = now + self.rng.about(timeout / 4);
             let wakes = now + self.rng.about(timeout * 3);
@@ -97,8 +97,9 @@ impl Nemesis {
             clients.read_at(wakes, primary, world.history.seen());
         }
         let mut healed = now + self.rng.about(timeout * 4);
-        // Sometimes damage the uncommitted tail and heal the partition before the rest have formed
-        // a view, while the damaged log is still the best one.
+        // Sometimes damage the isolated replicas' uncommitted entries, and heal the partition
+        // before the other replicas have formed a view. The view change then finds that the most
+        // advanced log is a damaged one.
         if self.rng.one_in(4) {
             healed = now + self.rng.about(timeout / 2);
             self.at(healed, Action::DamageUncommittedTail(side));

@@ -58,8 +58,9 @@ impl World {
         }
     }
 
-    /// Skips the calls that an operator's tool has just made to the buckets. They are not checked
-    /// as a replica's uploads, and their duration is not charged to a replica's job.
+    /// Excludes from checking the calls that an operator's tool has just made to the buckets. The
+    /// calls are not checked as a replica's uploads, and their duration is not charged to a
+    /// replica's job.
     pub(crate) fn ignore_operators_calls(&mut self) {
         self.archive_checker.puts.clear();
         for bucket in &self.buckets {
@@ -69,7 +70,8 @@ impl World {
         }
     }
 
-    /// Forgets the `Archived` entries that a restore has given up.
+    /// Recomputes the checker's state from the committed log, because a restore may have discarded
+    /// some `Archived` entries.
     pub(crate) fn restart_archive_checker(&mut self) {
         let committed = self.truth.committed();
         self.archive_checker.blocks = committed.len();
@@ -91,8 +93,9 @@ impl World {
                 Guarantee::Wary,
                 "replica {replica} has another ledger on its disk, and wrote {key}"
             );
-            // Compare the contents instead of counting puts. After a false "not found", a replica
-            // may try a create-only put, which the bucket rejects without changing anything.
+            // Check that no replica has changed a bucket that belongs to another ledger. Compare
+            // the contents instead of counting puts: after a false "not found", a replica may try a
+            // create-only put, which the bucket rejects without changing anything.
             let is_changed = |before| {
                 self.buckets[nth]
                     .objects
@@ -156,9 +159,10 @@ impl World {
         present.take_while(|&is_present| is_present).count()
     }
 
-    /// Checks that bucket `nth` alone has all that a restore needs: a base checkpoint that covers
-    /// at least `epochs` epochs and that enough replicas have read back, all of that checkpoint's
-    /// tables, and the history from epoch `from` on.
+    /// Checks that bucket `nth` alone has all that a restore needs. It must have an end-of-epoch
+    /// checkpoint that covers at least `epochs` epochs, and that two replicas have verified by
+    /// reading it back. It must also have all of that checkpoint's tables, and the history from
+    /// epoch `from` on.
     pub fn audit_epochs(&self, nth: usize, from: u32, epochs: u32) -> Result<(), String> {
         let archive = self.archive(nth).ok_or("there is no identity")?;
         let geometry = self.setup.geometry;
@@ -166,8 +170,9 @@ impl World {
             .seals(epochs * geometry.epoch_segments())
             .expect("the objects are in memory");
         let readers = usize::from(self.setup.replicas).min(2);
-        // Count readers by the checkpoint's root hash. After a restore, one replica may have read
-        // an epoch back in the old incarnation, and another in the new one.
+        // Count the replicas that verified a checkpoint by its root hash, across all incarnations
+        // of the log. After a restore, one replica may have read the checkpoint back in the old
+        // incarnation, and another in the new incarnation.
         let readers_of = |root| {
             let same = seals.iter().filter(|seal| seal.root == root);
             same.flat_map(|seal| seal.readers.iter())

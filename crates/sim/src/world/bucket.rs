@@ -2,8 +2,8 @@
 //! return wrong results.
 //!
 //! All replicas share a [`SimulatedBucket`], and each reaches it over a [`BucketLink`] of its own,
-//! which can be cut separately. Calls take effect at once. The time that they would have taken is
-//! added up, and delays the job's result.
+//! which can be cut separately. Calls take effect at once. Their simulated durations are added up,
+//! and the total delays the result of the job that made the calls.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -63,16 +63,16 @@ pub struct Service {
     pub bytes_read: [u64; ReplicaId::LIMIT as usize],
     /// The wrong results that the bucket has returned so far.
     pub told: Vec<BucketLie>,
-    /// Whether an object may have been destroyed since it was stored. While this is set, the
-    /// checkers do not require the bucket to hold what `Archived` entries say it does. It is
-    /// cleared when a test has checked that the bucket is complete again.
+    /// Whether a fault may have destroyed an object since it was stored. While this flag is set,
+    /// the checkers do not require the bucket to hold the epochs that the log declares archived.
+    /// The flag is cleared when a test has checked that the bucket is complete again.
     pub is_harmed: bool,
     /// If the bucket belongs to another ledger, a copy of its objects. The checkers require that
     /// they never change.
     pub foreign_objects: Option<BTreeMap<String, Bytes>>,
-    /// If set, the bucket's faults end as soon as a replica has lost part of its state and needs
-    /// pruned history to recover it, since no design could make progress then without the archive.
-    /// The flag is cleared when that happens.
+    /// If set, the bucket's faults end as soon as a replica needs pruned history to recover state
+    /// that it has lost, because no design could make progress without the archive in that case.
+    /// The flag is cleared when the faults end for this reason.
     pub heals_when_needed: bool,
     pub(super) time_spent: Duration,
     rng: Rng,

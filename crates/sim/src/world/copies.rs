@@ -124,8 +124,9 @@ impl World {
         position: Position,
     ) -> Option<(BlockLocation, Range<usize>)> {
         let only = ReplicaSet::NONE.with(replica);
-        // After a lost write or a rollback, the committed block can be intact at a location where
-        // the replica last wrote another.
+        // Check the actual bytes as well as the intended bytes. After a lost write or a rollback,
+        // the committed block can be intact at a location where the replica last wrote a different
+        // block.
         let has = |block: &&LogBlock| {
             !self.holders(block, only).is_empty() || !self.intact(block, only).is_empty()
         };

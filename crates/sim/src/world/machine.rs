@@ -33,8 +33,8 @@ pub struct Machine {
     /// Whether a test has deliberately corrupted this replica's state machine. The replica is then
     /// allowed to report that its checkpoint differs from its peers'.
     pub forged: bool,
-    /// Whether the disk holds another ledger. If so, the replica must never be confirmed or answer
-    /// a call.
+    /// Whether the disk holds another ledger. If so, the replica must never count toward a quorum
+    /// or answer a call.
     pub foreign: bool,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
@@ -42,7 +42,7 @@ pub struct Machine {
 }
 
 /// The kinds of state loss that the guarantees tolerate on only a few disks at once. A condition
-/// ends when the replica has been confirmed and has an intact superblock again.
+/// ends when the replica has caught up, counts toward quorums again, and has an intact superblock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskCondition {
     /// The disk may have been rolled back, without the replica being able to tell.
@@ -78,7 +78,7 @@ pub(super) struct Process {
     /// What the replica's monotonic clock read when the process started.
     pub(super) origin: Instant,
     /// The cluster's commit position when the process started. The replica must hold the log up to
-    /// there before it is confirmed.
+    /// this position before it may be confirmed as up to date.
     pub(super) committed_at_start: Position,
     pub(super) confirmed: bool,
     /// When the replica is next to be polled.
@@ -142,7 +142,8 @@ impl Machine {
             .is_some_and(|process| process.pause.is_none())
     }
 
-    /// Whether its replica is up, and has been confirmed since it started.
+    /// Whether the machine's replica is up, and has been confirmed since it started: that is, it
+    /// has established that its disk is up to date, and so counts toward quorums.
     pub fn is_confirmed(&self) -> bool {
         self.process
             .as_ref()
@@ -162,13 +163,14 @@ impl Machine {
         }
     }
 
-    /// Keeps the combination of faults within the guarantees, before a replica reads its
+    /// Keeps the combination of faults within the guarantees. Call this before a replica reads its
     /// superblock.
     ///
     /// A power cut may destroy the superblock that is being written on any number of disks, and
-    /// replicas must recover from that. But a replica whose superblock or log also has other damage
-    /// may have to count as empty, and only a few may do so. Unless this disk is one of those few,
-    /// the destroyed write is turned into a dropped one.
+    /// replicas must recover from that alone. But if a disk's superblock or log has other damage
+    /// too, the replica may have to start as empty, which the guarantees allow for only a few
+    /// replicas. So unless this disk is already counted as empty, the destroyed superblock slot is
+    /// restored to its previous contents.
     pub(super) fn limit_destroyed_writes(&mut self) {
         let medium = &mut self.disk.drive().medium;
         if medium.destroys_writes
@@ -287,16 +289,16 @@ impl World {
                 .into_values()
                 .filter(|job| !machine.stalled_lanes.contains(&job.lane()))
             {
-                // In the server each job has its own thread, so let each make a few disk operations
-                // before the crash.
+                // In the server, jobs run on their own threads and may be partway through at the
+                // crash. So let each job make a few disk operations first.
                 (
                     machine.disk.drive().crash_after_ops,
                     machine.disk.drive().dead,
                 ) = (Some(self.rng.below(6) as u32), false);
                 job.run();
             }
-            // Check the uploads of those jobs now, before a fault can replace the disk that they
-            // ran with.
+            // Check the interrupted jobs' uploads now, before a fault can replace the disk that the
+            // jobs ran with.
             self.check_archive();
             process.calls.into_keys().for_each(|token| {
                 self.reply(
@@ -335,8 +337,8 @@ impl World {
         self.drive(me).outage = Some(outage);
     }
 
-    /// Tells a replica that a peer's connection has closed, although the peer may be up. The server
-    /// can report that late, for an old connection.
+    /// Tells a replica that a peer's connection has closed, although the peer may be up. This
+    /// imitates the server reporting the close of an old connection late.
     pub fn hint_disconnected(&mut self, me: ReplicaId, peer: ReplicaId) {
         self.schedule(
             Duration::ZERO,
@@ -416,8 +418,8 @@ impl World {
         self.machine(me).foreign = false;
     }
 
-    /// Cuts the power, and replaces the disk with a newly formatted one. Once the cluster is
-    /// founded, such a disk counts as empty.
+    /// Cuts the power, and replaces the disk with a newly formatted disk. If the cluster already
+    /// exists, the replica must treat such a disk as empty.
     pub fn format(&mut self, me: ReplicaId) {
         self.end(me, CrashKind::PowerCut);
         self.inject(Fault::MistakenFormat, format_args!("r{me}"));
@@ -435,8 +437,8 @@ impl World {
         self.machine(me).foreign = false;
     }
 
-    /// Cuts the power, and replaces the disk with one that holds another ledger. For the limits on
-    /// faults, it counts as empty.
+    /// Cuts the power, and replaces the disk with a disk that holds another ledger. It counts
+    /// toward the limit on how many disks may be empty at once.
     pub fn mount_foreign(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, CrashKind::PowerCut);
         // Check the crashed process's uploads now, so that they are not blamed on the foreign disk.

@@ -61,8 +61,9 @@ enum Input {
     Retire,
 }
 
-/// The priority queue's key: an event's time, its sequence number and its index in `events`. They
-/// are packed into one integer because queue operations take much of a run's time.
+/// The priority queue's key: an event's time, its sequence number and its index in `events`. The
+/// three are packed into one integer for fast comparison, because queue operations take much of a
+/// run's time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct QueueKey(u128);
 
@@ -88,7 +89,7 @@ pub struct World {
     pub machines: Vec<Machine>,
     /// The links between the machines.
     pub network: Network,
-    /// The archive's buckets. A replica is configured with those that are here when it starts.
+    /// The archive's buckets. A replica uses the buckets that are in this list when it starts.
     pub buckets: Vec<Arc<SimulatedBucket>>,
     /// The source of the world's delays and of scripted tests' random choices.
     pub rng: Rng,
@@ -106,7 +107,7 @@ pub struct World {
     /// Responses that nobody has collected yet.
     pub responses: BTreeMap<CallToken, Response>,
     cluster: ClusterId,
-    /// The identity that the latest offline recovery gave the cluster, if there has been one.
+    /// The cluster's identity after the latest offline recovery or restore, if there has been one.
     pub(crate) recovered: Option<Founding>,
     now: Duration,
     queue: BinaryHeap<Reverse<QueueKey>>,
@@ -118,8 +119,8 @@ pub struct World {
 }
 
 impl World {
-    /// No healthy run needs 1% of this many events, so a run that reaches the limit is in a
-    /// livelock.
+    /// The most events in a run. A healthy run needs less than 1% of this number, so a run that
+    /// reaches the limit is in a livelock.
     const EVENT_LIMIT: u64 = 50_000_000;
 
     /// Creates a world with formatted disks, in which no replica has been started.
@@ -183,7 +184,8 @@ impl World {
         }
     }
 
-    /// Counts a fault and adds it to the trace. The caller makes it happen.
+    /// Counts a fault and adds it to the trace. This does not cause the fault: the caller must do
+    /// that.
     pub fn inject(&mut self, fault: Fault, whom: Arguments) {
         self.coverage.inject(fault);
         self.tracer.absorb(fault as u64);
@@ -239,7 +241,7 @@ impl World {
         token
     }
 
-    /// Tells a replica that the caller of a read has gone.
+    /// Tells a replica that the client of a read has disconnected.
     pub fn cancel_read(&mut self, me: ReplicaId, token: CallToken) {
         self.schedule(
             Duration::ZERO,
@@ -475,8 +477,9 @@ impl World {
                 "replica {me} counts, with another ledger on its disk"
             )),
             Event::Pruned { through, .. } => self.truth.observe_pruned(through),
-            // Payments can continue without an old segment index or epoch table. They need every
-            // other kind of table, so the buckets must heal if a replica is waiting for one.
+            // Heal the buckets if a replica is waiting for a table that it needs in order to
+            // process payments. Payments can continue without an old segment index or epoch table,
+            // but need every other kind of table.
             Event::AwaitingArchive(Address::Table(name, _))
                 if !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch) =>
             {
@@ -497,9 +500,10 @@ impl World {
                     "replica {me} stopped on its own disk: {reason}"
                 )
             }
-            // The disk was too damaged to show which ledger it held, so the replica joined as empty
-            // and is no longer foreign. The exception is when messages from before an offline
-            // recovery lead it to join the superseded incarnation.
+            // Update whether the disk counts as another ledger's. If the disk was too damaged to
+            // show which ledger it held, the replica joins this cluster as empty, and the disk is
+            // no longer foreign. But if old messages led the replica to join the cluster as it was
+            // before an offline recovery, the disk is foreign.
             Event::Joined(founding) => {
                 machine.foreign = self.recovered.is_some_and(|it| it != founding)
             }
@@ -548,8 +552,9 @@ impl World {
         self.replica_events.push((me, event));
     }
 
-    /// Runs a job inline if it allows that, as the server does. A third of such jobs go to a pool
-    /// instead, as they would when the server's loop is busy.
+    /// Runs a job on the replica's own thread if the job allows that, as the server does. A third
+    /// of such jobs are handed to a simulated thread pool instead, as they would be when the
+    /// server's event loop is busy.
     fn start_job(&mut self, me: ReplicaId, job: Job) {
         let name = job.name();
         let lane = job.lane();
@@ -636,8 +641,9 @@ impl World {
         let crash_kind = machine.crash_kind;
         drop(drive);
         let work = self.setup.disk_latency * calls + self.setup.block_time * blocks;
-        // A job's delay cannot be changed once it is scheduled. Cap the extra delay, so that a slow
-        // disk does not keep affecting the replica long after the fault has ended.
+        // Cap the extra delay from a slow disk at two seconds. A job's delay cannot be changed once
+        // it is scheduled, so without the cap, a slow disk would keep affecting the replica long
+        // after the fault had ended.
         let work = (work * machine.slowness).min(work + seconds(2));
         let stall = if calls > 0 {
             machine.stalled_until.saturating_sub(self.now)

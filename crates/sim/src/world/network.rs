@@ -28,7 +28,7 @@ pub struct Link {
     pub cut: bool,
     /// The extra delay of every message.
     pub delay: Duration,
-    /// If set, the link is down for this long, then up for as long, and so on.
+    /// If set, the link alternates between down and up, staying in each state for this long.
     pub flaps: Option<Duration>,
 }
 
@@ -116,8 +116,8 @@ pub struct Network {
     last_arrival: [[Duration; LIMIT]; LIMIT],
     /// The rates of random faults on all links.
     pub fault_rates: MessageFaultRates,
-    /// Filters, each with an action. The last that matches a message applies, whatever the state of
-    /// the link.
+    /// Message filters, each with an action. The last rule that matches a message applies, whatever
+    /// the state of the link.
     pub rules: Vec<(Messages, RuleAction)>,
     /// The messages that `Held` and `Copied` rules have kept, until a test releases them.
     pub held: Vec<Packet>,
@@ -219,8 +219,8 @@ impl World {
         );
     }
 
-    /// Queues a message behind all that its sender has yet to send, and gives the time at which it
-    /// arrives.
+    /// Queues a message behind everything that its sender has not sent yet, and returns the time at
+    /// which the message arrives.
     fn transmit(&mut self, packet: &Packet, bytes_per_second: u64, latency: Duration) -> Duration {
         let bytes = self.encode(&packet.message).len();
         let sent = &mut self.network.sending_until[packet.from.index()];
@@ -231,8 +231,8 @@ impl World {
         *arrival
     }
 
-    /// Keeps a message for later replay. Each kind has its own few slots, because otherwise nearly
-    /// all would be heartbeats.
+    /// Keeps a message for later replay. A few messages of each kind are kept, because a single
+    /// shared sample would consist almost entirely of heartbeats.
     fn remember(&mut self, packet: &Packet) {
         const EACH: usize = 6;
         let old_messages = &mut self.network.old_messages;

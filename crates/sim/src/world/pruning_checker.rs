@@ -47,9 +47,9 @@ impl World {
         );
     }
 
-    /// Checks the removal of a file. History may be removed only below a flushed prune floor, and
-    /// only if every bucket has it. A bucket that lost objects after they had been read back is
-    /// exempt.
+    /// Checks the removal of a file. A replica may remove history only below the prune floor in its
+    /// flushed superblock, and only if every bucket has that history. A bucket in which a fault has
+    /// destroyed objects is exempt from the check.
     pub(super) fn check_removal(&self, replica: ReplicaId, file: FileName) {
         let geometry = self.setup.geometry;
         let is_history = match file {
@@ -68,7 +68,8 @@ impl World {
             .get(&replica)
             .copied()
             .unwrap_or_default();
-        // A disk with injected faults may have dropped the superblock write that raised the floor.
+        // Exempt a disk with injected faults, because it may have dropped the superblock write that
+        // raised the prune floor.
         ensure!(
             floor.covers_file(file, geometry) || self.drive(replica).medium.tampered,
             Guarantee::Durable,
