@@ -1,5 +1,6 @@
-//! Reads and writes one incarnation's objects in one bucket. Blocks and seals are written under the
-//! incarnation's own key prefix, and read from that prefix and those of its ancestors.
+//! Reads and writes the objects of one incarnation (one restored or recovered copy of a ledger) in
+//! one bucket. Blocks and seals are written under the incarnation's own key prefix. They are read
+//! from that prefix, and from the prefixes of the incarnations that it descends from.
 //!
 //! Replicas upload without coordination, so objects may overlap. A reader tries each object that
 //! covers a block until one gives the expected hash.
@@ -20,7 +21,8 @@ use crate::{
     Bucket, BucketError, Identity, Object, Origin, Outage, OutageCause, PutMode, Seal, Task,
 };
 
-/// The most keys in cached listings, which take about 10 MB. The cache is emptied when it has more.
+/// The most keys to keep in cached listings. This many take about 10 MB. The cache is emptied when
+/// it exceeds the limit.
 const CACHED_KEYS: usize = 50_000;
 
 /// How many requests to the bucket one read may have in flight at once.
@@ -37,7 +39,8 @@ pub enum Miss {
     Unavailable(#[from] Outage),
 }
 
-/// A [`Seal`], as described by its key and the keys of its read-back statements.
+/// A [`Seal`] as a listing shows it: what can be learned from the seal's key and from the keys of
+/// its read-back statements, without reading any object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct SealedEpoch {
     /// The incarnation that wrote the seal.
@@ -74,7 +77,8 @@ struct Cache {
 }
 
 /// An incarnation whose log is the same as this incarnation's for the first `shared_blocks` blocks.
-/// This incarnation itself heads the list of ancestors, with no limit.
+/// The first item in a list of ancestors is this incarnation itself, with `shared_blocks` set to
+/// `u64::MAX`.
 #[derive(Clone, Copy)]
 struct Ancestor {
     prefix: Prefix,
@@ -108,9 +112,12 @@ impl Archive {
         }
     }
 
-    /// Lets the bucket's "not found" count even if its identity object is lost, provided that the
-    /// bucket shows in some other way that it is really there. This is for restores. A running
-    /// replica writes the identity object again, but in a restore nothing would.
+    /// Makes this handle trust the bucket's "not found" answers even if its identity object is
+    /// damaged, or is missing while the bucket still lists this ledger's incarnations. Normally the
+    /// identity object is what proves that the right bucket is answering.
+    ///
+    /// This is for restores. A running replica would rewrite a lost identity object, but a restore
+    /// that only reads cannot.
     pub fn tolerating_lost_identity(self) -> Self {
         Self {
             tolerates_lost_identity: true,
@@ -139,18 +146,18 @@ impl Archive {
         crate::part_blocks(self.geometry)
     }
 
-    /// Drops all that is cached, because the bucket has been emptied or replaced.
+    /// Drops all cached listings, because the bucket has been emptied or replaced.
     pub fn clear_cache(&self) {
         *self.cache.lock() = Cache::default();
     }
 
-    /// Records where this incarnation comes from, unless that is recorded already. Returns the
-    /// origin that the bucket then holds.
+    /// Records which incarnation this one descends from, unless an origin is already recorded.
+    /// Returns the origin that the bucket then holds.
     pub fn put_origin(&self, origin: Origin) -> Result<Origin, Outage> {
         metadata::write(self.bucket(), &self.prefix.origin(), &origin)
     }
 
-    /// Reads where this incarnation comes from.
+    /// Reads which incarnation this one descends from.
     pub fn origin(&self) -> Result<Origin, MetadataError> {
         metadata::read(self.bucket(), &self.prefix.origin())
     }
@@ -179,9 +186,12 @@ impl Archive {
         }
     }
 
-    /// Uploads consecutive blocks of one part as one object. It then reads the last block back, so
-    /// that a put which the bucket acknowledged but dropped does not leave a hole. An object that
-    /// is already there is left alone.
+    /// Uploads consecutive blocks of one part as one object. If an object with the same key already
+    /// exists, it is left alone.
+    ///
+    /// The last block is then read back, in case the bucket acknowledged the upload but dropped it.
+    /// If that block is wrong, the upload is repeated with
+    /// [`put_and_verify`](Self::put_and_verify).
     pub fn put_blocks(&self, blocks: &[Block]) -> Result<(), Outage> {
         let object = self.put(blocks, PutMode::Create)?;
         let last = &blocks[blocks.len() - 1..];
@@ -207,6 +217,8 @@ impl Archive {
         ))
     }
 
+    /// Uploads consecutive blocks of one part as one object, without reading them back. It is not
+    /// an error if the object already exists.
     fn put(&self, blocks: &[Block], mode: PutMode) -> Result<Object, Outage> {
         let first = blocks[0].address();
         assert!(first.index() % self.part_blocks() + blocks.len() as u64 <= self.part_blocks());
@@ -236,9 +248,9 @@ impl Archive {
             .eq(blocks.iter().map(Block::name)))
     }
 
-    /// Reads blocks by address and hash, from whichever incarnation uploaded them. Consecutive
-    /// blocks cost one ranged get for each object that holds them, and one listing unless that is
-    /// cached.
+    /// Reads blocks by address and hash, from whichever incarnation uploaded them. A run of
+    /// consecutive blocks costs one ranged read for each object that holds some of them, plus one
+    /// listing if the directory's listing is not cached.
     pub fn read(&self, names: &[BlockRef]) -> Vec<Result<Block, Miss>> {
         let mut results = Vec::with_capacity(names.len());
         let mut outage = None;
@@ -259,9 +271,10 @@ impl Archive {
         results
     }
 
-    /// Reads whatever self-consistent blocks are stored at these addresses, under this incarnation
-    /// or else another, without comparing them with expected hashes. It is for prefetching, so
-    /// errors are ignored: the caller will later [`read`](Self::read) the blocks by hash.
+    /// Reads whatever blocks with valid checksums are stored at these addresses, under this
+    /// incarnation or else another, without comparing them with expected hashes. This is for
+    /// prefetching, so errors are ignored: the caller will later [`read`](Self::read) the blocks by
+    /// hash.
     pub fn read_unverified(&self, addresses: &[Address]) -> Vec<Block> {
         let mut found = Vec::new();
         let others = self.cache.lock().others.clone();
@@ -316,8 +329,9 @@ impl Archive {
         results.into_iter().flatten().collect()
     }
 
-    /// Searches every incarnation for the blocks in `run`, and stores them in `found`. If it
-    /// returns `Ok`, the blocks that it did not find are not in the bucket.
+    /// Searches every incarnation for the blocks in `run`, and stores those that it finds in
+    /// `found`. `Ok` means that the search was complete, so any block still missing is not in the
+    /// bucket.
     fn search(&self, run: &[BlockRef], found: &mut [Option<Block>]) -> Result<(), Outage> {
         for listing in [Listing::Cached, Listing::Fresh] {
             if listing == Listing::Fresh {
@@ -336,6 +350,7 @@ impl Archive {
         self.check_identity()
     }
 
+    /// Fails unless the bucket can be shown to belong to this ledger.
     fn check_identity(&self) -> Result<(), Outage> {
         match Identity::read(self.bucket()) {
             Err(MetadataError::Damaged) if self.tolerates_lost_identity => Ok(()),
@@ -354,6 +369,7 @@ impl Archive {
         Ok(listed.iter().any(|it| it.ledger == self.prefix.ledger))
     }
 
+    /// Refreshes the cached list of this ledger's other incarnations.
     fn list_others(&self) -> Result<(), Outage> {
         let listed = crate::incarnations(self.bucket())?.into_iter().rev();
         let prefixes = listed.map(|it| Prefix {
@@ -367,8 +383,8 @@ impl Archive {
         Ok(())
     }
 
-    /// Reads from each object those blocks of the run that it covers and that have not been found
-    /// yet.
+    /// Fills in `found` for the blocks of `run` that are still missing, by reading each of the
+    /// `objects` that covers any of them.
     fn read_from(
         &self,
         objects: &[Object],
@@ -422,8 +438,9 @@ impl Archive {
         let start = run[0].address.index();
         let mut listed = vec![false; run.len()];
         for object in self.inherited_objects(run[0].address)? {
-            // A key has the hash of its object's last block, so check that if the block is in
-            // `run`. Accept any other object for now. The read-back will verify it.
+            // Reject an object whose key shows that it holds different blocks. A key has the hash
+            // of its object's last block, which can be compared only if that block is in `run`. Any
+            // other object is accepted for now, and is verified when the epoch is read back.
             let last = (object.blocks.end - 1)
                 .checked_sub(start)
                 .and_then(|nth| run.get(nth as usize));
@@ -444,9 +461,9 @@ impl Archive {
         Ok(found.iter().map(Option::is_some).collect())
     }
 
-    /// The self-consistent blocks of this incarnation's log in one part, in order, with no
-    /// duplicates. They have not been compared with trusted hashes, so the caller must check that
-    /// each follows the one before.
+    /// The blocks of this incarnation's log in one part that have valid checksums, in order, with
+    /// no duplicates. They have not been compared with trusted hashes, so the caller must check
+    /// that each block follows the one before.
     pub fn log_part(&self, part: u64) -> Result<Vec<Block>, Outage> {
         let mut blocks = Vec::new();
         for object in
@@ -460,8 +477,8 @@ impl Archive {
         Ok(blocks)
     }
 
-    /// How far the log goes without a hole, from block `from` on, according to the keys. Returns
-    /// the index of the first block that is not there.
+    /// How far the log goes without a hole, starting at block `from`, judging only by the objects'
+    /// keys. Returns the index of the first block that no object covers.
     pub fn log_end(&self, from: u64) -> Result<u64, Outage> {
         let mut end = from;
         for ancestor in self.ancestry()?.iter().rev() {
@@ -474,8 +491,8 @@ impl Archive {
         Ok(end)
     }
 
-    /// The end index of the last log object that begins before `blocks.end`, whether or not there
-    /// are holes before it. Returns `blocks.start` if no object reaches beyond that.
+    /// The furthest end index of any log object that begins before `blocks.end`, even if there are
+    /// holes before that object. Returns `blocks.start` if no object reaches beyond `blocks.start`.
     pub fn last_listed(&self, blocks: Range<u64>) -> Result<u64, Outage> {
         let mut end = blocks.start;
         for Ancestor {
@@ -513,6 +530,8 @@ impl Archive {
         Ok(end)
     }
 
+    /// Like [`log_end`](Self::log_end), but only for the objects under one incarnation's `prefix`,
+    /// starting at block `end`.
     fn listed_log_end(&self, prefix: Prefix, mut end: u64) -> Result<u64, Outage> {
         let mut after = prefix.directory(self.geometry, Address::Log(end));
         loop {
@@ -540,8 +559,9 @@ impl Archive {
         metadata::write(self.bucket(), &self.epoch_key(seal, None), &seal).map(drop)
     }
 
-    /// Writes a read-back statement. It records that `reader` has downloaded and verified
-    /// everything that `seal` covers, apart from what an earlier verified seal covers.
+    /// Writes a read-back statement. The statement records that `reader` has downloaded and
+    /// verified everything that `seal` covers, except the parts already covered by an earlier
+    /// verified seal.
     pub fn put_read_back(&self, seal: Seal, reader: ReplicaId) -> Result<(), Outage> {
         metadata::write(self.bucket(), &self.epoch_key(seal, Some(reader)), &seal).map(drop)
     }
@@ -555,7 +575,7 @@ impl Archive {
     }
 
     /// The seals that cover at least `from` segments, oldest first. They include this incarnation's
-    /// own, and those that its ancestors wrote before their logs forked from this one.
+    /// own seals, and its ancestors' seals for the history that this incarnation shares with them.
     pub fn seals(&self, from: u32) -> Result<Vec<SealedEpoch>, Outage> {
         let mut seals: Vec<SealedEpoch> = Vec::new();
         for ancestor in self.ancestry()? {
@@ -575,6 +595,8 @@ impl Archive {
         Ok(seals)
     }
 
+    /// The seals under one incarnation's `prefix` that cover at least `from` segments, with their
+    /// readers.
     fn listed_seals(&self, prefix: Prefix, from: u32) -> Result<Vec<SealedEpoch>, Outage> {
         let mut seals: Vec<SealedEpoch> = Vec::new();
         let keys = list_all(self.bucket(), &prefix.epochs(), &prefix.epochs_from(from))?;
@@ -667,9 +689,9 @@ impl Archive {
         Ok(ancestry)
     }
 
-    /// A fresh listing of the objects in a block's directory, for this incarnation and its
-    /// ancestors. An ancestor's log objects are cut short at the point where its log forked, or
-    /// left out if they come after it.
+    /// A fresh listing of the objects in the directory for `address`, under this incarnation and
+    /// its ancestors. An ancestor's log objects are included only up to the point where this
+    /// incarnation's log forked from the ancestor's.
     fn inherited_objects(&self, address: Address) -> Result<Vec<Object>, Outage> {
         let mut objects = Vec::new();
         for ancestor in self.ancestry()? {

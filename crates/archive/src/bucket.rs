@@ -1,12 +1,12 @@
-//! The operations that the archive needs from an object store. It is to the archive what `Disk` is
-//! to a replica.
+//! The [`Bucket`] trait: the operations that the archive needs from an object store. The server
+//! implements it for real stores, and the simulator for stores with injected faults.
 
 use std::fmt;
 use std::ops::Range;
 
 use bytes::Bytes;
 
-/// The most keys asked for in one call. S3 returns no more.
+/// The most keys to ask for in one listing call, which is the most that S3 returns.
 pub(crate) const LIST_PAGE: usize = 1000;
 
 /// A closure that makes calls to a bucket, for [`Bucket::run_concurrently`].
@@ -15,15 +15,15 @@ pub type Task<'a> = Box<dyn FnOnce() + Send + 'a>;
 /// An object store: a flat set of objects, named by keys. Any call may fail, or may report success
 /// and return wrong data.
 ///
-/// Calls block, and must give up by themselves after a bounded time. They need not retry, since
-/// callers do. There is no way to delete an object, so the credentials need no such permission.
+/// Calls block, and an implementation must time them out. It need not retry, since the callers do.
+/// The trait has no way to delete an object, so the credentials need no permission to delete.
 pub trait Bucket: Send + Sync {
     /// The bucket's URL, for logs and the status. It must not contain credentials.
     fn name(&self) -> &str;
 
     /// Runs tasks that call this bucket, concurrently if that would be quicker, and returns when
-    /// all have ended. The deterministic core has no threads of its own, so this is how one read
-    /// overlaps its round trips.
+    /// all have ended. The replica's deterministic code cannot start threads, so it uses this
+    /// method to overlap the round trips of one large read.
     fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
         tasks.into_iter().for_each(|task| task());
     }
@@ -36,8 +36,8 @@ pub trait Bucket: Send + Sync {
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
 
     /// The first `limit` keys, in byte order, that begin with `prefix` and are greater than
-    /// `after`. The prefix ends in `/`, and keys at any depth below it count. Fewer than `limit`
-    /// keys means that there are no more.
+    /// `after`. The prefix ends in `/`, and keys at any depth below it are included. A result with
+    /// fewer than `limit` keys means that there are no more.
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError>;
 }
 
@@ -52,7 +52,8 @@ impl fmt::Debug for dyn Bucket {
 pub enum PutMode {
     /// Fails with [`BucketError::AlreadyExists`].
     Create,
-    /// Replaces the object. This is used only to repair one that has been read and found damaged.
+    /// Replaces the existing object. This is used only to repair an object that has been read and
+    /// found damaged.
     Overwrite,
 }
 
@@ -66,14 +67,14 @@ pub enum BucketError {
     /// A create-only put found the key taken.
     #[error("the object already exists")]
     AlreadyExists,
-    /// The bucket gave no answer about the object.
+    /// The call failed without showing whether the object exists.
     #[error(transparent)]
     Unavailable(#[from] Outage),
 }
 
 impl BucketError {
-    /// Converts any error to an outage. It is for calls such as listing, to which "not found" and
-    /// "already exists" are not valid answers.
+    /// Converts any error to an outage. This is for calls such as listing, for which "not found"
+    /// and "already exists" are not valid answers.
     pub fn into_outage(self) -> Outage {
         match self {
             Self::Unavailable(outage) => outage,

@@ -27,10 +27,11 @@ pub(crate) const INCARNATIONS: &str = "incarnations/";
 const SUPERSEDED: &str = "-superseded";
 const READ_BY: &str = "-read-by-";
 
-/// The most blocks in an object (4 MiB). That is large enough that the per-request overhead is
-/// small, and small enough for a few to be in flight without much memory.
+/// The most blocks in an object (4 MiB). This size keeps the overhead of each request small, while
+/// a few objects can still be in flight without using much memory.
 const MAX_PART_BLOCKS: u32 = 1024;
-/// How many subdirectories one GROUP directory in a key has.
+/// How many subdirectories are grouped under one `GROUP` directory. See the key layout at the top
+/// of this module.
 const GROUP_SIZE: u64 = 1000;
 
 /// The size of a *part*, in blocks. Parts are aligned ranges of blocks, and no object spans two of
@@ -39,7 +40,8 @@ pub fn part_blocks(geometry: Geometry) -> u64 {
     geometry.log_file_blocks.min(MAX_PART_BLOCKS).into()
 }
 
-/// The key prefix of one incarnation's objects: `L-I` in the table above.
+/// The key prefix of one incarnation's objects: the ledger ID and the incarnation number, shown as
+/// `L-I` at the top of this module.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Prefix {
     pub ledger: LedgerId,
@@ -66,7 +68,8 @@ impl Prefix {
         self.origin() + SUPERSEDED
     }
 
-    /// Parses a key under [`INCARNATIONS`]. The flag says whether it is a `superseded` marker.
+    /// Parses a key under [`INCARNATIONS`]. The returned flag is true if the key is the marker that
+    /// says that a restore has replaced the incarnation.
     pub fn parse(key: &str) -> Option<(Self, bool)> {
         let name = key.strip_prefix(INCARNATIONS)?;
         let unmarked = name.strip_suffix(SUPERSEDED);
@@ -113,8 +116,8 @@ impl Prefix {
         format!("{}/epochs/", self.name())
     }
 
-    /// A key to start a listing from. It sorts before the seals that cover `count` or more
-    /// segments, and after all other seals.
+    /// A key to start a listing after, to get the seals that cover `count` or more segments. It
+    /// sorts before those seals, and after all others.
     pub fn epochs_from(self, count: u32) -> String {
         format!("{}{count:010}", self.epochs())
     }
@@ -160,16 +163,16 @@ impl EpochKey {
     }
 }
 
-/// A data object, as its key describes it: consecutive blocks of the log or of one table, end to
-/// end.
+/// A data object, as described by its key. A data object holds consecutive blocks of the log or of
+/// one table.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
     /// The object's full key.
     pub key: String,
     /// The indexes of the object's blocks. There is at least one.
     pub blocks: Range<u64>,
-    /// The hash of the object's last block. Each block holds the hash of the one before, so this
-    /// verifies all of them.
+    /// The hash of the object's last block. Each block holds the hash of the previous block, so
+    /// this one hash verifies the whole object.
     pub root: Hash,
 }
 

@@ -1,10 +1,9 @@
-//! The archive: a ledger's blocks as immutable objects in a [`Bucket`] that may lie.
+//! The archive: a ledger's blocks, stored as immutable objects in an untrusted [`Bucket`].
 //!
-//! This crate knows where each block is kept and how to check it. It does not decide what to upload
-//! or when: the replica's `archive` module does that, and the server supplies the real buckets. All
-//! calls block.
+//! This crate knows where each block is kept and how to verify it. The replica's `archive` module
+//! decides what to upload and when, and the server supplies the real buckets. All calls block.
 //!
-//! | Module | Has |
+//! | Module | Contents |
 //! |---|---|
 //! | `bucket` | The [`Bucket`] trait and its errors |
 //! | `key` | The name of every object |
@@ -12,9 +11,9 @@
 //! | `archive` | [`Archive`], which reads and writes one incarnation's objects in one bucket |
 //! | `reader` | [`Reader`], which fetches a block from whichever bucket has it |
 //!
-//! Nothing that a bucket returns is trusted. A block is accepted for having the hash that the
-//! caller expects, as it is from a disk or a peer. `docs/design/archive.md` has the design, and
-//! `docs/design/format.md` the bytes.
+//! Nothing that a bucket returns is trusted. As with a disk or a peer, a block is accepted only if
+//! it has the hash that the caller expects. `docs/design/archive.md` describes the design, and
+//! `docs/design/format.md` the byte formats.
 
 mod archive;
 mod bucket;

@@ -17,13 +17,14 @@ const MAGIC: &[u8] = b"mendlog";
 /// How many reads must agree before a metadata object is taken to be absent or damaged.
 const READS_TO_CONFIRM: usize = 4;
 
-/// A random number that a bucket gets with its identity. Replicas use it to agree on which bucket
-/// they mean, whatever URLs they have for it. A bucket that is emptied gets a new one.
+/// A random number that identifies a bucket, stored in its identity object. Replicas use the ID to
+/// refer to the same bucket even if they reach it by different URLs. A bucket that is emptied gets
+/// a new ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BucketId(pub u64);
 
-/// Says which ledger a bucket belongs to. It is the first object written, and nothing is written to
-/// a bucket whose identity names another ledger.
+/// The object that says which ledger a bucket belongs to. It is the first object written to a
+/// bucket. A replica writes nothing to a bucket whose identity names another ledger.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Identity {
     /// The ID of the ledger, which is the same in all its incarnations.
@@ -75,8 +76,8 @@ impl Identity {
         Ok(self)
     }
 
-    /// Writes this identity in place of one that is absent or damaged. It first checks the keys of
-    /// the bucket's incarnations, and fails if they belong to another ledger.
+    /// Writes this identity in place of an identity object that is absent or damaged. Fails without
+    /// writing if the bucket lists an incarnation of another ledger.
     fn replace(&self, bucket: &dyn Bucket, error: &MetadataError) -> Result<(), Outage> {
         let known = incarnations(bucket)?;
         if let Some(other) = known.iter().find(|it| it.ledger != self.ledger) {
@@ -113,8 +114,8 @@ pub struct Fork {
     pub head: Head,
 }
 
-/// An object which says that a base checkpoint and all the history before it have been uploaded to
-/// this bucket.
+/// An object which says that a base checkpoint (the checkpoint at the end of an epoch) and all the
+/// history before it have been uploaded to this bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     /// The end of the log that the checkpoint covers.
@@ -169,7 +170,7 @@ pub enum MetadataError {
     /// The object's bytes do not match their hash.
     #[error("an object is damaged")]
     Damaged,
-    /// The object is intact, but was written in this other format version.
+    /// The object is intact, but was written in another format version. The value is that version.
     #[error("it was written in format version {0}, and this is version {FORMAT_VERSION}")]
     Version(u8),
     /// The bucket gave no answer.
@@ -187,8 +188,9 @@ impl From<MetadataError> for Outage {
     }
 }
 
-/// Reads a metadata object. It is reported as absent or damaged only if several reads give the same
-/// answer, since a damaged object gets overwritten, and the fault may have been in the read.
+/// Reads a metadata object. The object is reported as absent or damaged only if several reads give
+/// the same answer. A single bad read is not enough, because the caller may then overwrite an
+/// object that was really intact.
 pub(crate) fn read<T: BorshDeserialize>(
     bucket: &dyn Bucket,
     key: &str,

@@ -1,4 +1,4 @@
-//! Reading blocks from whichever bucket has them.
+//! Reads blocks from whichever of the archive's buckets has them.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -34,7 +34,8 @@ impl Reader {
         self.preferred.store(nth, Ordering::Relaxed);
     }
 
-    /// Reads blocks by address and hash. A block is [`Miss::Missing`] only if every bucket said so.
+    /// Reads blocks by address and hash. A block's result is [`Miss::Missing`] only if every bucket
+    /// answered that it lacks the block.
     pub fn read(&self, names: &[BlockRef]) -> Vec<Result<Block, Miss>> {
         let mut results = vec![Err(Miss::Missing); names.len()];
         let first = self.preferred.load(Ordering::Relaxed);

@@ -3,21 +3,22 @@
 
 use std::time::Duration;
 
-/// The most [`ReadIndex`](crate::Message::ReadIndex) requests that a primary queues. Beyond that it
-/// drops the oldest, whose sender will ask again.
+/// The most [`ReadIndex`](crate::Message::ReadIndex) requests that a primary queues. When the queue
+/// is full, the oldest request is dropped, and its sender will ask again.
 pub(crate) const MAX_PENDING_READS: usize = 4096;
 
-/// How long a primary that hears its backups may go without a commit before it resigns, in view
-/// change step timeouts. It is long because slow disks are the likely cause, and a view change
-/// would add to their load.
+/// How long a primary that hears its backups may go without a commit before it resigns, as a
+/// multiple of the timeout for one step of a view change. The wait is long because slow disks are
+/// the likely cause, and a view change would add to their load.
 pub(crate) const NO_PROGRESS_STEPS: u32 = 6;
 
-/// How long a candidate allows for fetching the chosen log, in view change step timeouts. A fetch
-/// normally ends by itself, so this only matters if the candidate's own disk hangs.
+/// How long a candidate allows for fetching the chosen log, as a multiple of the timeout for one
+/// step of a view change. A fetch normally succeeds or fails sooner, so this limit matters only if
+/// the candidate's own disk hangs.
 pub(crate) const FETCH_STEPS: u32 = 16;
 
 /// How many timeouts a replica that is unfit to lead waits before it campaigns, so that a fitter
-/// one can win first.
+/// replica can win first.
 const UNFIT_DELAY_TIMEOUTS: u32 = 6;
 
 /// The timeout of a view change step doubles at most this many times.
@@ -30,10 +31,11 @@ pub struct Timing {
     pub heartbeat: Duration,
     /// How long a backup waits for a silent primary, and a primary for a silent majority.
     pub timeout: Duration,
-    /// How long a candidate waits for more reports before it relies on suspect replicas (rule 3).
+    /// How long a candidate waits for more reports before it relies on *suspect* replicas: those
+    /// that have restarted and not yet caught up (rule 3).
     pub grace: Duration,
-    /// The shortest time between two rounds of heartbeats for reads. Reads that arrive within it
-    /// share a round.
+    /// The shortest time between two rounds of heartbeats that are sent to serve reads. Reads that
+    /// arrive within this time share a round.
     pub read_gap: Duration,
     /// The round trip above which a majority counts as distant. If a majority always takes this
     /// long to answer a heartbeat, backups send acks to each other and find the commit point
@@ -69,15 +71,15 @@ impl Timing {
         self.heartbeat * u32::from(turn)
     }
 
-    /// How much earlier than its own suspicion timeout a replica grants a pre-vote. A whole
-    /// heartbeat period would be too much, since the normal gap between two heartbeats could then
-    /// look like a failure.
+    /// How long before its own suspicion timeout a replica starts granting pre-votes. The margin
+    /// must be well below a heartbeat period, or the normal gap between two heartbeats could look
+    /// like a failure.
     pub(crate) fn early_pre_vote_margin(&self) -> Duration {
         self.heartbeat / 4
     }
 
-    /// The most that the protocol's clock advances in one tick. A longer gap means that this
-    /// process was paused, and its peers must not be blamed for that silence.
+    /// The most that the protocol's clock advances in one tick. A longer gap between ticks means
+    /// that this process was paused, and that time must not count toward its peers' timeouts.
     pub(crate) fn max_tick(&self) -> Duration {
         self.heartbeat * 2
     }

@@ -1,24 +1,27 @@
 //! The election timer and the pre-vote, which decide when a replica starts a view change.
 //!
-//! Raising the view deposes the current primary, so a replica campaigns only after a majority has
-//! said that it has lost the primary too. This is Raft's pre-vote. A replica that is partitioned,
-//! slow or newly started can therefore ask for ever without disturbing the others.
+//! Raising the view deposes the current primary. So a replica campaigns only after a majority of
+//! replicas have said that they have lost the primary too. This is Raft's pre-vote. A replica that
+//! is partitioned, slow or newly started can therefore ask for pre-votes indefinitely without
+//! disturbing the others.
 //!
-//! Replicas take turns to ask, in order after the last primary, so there is usually one candidate.
+//! Replicas take turns to ask, in round-robin order after the last primary, so there is usually
+//! only one candidate.
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 
 use crate::common::{Common, RetryTimer};
 use crate::{LogState, Message};
 
-/// Tracks when the leader was last heard, and the pre-votes received. The leader is the primary, or
-/// a candidate that this replica has promised.
+/// Tracks when the leader was last heard, and the pre-votes received. Here the *leader* is the
+/// primary, or a candidate to which this replica has promised a view.
 pub(crate) struct ElectionTimer {
     /// When the leader will have been silent for the whole timeout.
     expires_at: Instant,
     /// When the primary was last heard. It is `None` if the leader is a candidate.
     primary_heard_at: Option<Instant>,
-    /// Since when the primary's heartbeats have said that it cannot hear a majority.
+    /// When the primary's heartbeats began to say that the primary cannot hear a majority. It is
+    /// `None` if the last heartbeat did not say so.
     isolated_since: Option<Instant>,
     /// When this replica was last seen loading its state machine. The wait for its turn to campaign
     /// starts no earlier than this.
@@ -32,7 +35,7 @@ pub(crate) struct ElectionTimer {
 }
 
 impl ElectionTimer {
-    /// Creates a timer that has already expired, which is its state at startup.
+    /// Creates a timer that has already expired, as it has at startup.
     pub fn expired(common: &Common) -> Self {
         Self {
             expires_at: common.now,
@@ -77,8 +80,8 @@ impl ElectionTimer {
         self.expires_at = self.expires_at.min(common.now);
     }
 
-    /// Delays the next campaign after a failed one. Another candidate, which this replica cannot
-    /// hear, may then succeed without being interrupted.
+    /// Delays this replica's next campaign after a failed one. That gives another candidate, which
+    /// this replica may be unable to hear, time to succeed without being interrupted.
     pub fn defer_campaign(&mut self, common: &Common) {
         self.campaign_deferred_until =
             common.now + common.timing.campaign_backoff(common.failed_view_changes);
@@ -89,8 +92,9 @@ impl ElectionTimer {
         common.now >= self.expires_at
     }
 
-    /// Whether to grant a peer's pre-vote. That happens slightly before this replica's own timer
-    /// expires, because the last heartbeat reached some replicas before others.
+    /// Whether to grant a peer's pre-vote. A replica grants pre-votes slightly before its own timer
+    /// expires, because the peer may have received the last heartbeat slightly earlier than this
+    /// replica did.
     pub fn would_grant_pre_vote(&self, common: &Common) -> bool {
         let timing = &common.timing;
         common.now + timing.heartbeat >= self.expires_at
@@ -107,9 +111,9 @@ impl ElectionTimer {
         commit: Head,
     ) {
         common.seen = common.seen.max(view);
-        // Count a pre-vote that arrives too late to use as a failed view change, which lengthens
-        // the timeouts. Otherwise, on links this slow, no replica would ever campaign, and the
-        // timeouts would never grow.
+        // Count a pre-vote that arrives too late to use as a failed view change, so that the
+        // timeouts grow. Otherwise, on links slower than the timeout, every pre-vote would arrive
+        // too late, and no replica would ever campaign.
         if self.has_expired(common) && common.now - sent >= common.step_timeout() {
             common.failed_view_changes = common.failed_view_changes.saturating_add(1);
         }
@@ -117,7 +121,8 @@ impl ElectionTimer {
     }
 
     /// Sends pre-vote requests once it is this replica's turn. Returns true when a majority has
-    /// granted them, unless one of those peers has a log so far ahead that it should lead instead.
+    /// granted pre-votes, unless one of those peers has a log so far ahead that the peer should
+    /// lead instead.
     pub fn should_campaign(&mut self, common: &mut Common, log_state: &LogState) -> bool {
         if log_state.loading {
             self.loading_at = common.now;
@@ -170,16 +175,16 @@ impl ElectionTimer {
 
     /// When it is this replica's turn to ask for pre-votes.
     fn turn_at(&self, common: &Common, log_state: &LogState) -> Instant {
-        // A replica that is still loading could answer no calls, and would have to resign in favour
-        // of whichever finishes loading first.
+        // Do not campaign while the state machine is loading. As primary, this replica could answer
+        // no calls, and would have to resign in favour of whichever replica finished loading first.
         if log_state.loading && !common.peers().is_empty() {
             return Instant(u64::MAX);
         }
         let turn = common
             .quorums
             .turn(common.quorums.owner(common.hard_state.view), common.me);
-        // A candidate needs its own flushed promise, so a replica with writes pending lets others
-        // go first. Its disk may have hung.
+        // Let other replicas go first if this one has writes pending. A candidate must flush its
+        // own promise, and pending writes may mean that this disk has hung.
         let is_unready =
             !log_state.quiet || log_state.durable.hard_state.view != common.hard_state.view;
         let mut from = self.suspects_at(common).max(self.campaign_deferred_until);

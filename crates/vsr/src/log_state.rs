@@ -9,19 +9,20 @@ use mendlog_base::{Head, View};
 pub struct HardState {
     /// The highest view that this replica has promised or followed.
     pub view: View,
-    /// The latest view whose whole starting log this replica has held. The VSR paper calls it the
-    /// last normal view.
+    /// The latest view that this replica has installed, by storing the whole log that the view
+    /// started from. The VSR paper calls it the last normal view.
     pub log_view: View,
-    /// Whether the disk was blank or had lost its superblock, and the replica has not been
-    /// confirmed since (rule 2).
+    /// Whether the disk was blank or had lost its superblock, and the replica has not caught up
+    /// since (rule 2).
     pub empty: bool,
-    /// Set if `empty` is true only because the superblock that recorded the log's head was lost.
-    /// The value is the most blocks that the log can have had (rule 14).
+    /// An upper bound on how many blocks the replica may have acked (rule 14). It is set if `empty`
+    /// is true only because the newest superblock, which recorded the exact head of the log, was
+    /// lost.
     pub ceiling: Option<u64>,
 }
 
-/// What the last flushed superblock says. Promises, reports and acks are made only from this (rule
-/// 13).
+/// What the last flushed superblock says. Promises, reports and acks are based only on this state
+/// (rule 13).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Durable {
     /// The flushed hard state.
@@ -33,7 +34,7 @@ pub struct Durable {
 /// The prefix of this replica's log that is known to be intact, and the same as a view's log.
 #[derive(Clone, Copy, Debug)]
 pub struct Matched {
-    /// The view whose log it matches.
+    /// The view whose log the prefix matches.
     pub view: View,
     /// The end of the prefix, which may still be only in memory.
     pub head: Head,
@@ -60,8 +61,8 @@ pub struct LogState {
     /// Whether the replica would make a poor primary at present, so that others should campaign
     /// first.
     pub unfit_to_lead: bool,
-    /// Whether the replica is still loading its state machine after a restart. It then votes, but
-    /// does not campaign.
+    /// Whether the replica is still loading its state machine after a restart. While loading, it
+    /// votes but does not campaign.
     pub loading: bool,
     /// Whether writes are stopped for a reason that a view change would not cure, such as a lost
     /// entry or full disks.
@@ -69,7 +70,7 @@ pub struct LogState {
 }
 
 impl LogState {
-    /// The matched prefix, if it is of this view's log.
+    /// The matched prefix, or `None` if the log is being matched to some view other than `view`.
     pub(crate) fn matched_in(&self, view: View) -> Option<Matched> {
         self.matched.filter(|matched| matched.view == view)
     }

@@ -1,14 +1,14 @@
 //! The protocol's messages. Log blocks travel in the caller's own messages, such as its `Prepare`.
 //!
 //! Every reply carries the boot ID of the process that asked, so that a reply to an earlier process
-//! is never taken for a new one (rule 4). Acks carry a view instead, which is as good, since only
-//! one process ever leads a view.
+//! is never mistaken for a reply to the current one (rule 4). Acks carry a view instead of a boot
+//! ID. That is enough, because only one process ever leads a given view.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, View};
 
-/// Identifies a request for a read index. All reads that arrive between two requests share the ID
-/// of the second.
+/// Identifies a request for a read index. Each read is given the ID of the next request to be sent,
+/// so reads that arrive between two requests share an ID.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
@@ -23,17 +23,17 @@ pub struct BootId(pub u64);
 pub enum TrustLevel {
     /// The replica's disk was blank. It may have acknowledged anything, and remembers none of it.
     Empty,
-    /// The replica has lost its newest superblock, so it may have acknowledged more than its head
-    /// (rule 14).
+    /// The replica has lost its newest superblock, so it may have acknowledged blocks beyond the
+    /// head that it reports (rule 14).
     Unsure {
         /// The most blocks that the replica can have acknowledged.
         ceiling: u64,
     },
     /// The replica has restarted, and its disk may have been rolled back to an earlier state.
     Suspect,
-    /// The replica has caught up since it last started. It holds everything that it ever
-    /// acknowledged, and has forgotten no promise that still matters. This is unrelated to the
-    /// `ConfirmViewChange` message.
+    /// The replica has caught up since it last started. It holds every entry that it ever
+    /// acknowledged, and any promise that it has forgotten is for a view that is now out of date.
+    /// The name is unrelated to the `ConfirmViewChange` message.
     Confirmed,
 }
 
@@ -44,7 +44,7 @@ pub struct Report {
     pub boot: BootId,
     /// How far this report can be trusted.
     pub trust_level: TrustLevel,
-    /// The latest view whose starting log the voter has held.
+    /// The voter's log view: the latest view that the voter has installed.
     pub log_view: View,
     /// The end of the voter's log. It is reported even if some blocks are damaged, since they may
     /// have been acknowledged.
@@ -60,8 +60,8 @@ impl Report {
     }
 
     /// This report's trust level, given the `best` report. A replica that is unsure of its head
-    /// counts as an ordinary suspect if even its longest possible log would not outrank `best`
-    /// (rule 14).
+    /// counts as an ordinary suspect replica if even the longest log that it could have had would
+    /// not outrank `best` (rule 14).
     pub(crate) fn trust_level_beside(&self, best: &Self) -> TrustLevel {
         match self.trust_level {
             TrustLevel::Unsure { ceiling } if (self.log_view, ceiling) <= best.rank() => {
@@ -82,7 +82,8 @@ pub enum Progress {
         /// The round number of the latest heartbeat that the backup has received.
         round: u64,
     },
-    /// The backup is no longer suspect, and was in this view when the heartbeat arrived.
+    /// The backup has caught up since its last restart, and was still in this view when heartbeat
+    /// `round` arrived.
     Confirmed {
         /// The round number of the latest heartbeat that the backup has received.
         round: u64,
@@ -163,7 +164,8 @@ pub enum Message {
         /// The voter's log, which must not have changed.
         report: Report,
     },
-    /// Tells a view's owner that the sender will neither promise nor follow that view.
+    /// Tells a view's candidate or primary that the sender will neither promise nor follow that
+    /// view.
     Refuse {
         /// The view that is refused.
         view: View,
@@ -171,7 +173,8 @@ pub enum Message {
         seen: View,
     },
 
-    /// The primary's periodic message. Each one has all that a replica needs to join the view.
+    /// The primary's periodic message. Each heartbeat has everything that a replica needs to join
+    /// the view.
     Heartbeat {
         /// The primary's view.
         view: View,
@@ -185,8 +188,8 @@ pub enum Message {
         commit: Head,
         /// The number of this heartbeat.
         round: u64,
-        /// Whether the primary has heard no majority within the suspicion timeout, so that the
-        /// backups may replace it.
+        /// Whether the primary has not heard from a majority within the suspicion timeout. If so,
+        /// the backups may start a pre-vote to replace it.
         isolated: bool,
     },
     /// From a backup, after each heartbeat and whenever its ack advances.
@@ -211,7 +214,8 @@ pub enum Message {
         /// The sender's boot ID.
         asker: BootId,
     },
-    /// The answer to `Recovery`. Only a replica that is not itself suspect sends it.
+    /// The answer to `Recovery`. A replica sends it only if it has caught up since its own last
+    /// restart.
     RecoveryResponse {
         /// The boot ID of the process that sent the `Recovery`.
         asker: BootId,
@@ -241,8 +245,8 @@ pub enum Message {
         commit: Head,
     },
 
-    /// A confirmed replica's ack, broadcast so that backups far from the primary can count acks
-    /// themselves.
+    /// An ack that is broadcast to the backups, so that backups far from the primary can count acks
+    /// themselves. Only a replica that has caught up since its last restart sends it.
     Ack {
         /// The sender's view.
         view: View,
@@ -287,8 +291,8 @@ impl Message {
         }
     }
 
-    /// The head that the message acks, if any. Acks are counted by length, so the caller must check
-    /// the hash first.
+    /// The head that the message acks, if any. The protocol compares acks only by length, so the
+    /// caller must first check the head's hash against its own log.
     pub fn ack(&self) -> Option<Head> {
         match *self {
             Self::PrepareOk {

@@ -1,5 +1,5 @@
-//! The protocol's state machine for one replica. It holds the current role, routes messages to it,
-//! and changes role.
+//! The protocol's state machine for one replica. It holds the current role, routes messages to that
+//! role, and changes role.
 
 use std::time::Duration;
 
@@ -27,7 +27,8 @@ pub struct Node {
     /// The caller's clock at the last tick.
     ticked_at: Instant,
     retired: bool,
-    /// Whether [`is_remote`](Self::is_remote) held when this replica last resigned as primary.
+    /// Whether this replica's round trip to a majority was persistently above the timeout when it
+    /// last resigned as primary. See [`is_remote`](Self::is_remote).
     was_remote: bool,
     /// The hard state when the invariants were last checked.
     checked_state: HardState,
@@ -51,28 +52,28 @@ pub enum RoleInfo {
     Candidate,
     /// The replica follows a primary.
     Backup {
-        /// The view that it follows.
+        /// The view in which the replica is a backup.
         view: View,
-        /// That view's primary.
+        /// The primary of `view`.
         primary: ReplicaId,
         /// The end of the primary's log, as last heard.
         target: Head,
     },
     /// The replica is the primary.
     Primary {
-        /// The view that it leads.
+        /// The view in which the replica is the primary.
         view: View,
         /// The log that the view started from.
         start: Head,
-        /// Whether this replica is no longer suspect, and a majority has acked the view's starting
-        /// log. Only then may it add entries.
+        /// Whether this replica has caught up since its last restart, and a majority has acked the
+        /// view's starting log. The primary may add entries only once this is true.
         established: bool,
     },
 }
 
 impl Node {
-    /// A node that starts from the `hard_state` in its superblock. It is suspect until it has been
-    /// confirmed (rule 1).
+    /// Creates a node that starts from the `hard_state` in its superblock. The node is suspect, and
+    /// does not count in quorums, until it has caught up (rule 1).
     pub fn new(
         me: ReplicaId,
         quorums: Quorums,
@@ -116,7 +117,8 @@ impl Node {
     }
 
     /// Call when a replica on a new or blank disk has joined a cluster. Pass `empty` as true unless
-    /// the replica helped to found the cluster. The wait for its turn to campaign starts now.
+    /// the replica was one of those that created the cluster. The replica's wait for its turn to
+    /// campaign starts now.
     pub fn join(&mut self, empty: bool) {
         self.common.hard_state.empty |= empty;
         self.election_timer = ElectionTimer::expired(&self.common);
@@ -170,8 +172,8 @@ impl Node {
         }
     }
 
-    /// On a primary, whether the backups are far enough away that they count acks themselves. They
-    /// then learn of a commit before the primary could tell them.
+    /// On a primary, whether the backups are so far away that they count acks themselves. Such
+    /// backups learn of a commit before the primary could tell them.
     pub fn backups_count(&self) -> bool {
         matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_far(&self.common))
     }
@@ -184,9 +186,9 @@ impl Node {
         primary.quorum_rtt.round_trip
     }
 
-    /// On a primary, whether the round trip to a majority has long exceeded the timeout. It is
-    /// false if this replica resigned for that reason before and was elected again, since that
-    /// shows that no other replica is better placed.
+    /// On a primary, whether the round trip to a majority has exceeded the timeout for a long time.
+    /// This returns false if the replica last resigned with such a round trip and was then elected
+    /// again, since the re-election shows that no other replica is better placed.
     pub fn is_remote(&self) -> bool {
         !self.was_remote
             && matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_remote(&self.common))
@@ -383,8 +385,9 @@ impl Node {
         true
     }
 
-    /// On a candidate, each voter's commit point. Logs are chosen by length, so the caller must
-    /// check that the fetched log has these hashes (rule 17).
+    /// On a candidate, each voter's commit point. The protocol chooses a log by view and length
+    /// alone, so the caller must check by hash that the fetched log contains these commit points
+    /// (rule 17).
     pub fn voters_commits(&self) -> Vec<(ReplicaId, Head)> {
         let Role::Candidate(candidate) = &self.role else {
             return Vec::new();
@@ -402,8 +405,8 @@ impl Node {
         }
     }
 
-    /// Call when a peer's connection has closed. If that peer is the leader, the election timer
-    /// expires at once.
+    /// Call when a peer's connection has closed. If that peer is the primary or candidate of the
+    /// current view, the election timer expires at once.
     pub fn disconnected(&mut self, peer: ReplicaId) {
         if self.common.quorums.owner(self.common.hard_state.view) == peer {
             self.election_timer.expire(&self.common);
@@ -454,10 +457,13 @@ impl Node {
         self.common.extra_timeout = extra_timeout;
     }
 
-    /// Sets the suspicion timeout, which is shorter than the timeout. After that much silence, a
-    /// backup takes part in a pre-vote, and a primary that hears no majority tells its backups that
-    /// they may replace it. A backup still follows its primary until the full timeout, or until it
-    /// promises a later view.
+    /// Sets the suspicion timeout, a wait for a silent primary that is shorter than the configured
+    /// timeout.
+    ///
+    /// Once the primary has been silent this long, a backup takes part in a pre-vote. The backup
+    /// still follows the primary until the full timeout, or until it promises a later view.
+    /// Likewise, a primary that has heard no majority for this long tells its backups that they may
+    /// replace it.
     pub fn set_suspicion_timeout(&mut self, timeout: Option<Duration>) {
         self.common.suspicion_timeout = timeout;
     }
@@ -497,7 +503,8 @@ impl Node {
     }
 
     /// Panics if the protocol's own state is inconsistent, in release builds too. No message can
-    /// cause that, so it would be a bug, and the caller must then send none of the pending effects.
+    /// make the state inconsistent, so a failure is a bug, and the caller must then carry out none
+    /// of the pending effects.
     fn check_invariants(&mut self, log_state: &LogState) {
         let common = &self.common;
         let state = common.hard_state;
@@ -575,10 +582,12 @@ impl Node {
     fn on_start_view_change(&mut self, view: View, asker: BootId) {
         match &mut self.role {
             Role::Voter(voter) if voter.is_for(view, asker) => voter.asked_again(),
-            // A view that this replica has already reached is refused, even if it is a backup in
-            // that view. A working primary ignores the refusal as a late reply. But the refusal
-            // stops an owner whose disk was rolled back, and which is campaigning for the same view
-            // a second time.
+            // Promise the view if it is above this replica's own, and otherwise refuse it, even if
+            // this replica is a backup in that view.
+            //
+            // The refusal matters if the view's primary has had its disk rolled back and is
+            // campaigning for the same view again. If the request is only a delayed message, the
+            // working primary ignores the refusal.
             _ => {
                 let Some(voter) = Voter::promise(&mut self.common, view, asker) else {
                     return self.refuse(view);
@@ -589,8 +598,8 @@ impl Node {
         self.election_timer.on_candidate_message(&self.common);
     }
 
-    /// Follows any started view that is not below this replica's own (rule 9). Later heartbeats of
-    /// the same view change nothing.
+    /// Handles a heartbeat's view: follows it unless it is below this replica's own view (rule 9).
+    /// Nothing changes if this replica is already a backup in that view.
     fn follow(&mut self, view: View, start: Head, counted: &[BootId]) {
         if view < self.common.hard_state.view {
             self.refuse(view);
@@ -600,8 +609,8 @@ impl Node {
         }
     }
 
-    /// Changes role because of a later view, and reports it if that ends a term as primary or
-    /// candidate.
+    /// Changes role because of a later view. If this replica was a primary or a candidate, an
+    /// effect reports that it has stopped.
     fn take_role(&mut self, role: Role) {
         let reason = Reason::LaterView;
         let effect = match std::mem::replace(&mut self.role, role) {
@@ -618,7 +627,7 @@ impl Node {
         self.common.effects.push(effect);
     }
 
-    /// Tells a view's owner that this replica will not support that view.
+    /// Tells the candidate or primary of `view` that this replica will not support that view.
     fn refuse(&mut self, view: View) {
         self.common.send(
             self.common.quorums.owner(view),
@@ -629,8 +638,9 @@ impl Node {
         );
     }
 
-    /// Handles a refusal. Any refusal ends a campaign (rule 6). It deposes a primary only if the
-    /// sender has seen a later view, since that sender could then never follow this primary.
+    /// Handles a refusal of this replica's view. Any refusal ends a campaign (rule 6). A refusal
+    /// deposes a primary only if the sender has seen a later view, since the sender could then
+    /// never follow this primary.
     fn on_refuse(&mut self, view: View, seen: View) {
         self.common.seen = self.common.seen.max(seen);
         if view == self.common.hard_state.view

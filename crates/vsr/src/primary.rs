@@ -26,8 +26,8 @@ pub(crate) struct Primary {
     /// The log that the view started from.
     pub start: Head,
     pub commit: Head,
-    /// The boot IDs of the replicas that took part in the view change. They stop being suspect as
-    /// soon as they install the view (rule 10).
+    /// The boot IDs of the replicas that took part in the view change. Each of these processes
+    /// counts in quorums as soon as it installs the view (rule 10).
     counted: Vec<BootId>,
     peers: [Peer; ReplicaId::LIMIT as usize],
     ack_tracker: AckTracker,
@@ -35,15 +35,15 @@ pub(crate) struct Primary {
     /// The last ack that the primary broadcast to distant backups. A backup that counts acks itself
     /// may have committed this far before the primary knows.
     last_broadcast_ack: Head,
-    /// The number of the last heartbeat. Backups echo it, which shows when they were last in this
-    /// view.
+    /// The number of the last heartbeat. Backups echo the number, which shows that they were still
+    /// in this view when that heartbeat arrived.
     round: u64,
     round_began: Instant,
     /// What the last heartbeat said about [`is_isolated`](Self::is_isolated).
     isolated: bool,
     reads: VecDeque<WaitingRead>,
-    /// When the view last committed something, or last had a good reason not to, such as being idle
-    /// or halted.
+    /// When the view last committed something, or last had a good reason not to commit, such as
+    /// being idle or halted.
     progressed_at: Instant,
     /// Whether a majority has acked the starting log in this view.
     pub established: bool,
@@ -61,7 +61,7 @@ struct Peer {
     answered: u64,
     /// The latest heartbeat round that the backup has answered while it was not suspect.
     confirmed_round: u64,
-    /// The most blocks that the backup has ever acked in this view. Unlike its entry in
+    /// The most blocks that the backup has ever acked in this view. Unlike the backup's entry in
     /// `ack_tracker`, this is kept when the backup restarts.
     acked: u64,
 }
@@ -176,7 +176,8 @@ impl Primary {
         common.confirm(self.view, self.start, log_state);
         self.count_acks(common, log_state);
         let head = self.head(log_state);
-        // An idle view counts as healthy only if it has enough confirmed replicas to grant a read.
+        // An idle view counts as making progress only if enough of its replicas have caught up
+        // since their last restart to grant a read.
         let confirmed = self
             .reachable(common)
             .filter(|&(id, _)| self.ack_tracker.of(id).is_some())
@@ -187,9 +188,9 @@ impl Primary {
             .reads
             .front()
             .is_some_and(|read| read.blocks > self.commit.blocks);
-        // If writes are halted, a lack of commits is no reason to resign, but only once the view is
-        // established. Until then another primary might succeed in starting a view, which reads
-        // need.
+        // Do not resign for a lack of commits while writes are halted, unless the view is not yet
+        // established or a read is waiting for a commit. In those cases reads are blocked too, and
+        // another primary might do better.
         if log_state.halted && self.established && !blocks_a_read
             || is_idle && confirmed >= common.quorums.witnesses()
         {
@@ -272,8 +273,8 @@ impl Primary {
             .map_or(self.start, |matched| matched.head.max(self.start))
     }
 
-    /// The backups that last reported at least this many blocks. Briefly silent ones are included,
-    /// or they would miss batches and have to pull them.
+    /// The backups that last reported at least this many blocks. Backups that are briefly silent
+    /// are included, since they would otherwise miss batches and have to pull them.
     pub fn backups_with(&self, common: &Common, blocks: u64) -> ReplicaSet {
         common
             .peers()
@@ -282,8 +283,8 @@ impl Primary {
             .collect()
     }
 
-    /// Commits what a majority has acked (rule 12). Only confirmed replicas that have installed
-    /// this view ack.
+    /// Commits what a majority has acked (rule 12). A replica acks only once it has installed this
+    /// view and has caught up since its last restart.
     fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
         if let Some(own) = log_state.held_in(self.view).filter(|_| common.confirmed) {
             self.ack_tracker.record(common.me, own);
@@ -302,8 +303,9 @@ impl Primary {
         }
     }
 
-    /// Broadcasts the primary's own ack if the backups are far away. That tells them to exchange
-    /// acks and find the commit point themselves.
+    /// Updates the measured round trip, and broadcasts the primary's own ack if the backups are far
+    /// away. Receiving the primary's ack tells the backups to exchange acks and find the commit
+    /// point themselves.
     fn share_ack(&mut self, common: &mut Common) {
         let confirmations = |round| {
             self.peers
@@ -336,8 +338,8 @@ impl Primary {
     /// If a quorum was still in this view after a request arrived, no later view had committed
     /// anything by then. So the commit point covers every acknowledged write, with one exception:
     /// distant backups count acks themselves, and may have committed and answered more than the
-    /// primary knows. A request therefore also waits until the primary has committed that much, or
-    /// has shown that no backup did.
+    /// primary knows. A request therefore also waits until the primary has committed as far as any
+    /// backup could have, or has shown that no backup is ahead of it.
     fn grant_reads(&mut self, common: &mut Common, log_state: &LogState) {
         while let Some(&WaitingRead {
             from,
@@ -369,12 +371,13 @@ impl Primary {
         }
     }
 
-    /// Whether enough replicas have answered a round of heartbeats to show that no later view had
-    /// started.
+    /// Whether enough replicas have answered heartbeat `round` to show that no later view had
+    /// started before that round.
     ///
-    /// Three confirmed replicas of six would do if each replica were one process. But they may
-    /// share only one replica with the majority of a later view, and a clone of that one could be
-    /// in both. So a majority must answer.
+    /// In a cluster of six, answers from three confirmed replicas would be enough if each replica
+    /// were only one process. But those three may have only one replica in common with a later
+    /// view's majority. If that replica had been cloned, one copy could answer here while the other
+    /// joined the later view. So a majority must also answer.
     fn has_read_quorum(&self, common: &Common, round: u64) -> bool {
         let backups = || common.peers().iter().map(|peer| &self.peers[peer.index()]);
         let confirmed = 1 + backups()
@@ -384,10 +387,12 @@ impl Primary {
         confirmed >= common.quorums.witnesses() && answered >= common.quorums.majority()
     }
 
-    /// Whether a backup that counts acks itself may have committed more than the primary has, by
-    /// the time that heartbeat `round` began. It cannot have if every majority includes a backup
-    /// that answered the round without acking more. This test keeps reads going when full disks
-    /// have left a batch uncommitted.
+    /// Whether a backup that counts acks itself may have committed more than the primary, by the
+    /// time that heartbeat `round` began.
+    ///
+    /// No backup can be ahead if every majority includes a backup that answered the round and had
+    /// acked nothing beyond the primary's commit point. This check lets reads continue when full
+    /// disks have left a batch uncommitted.
     fn backup_may_be_ahead(&self, common: &Common, round: u64) -> bool {
         let short =
             |peer: &&Peer| peer.confirmed_round >= round && peer.acked <= self.commit.blocks;
@@ -413,10 +418,12 @@ impl Primary {
         }
     }
 
-    /// Whether a majority has been silent for the suspicion timeout. The primary only reports that
-    /// in its heartbeats, and does not resign: if every link has just become slow, a view change
-    /// would cost more than waiting. The backups' pre-vote decides instead. It can finish before
-    /// the next heartbeat only if the links between the backups are fast.
+    /// Whether the primary has not heard from a majority for the suspicion timeout.
+    ///
+    /// An isolated primary only reports the fact in its heartbeats, and does not resign. If every
+    /// link has just become slow, a view change would cost more than waiting. The backups' pre-vote
+    /// decides instead. The pre-vote can finish before the primary's next heartbeat only if the
+    /// links between the backups are fast, which is when a view change would help.
     fn is_isolated(&self, common: &Common) -> bool {
         common.suspicion_timeout.is_some_and(|timeout| {
             let heard = self

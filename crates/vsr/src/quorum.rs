@@ -1,4 +1,4 @@
-//! Quorum sizes, and which replica owns each view.
+//! Quorum sizes, and which replica is the primary of each view.
 
 use mendlog_base::{ReplicaId, ReplicaSet, View};
 
@@ -27,16 +27,18 @@ impl Quorums {
         usize::from(self.replicas) / 2 + 1
     }
 
-    /// The fewest replicas that are sure to include a member of every majority: three of six.
+    /// The size of a *witness set*: the fewest replicas that are sure to include a member of every
+    /// majority. That is three of six.
     pub fn witnesses(self) -> usize {
         usize::from(self.replicas) - self.majority() + 1
     }
 
     /// Whether at least one of these replicas is sure to report every acknowledged entry (rule 3).
     ///
-    /// A confirmed replica has forgotten nothing. A suspect one may have an old disk, so it takes a
-    /// majority of those, and only after a grace period in which more replicas can answer. An empty
-    /// replica does not count.
+    /// A confirmed replica has forgotten nothing, so a witness set of confirmed replicas is enough.
+    /// A suspect replica may have an old disk, so relying on suspect replicas takes a majority, and
+    /// is allowed only after a grace period in which more replicas can answer. An empty replica
+    /// does not count.
     pub fn trust(
         self,
         trust_levels: impl Iterator<Item = TrustLevel> + Clone,
@@ -53,12 +55,12 @@ impl Quorums {
         confirmed >= self.witnesses() || grace_over && non_empty >= self.majority()
     }
 
-    /// The only replica that can be a view's primary.
+    /// A view's *owner*: the only replica that can be its candidate and its primary.
     pub fn owner(self, view: View) -> ReplicaId {
         ReplicaId((view.0 % u64::from(self.replicas)) as u8)
     }
 
-    /// The lowest view above `view` that `owner` owns.
+    /// The lowest view above `view` in which `owner` would be the primary.
     pub(crate) fn next_view(self, view: View, owner: ReplicaId) -> View {
         View(
             view.0

@@ -2,12 +2,14 @@
 //! 12).
 //!
 //! A read is answered by the replica that received it. That replica asks the primary for a *read
-//! index*: a commit point that covers every write acknowledged before the read arrived. It answers
-//! once it has applied that much. One request serves all the reads that arrived before it was sent.
+//! index*: a commit point that covers every write acknowledged before the read arrived. The replica
+//! answers the read once it has applied the log up to the read index. One request serves all the
+//! reads that arrived before the request was sent.
 //!
 //! Unlike in Raft, the primary's own commit point is not always enough. Distant backups commit by
-//! counting acks themselves (see `ack_tracker`), so they may acknowledge a write first. The primary
-//! delays its answer until its commit point covers any such write.
+//! counting acks themselves (see `ack_tracker`), so they may acknowledge a write before the primary
+//! knows that it is committed. The primary delays its answer until its commit point covers any such
+//! write.
 //!
 //! The primary's side is `Primary::grant_reads`, and the reads wait in the replica's `Frontend`.
 
@@ -19,7 +21,7 @@ use crate::common::Common;
 /// This replica's requests for a read index.
 #[derive(Default)]
 pub(crate) struct ReadIndexRequests {
-    /// The ID of the newest read.
+    /// The ID that was given to the newest read.
     wanted: ReadId,
     /// The ID of the last request sent.
     asked: ReadId,
@@ -35,8 +37,8 @@ pub(crate) struct ReadIndexRequests {
 
 impl ReadIndexRequests {
     /// Registers a read, and returns the ID of the next request to be sent. A request that is
-    /// already in flight cannot serve it, since its answer could miss a write that was acknowledged
-    /// meanwhile.
+    /// already in flight cannot serve the new read, since its answer could miss a write that was
+    /// acknowledged after that request was sent.
     pub fn begin(&mut self) -> ReadId {
         self.wanted = ReadId(self.asked.0 + 1);
         self.wanted

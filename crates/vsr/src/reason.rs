@@ -8,8 +8,8 @@ use std::fmt;
 pub enum Reason {
     /// The primary no longer hears from a majority.
     QuorumLost,
-    /// So many replicas are suspect after restarting that too few are left to vouch for them. Only
-    /// a view change can make them count again.
+    /// So many replicas have restarted that too few others are left to confirm that they have
+    /// caught up. Only a view change can make the restarted replicas count in quorums again.
     TooFewConfirmed,
     /// The primary hears its backups, but nothing commits.
     NoProgress,

@@ -1,5 +1,5 @@
-//! The voter's side of a view change. A voter has promised a view to its candidate, and its log
-//! does not change until some view starts.
+//! The voter's side of a view change. A voter has promised a view to that view's candidate. The
+//! voter's log does not change until some view starts.
 
 use mendlog_base::View;
 
@@ -15,9 +15,11 @@ pub(crate) struct Voter {
 }
 
 impl Voter {
-    /// Promises a view if it is strictly above this replica's own (rule 5). No view is promised
-    /// twice, even to its owner. The owner's disk may have been rolled back, and if it led the view
-    /// a second time it could put different entries at the same positions.
+    /// Promises a view if it is strictly above this replica's own view (rule 5).
+    ///
+    /// No view is promised twice, even to the same candidate. The candidate's disk may have been
+    /// rolled back, and if it led the view a second time, it could put different entries at the
+    /// same positions.
     pub fn promise(common: &mut Common, view: View, candidate: BootId) -> Option<Self> {
         if view <= common.hard_state.view {
             return None;
@@ -30,9 +32,9 @@ impl Voter {
         })
     }
 
-    /// Whether this is the view and the candidate process that were promised. The process is
-    /// remembered only in memory, so after a restart the replica refuses both a repeated
-    /// `StartViewChange` and a `ConfirmViewChange`.
+    /// Whether this promise was made for `view`, to the process `candidate`. The candidate's boot
+    /// ID is kept only in memory. So a voter that has restarted refuses both a repeated
+    /// `StartViewChange` and a `ConfirmViewChange` for the view.
     pub fn is_for(&self, view: View, candidate: BootId) -> bool {
         (self.view, self.candidate) == (view, candidate)
     }

@@ -1,4 +1,5 @@
-//! The archive's objects, on a bucket in memory. The simulator tests them under faults.
+//! Tests of the archive's objects, using a bucket in memory. The simulator tests the archive under
+//! faults.
 
 use std::sync::Arc;
 

@@ -6,9 +6,9 @@ fn has_resigned(rig: &mut Rig) -> bool {
     rig.role_info() == RoleInfo::None
 }
 
-/// Runs a primary that has an uncommitted sixth block, and returns how many milliseconds pass until
-/// it resigns, or `None` if it does not. Each millisecond, three backups report the received blocks
-/// and the progress that `follow` returns.
+/// Runs a primary that has an uncommitted sixth block. Returns how many milliseconds pass until it
+/// resigns, or `None` if it does not resign. Each millisecond, three backups send it a `PrepareOk`,
+/// with the block count and progress that `follow` returns for the elapsed time.
 fn tenure(mut rig: Rig, follow: impl Fn(u64) -> (u64, Progress)) -> Option<u64> {
     rig.hold(OURS, head(rig.log_state.durable.head.blocks.max(6)));
     (1..20 * TIMEOUT).find(|&elapsed| {

@@ -1,6 +1,6 @@
 //! Unit tests of a single node in a cluster of six, which is given one message at a time. The
-//! simulator tests whole clusters. These tests cover the checks that the simulator seldom reaches,
-//! because another check usually acts first.
+//! simulator tests whole clusters. These tests cover the protocol's checks that the simulator
+//! seldom reaches, because an earlier check usually rejects the same input.
 
 mod campaigning;
 mod following;
@@ -21,9 +21,9 @@ const REACH: u64 = 100;
 
 const ME: BootId = BootId(1);
 /// The first view that the node under test campaigns for. The node is replica 1, and starts in view
-/// 6, which replica 0 owns.
+/// 6, whose primary is replica 0.
 const OURS: View = View(7);
-/// The view after [`OURS`], which replica 2 owns.
+/// The view after [`OURS`], whose primary is replica 2.
 const THEIRS: View = View(8);
 
 fn head(blocks: u64) -> Head {
@@ -46,7 +46,8 @@ fn report(replica: u8, blocks: u64) -> Report {
     }
 }
 
-/// A node with a log of five blocks, whose disk and fetches take no time.
+/// A test harness for one node. The node starts with a log of five blocks, and its disk writes and
+/// fetches take no time.
 struct Rig {
     node: Node,
     log_state: LogState,
@@ -151,6 +152,7 @@ impl Rig {
         }
     }
 
+    /// Gives the node a flushed log that matches the log of `view` up to `head`.
     fn hold(&mut self, view: View, head: Head) {
         self.log_state.matched = Some(Matched {
             view,
@@ -193,6 +195,7 @@ impl Rig {
         messages.filter(|message| message.kind() == kind).collect()
     }
 
+    /// Delivers a granted pre-vote from each of `peers`, with `commit` as the peer's commit point.
     fn supported_by<const N: usize>(&mut self, peers: [u8; N], commit: Head) -> &mut Self {
         let pre_vote_ok = Message::PreVoteOk {
             asker: ME,
@@ -205,6 +208,7 @@ impl Rig {
             .fold(self, |rig, peer| rig.hear(peer, pre_vote_ok.clone()))
     }
 
+    /// Delivers a `DoViewChange` from replicas 2, 3 and 4.
     fn promised(&mut self, view: View, report: impl Fn(u8) -> Report) -> &mut Self {
         (2..5).fold(self, |rig, peer| {
             rig.hear(
@@ -218,6 +222,7 @@ impl Rig {
         })
     }
 
+    /// Delivers a `ConfirmViewChangeOk` from replicas 2, 3 and 4.
     fn confirmations(&mut self, view: View, report: impl Fn(u8) -> Report) -> &mut Self {
         (2..5).fold(self, |rig, peer| {
             rig.hear(
