@@ -1,9 +1,9 @@
 //! The server's timeouts and limits, each with its reason.
 //!
-//! These apply outside the deterministic core, and none is configurable. The core's own, including
-//! everything that follows from `--timeout`, are in the replica crate's `config.rs`. Byte layouts,
-//! and estimates of what a library allocates, stay with the code that they describe.
-//! `docs/security.md` lists the limits that a bank can meet.
+//! These apply outside the deterministic core, and none is configurable. The core's timeouts and
+//! limits, including those derived from `--timeout`, are in the replica crate's `config.rs`. Byte
+//! layouts, and estimates of what a library allocates, stay with the code that they describe.
+//! `docs/security.md` lists the limits that a bank may run into.
 
 use std::time::Duration;
 
@@ -21,20 +21,22 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Handshakes may use at most 1/N of their thread's processor time, where N is this value.
 pub const HANDSHAKE_TIME_DIVISOR: u32 = 2;
 
-/// The token bucket rate for handshakes' processor time, in microseconds per second. A second's
-/// worth can accumulate, which lets all the banks of a failed replica reconnect at full speed.
+/// The token bucket that limits handshakes' processor time, in microseconds per second. Up to a
+/// second's allowance can accumulate, so that all the banks of a failed replica can reconnect in
+/// one burst.
 pub const HANDSHAKE_TIME: Rate = Rate::per_second(
     1_000_000 / HANDSHAKE_TIME_DIVISOR as u64,
     1_000_000 / HANDSHAKE_TIME_DIVISOR as u64,
 );
 
-/// The most source addresses that are remembered as having authenticated. It exceeds all the banks'
-/// machines together. When it is reached, the set is cleared and learned again.
+/// The most source addresses that are remembered as having authenticated. The limit exceeds the
+/// number of machines of all banks together. When the limit is reached, all the addresses are
+/// forgotten.
 pub const MAX_KNOWN_SOURCES: usize = 1 << 16;
 
-/// A full handshake queue evicts from the source address with the most pending handshakes. Those
-/// counts are first rounded down to a multiple of this, because a few concurrent handshakes from
-/// one address are normal.
+/// How many concurrent handshakes from one source address are considered normal. A full handshake
+/// queue evicts from the address with the most pending handshakes, but first rounds each address's
+/// count down to a multiple of this number.
 pub const USUAL_SOURCE_HANDSHAKES: usize = 4;
 
 /// Like [`USUAL_SOURCE_HANDSHAKES`], for a source address that has authenticated before.
@@ -53,8 +55,8 @@ pub const CLIENT_MAX_SEGMENT: u32 = 16 << 10;
 /// after a replica fails.
 pub const CLIENT_HANDSHAKE_QUEUE: usize = 2048;
 
-/// The size of the peer port's handshake queue. Each peer needs two entries. The rest absorbs a
-/// flood, so that peers are not evicted before they authenticate.
+/// The size of the peer port's handshake queue. Each peer needs two entries. The remaining entries
+/// absorb a flood of connections, so that peers are not evicted before they authenticate.
 pub const PEER_HANDSHAKE_QUEUE: usize = 512;
 
 // -------------------------------------------------------------------------------------------------
@@ -71,12 +73,12 @@ pub const MAX_CHAIN_CERTIFICATES: usize = 6;
 /// The most bytes in a certificate chain.
 pub const MAX_CHAIN_BYTES: usize = 12 << 10;
 
-/// The read buffer under TLS on a peer's or the operator's connection. Without one, rustls makes a
-/// system call for every 4 KiB.
+/// The size in bytes of the socket read buffer beneath TLS, on a peer's or the operator's
+/// connection. Without a buffer, rustls makes a system call for every 4 KiB.
 pub const TLS_READ_BUFFER: usize = 64 << 10;
 
-/// The read buffer under TLS on a bank's connection. It is smaller because it counts against the
-/// bank's memory quota.
+/// The size in bytes of the socket read buffer beneath TLS, on a bank's connection. It is smaller
+/// than [`TLS_READ_BUFFER`] because it counts against the bank's memory quota.
 pub const BANK_READ_BUFFER: usize = 24 << 10;
 
 /// The most unsent bytes that the kernel buffers for a bank's connection (`TCP_NOTSENT_LOWAT`).
@@ -94,7 +96,7 @@ pub const REFUSAL_LINGER: Duration = Duration::from_millis(500);
 pub const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How many lists of outgoing messages, one from each poll of the replica, may wait to be encoded.
-/// Further ones are dropped.
+/// Further lists are dropped.
 pub const PEER_ENCODE_QUEUE: usize = 4096;
 
 /// The initial delay before redialing a peer. It doubles after each failure.
@@ -121,10 +123,10 @@ pub const PEER_READ_BUFFER: usize = 128 << 10;
 /// not read, so TCP slows the sender.
 pub const PEER_INBOX_BYTES: usize = 2 * Message::MAX_SIZE;
 
-/// The most incoming connections that stay open for one peer and link class (live or bulk). It is
-/// more than one because a replica of another cluster with the same name passes the connection
-/// handshake, and only the replica core can tell it from the real peer. So a new connection must
-/// not displace the old one.
+/// The most incoming connections that stay open for one peer and link class (live or bulk). A new
+/// connection must not displace the existing one at once, because it may not be the real peer. A
+/// replica of another cluster with the same name passes the connection handshake, and only the
+/// replica core can tell the two apart.
 pub const CONNECTIONS_PER_LINK: usize = 3;
 
 /// The most bytes that may wait in the outbox of one link to a peer.
@@ -141,8 +143,8 @@ pub const PEER_OUTBOX_AGE: Duration = Duration::from_secs(1);
 /// The most client connections, over all callers.
 pub const MAX_CONNECTIONS: u64 = 16_384;
 
-/// The most connections of one bank. One connection can carry a bank's whole traffic, so this
-/// allows 64 of its machines per replica.
+/// The most connections that one bank may have to a replica. One connection can carry a bank's
+/// whole traffic, so this allows the bank 64 client machines for each replica.
 pub const MAX_BANK_CONNECTIONS: usize = 64;
 
 /// The rate at which a bank may connect: four times its connection limit in a burst, and then 50 a
@@ -158,24 +160,24 @@ pub const MAX_BANK_CALLS: usize = 2048;
 /// pauses.
 pub const BANK_CONTROL_FRAME_RATE: Rate = Rate::per_second(20_000, 2 * MAX_BANK_CALLS as u64);
 
-/// A refused call counts as this many control frames, so that a bank which keeps being refused is
-/// read more slowly.
+/// A refused call counts as this many frames against [`BANK_CONTROL_FRAME_RATE`], so that the
+/// server reads more slowly from a bank whose calls keep being refused.
 pub const REFUSED_CALL_FRAMES: u32 = 10;
 
 /// Each header of a call beyond this number counts against [`BANK_CONTROL_FRAME_RATE`] as one
 /// frame. With HPACK one byte can encode a whole header, which takes as long to decode as a ping.
 pub const USUAL_HEADERS: usize = 32;
 
-/// How long a client connection may be silent. An HTTP/2 connection is then pinged and has as long
-/// again to answer. An HTTP/1 connection is closed.
+/// How long a client connection may be silent. An HTTP/1 connection is then closed. An HTTP/2
+/// connection is pinged instead, and is closed if the ping is unanswered after the same time again.
 pub const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The largest request message. A request of 10,000 transfers has 1.6 MB, or about twice that as
 /// JSON.
 pub const MAX_MESSAGE: usize = 4 << 20;
 
-/// The most memory that a message's repeated fields may use once decoded. This needs its own limit,
-/// because two encoded bytes decode to a whole empty transfer.
+/// The most memory that a message's repeated fields may use once decoded. The limit on a message's
+/// size is not enough, because two encoded bytes decode to a whole empty transfer.
 pub const MAX_DECODED_BYTES: usize = 2 * MAX_ITEMS * size_of::<mendlog_api::TransferView>();
 
 /// The most header bytes in a bank's call, counting 32 extra bytes per header. This is gRPC's usual
@@ -202,8 +204,9 @@ pub const STREAM_WINDOW: u32 = 2 << 20;
 /// The HTTP/2 receive window of a connection.
 pub const CONNECTION_WINDOW: u32 = 8 << 20;
 
-/// The largest HTTP/2 frame from a bank. The library buffers whole frames, so this is the
-/// protocol's minimum, which is also the size of a TLS record.
+/// The largest HTTP/2 frame from a bank, in bytes. The HTTP/2 library buffers whole frames, so to
+/// save memory this is the lowest limit that the protocol allows. It is also the size of a TLS
+/// record.
 pub const BANK_MAX_FRAME: u32 = 16 << 10;
 
 /// The largest HTTP/2 frame from the operator.
@@ -216,12 +219,14 @@ pub const BANK_MAX_STREAMS: u32 = 256;
 /// The most concurrent calls on one connection of the operator.
 pub const OPERATOR_MAX_STREAMS: u32 = 1024;
 
-/// How long a bank's socket may accept no bytes while the bank is short of memory. This outlasts a
-/// garbage collection pause or a few TCP retransmissions.
+/// How long writes to a bank's socket may stay blocked, while the bank is short of memory quota,
+/// before the connection is closed. This outlasts a garbage collection pause or a few TCP
+/// retransmissions.
 pub const WRITE_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(5);
 
-/// How long a bank's socket may accept no bytes in any case. The keep-alive closes a silent
-/// connection no later than this.
+/// How long writes to a bank's socket may stay blocked before the connection is closed, even if the
+/// bank has memory quota to spare. The keep-alive would close a silent connection by this time
+/// anyway.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How often a connection with blocked writes checks [`WRITE_TIMEOUT`] and
@@ -247,30 +252,31 @@ pub const ABANDONED_READ_CHECK_PERIOD: Duration = Duration::from_millis(20);
 // The memory quota
 // -------------------------------------------------------------------------------------------------
 
-/// The memory pool of all banks together. Three connections and a feed for each of 900 banks use
-/// about half of it.
+/// The size in bytes of the memory pool that all banks share. With 900 banks, three connections and
+/// one feed for each bank use about half of the pool.
 pub const BANKS_POOL_BYTES: usize = 512 << 20;
 
 /// The memory pool of all the operator's connections together.
 pub const OPERATOR_POOL_BYTES: usize = 256 << 20;
 
-/// A caller's memory quota while the pool has room. It holds about 100,000 single transfers in
-/// flight.
+/// A caller's memory quota while less than five eighths of the pool are in use. It is enough for
+/// about 100,000 single-transfer requests in flight.
 pub const FULL_QUOTA: usize = 64 << 20;
 
-/// A caller's memory quota once five eighths of the pool are in use. It holds the largest request.
+/// A caller's memory quota once five eighths of the pool are in use. It is enough for the largest
+/// request.
 pub const REDUCED_QUOTA: usize = 12 << 20;
 
-/// A caller's memory quota once seven eighths of the pool are in use. It holds a few connections
-/// and a thousand single transfers.
+/// A caller's memory quota once seven eighths of the pool are in use. It is enough for a few
+/// connections and a thousand single-transfer requests.
 pub const MINIMUM_QUOTA: usize = 1 << 20;
 
-/// A bank that holds no more memory than this is never disconnected because other banks have filled
-/// the pool.
+/// When the memory pool is nearly full, banks may be disconnected to free memory, but never a bank
+/// that holds at most this many bytes.
 pub const NEVER_RECLAIMED: usize = 4 << 20;
 
-/// A bank that holds more memory than this is disconnected. A bank that reads its responses stays
-/// well below it.
+/// A bank that holds more than this many bytes of memory is disconnected. A bank that reads its
+/// responses promptly stays well below this limit.
 pub const OVERDRAFT_LIMIT: usize = FULL_QUOTA / 2 * 3;
 
 /// Only reservations up to this size may use the last quarter of a memory quota, so that large
@@ -281,8 +287,9 @@ pub const SMALL_RESERVATION: usize = 16 << 10;
 /// charged separately.
 pub const FREE_BYTES: usize = 4 << 10;
 
-/// A bank's first connections, up to this number, are each charged the memory that their buffers
-/// typically use. Further ones are charged the worst case. This lets all banks fit in the pool.
+/// How many of a bank's connections are charged only the memory that a connection's buffers
+/// typically use. Each further connection is charged the worst case. Charging the worst case for
+/// every connection would not let all banks fit in the memory pool.
 pub const USUAL_CONNECTIONS: usize = 6;
 
 /// How long a bank cannot connect after it has been disconnected for using too much memory. Without
@@ -296,8 +303,8 @@ pub const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
 // Sharing the client threads
 // -------------------------------------------------------------------------------------------------
 
-/// How long a bank's tasks may run on a client thread before they yield. Each busy bank delays
-/// another's call by about this much at each of the call's few steps.
+/// How long one bank's tasks may run on a client thread before they yield to other banks. At each
+/// of a call's few steps, each other busy bank can delay the call by about this long.
 pub const TIME_SLICE: Duration = Duration::from_micros(200);
 
 /// The most time that one poll of a task on a client thread is charged to its bank's time slice. A
@@ -318,12 +325,14 @@ pub const OFFLOAD_ITEMS: usize = 256;
 /// of requests.
 pub const STREAM_YIELD_BYTES: usize = 128 << 10;
 
-/// The least time between two polls of a busy client thread's sockets. It is about half the time
-/// between two log batches, which a write must wait for anyway. Delaying writes on the client
-/// thread saves the most wake-ups, and they are then forwarded without further delay.
+/// The least time between two polls of a busy client thread's sockets, so that each poll collects
+/// several requests. It is about half the time between two log batches, which a write must wait for
+/// anyway. The client thread is the place where a delay saves the most wake-ups, so later stages
+/// forward these writes without delaying them again.
 pub const COALESCE_GAP: Duration = Duration::from_micros(700);
 
-/// The period over which a client thread measures its rate of calls, to decide whether to coalesce.
+/// The period over which a client thread measures its rate of calls, to decide whether to pause for
+/// [`COALESCE_GAP`] between polls of its sockets.
 pub const COALESCE_PERIOD: Duration = Duration::from_millis(10);
 
 /// A client thread coalesces its socket polls only if it handles at least this many calls per
@@ -340,19 +349,20 @@ pub const COALESCE_MIN_CALLS: usize = 25;
 pub const MAX_BANK_SUBSCRIPTIONS: usize = 32;
 
 /// The most items in a page of accounts or open holds. A page is copied under the ledger's lock, so
-/// that it is consistent, and `apply` waits meanwhile. It also limits the holds in one look-up,
-/// each of which takes several reads.
+/// that it is consistent, and `apply` waits meanwhile. The same limit applies to the number of
+/// holds in one look-up, because each hold takes several disk reads.
 pub const MAX_LIST_ITEMS: usize = 1000;
 
 /// The number of items in a page of accounts or open holds when the request gives no limit.
 pub const DEFAULT_LIST_ITEMS: usize = 100;
 
-/// How often a replica with subscribed feeds checks that it can reach a quorum. An idle feed is
+/// How often a replica with feed subscribers checks that it can reach a quorum. An idle feed is
 /// sent its position after every second check, which is sooner than the 500 ms after which clients
 /// suspect a silent replica.
 pub const FEED_HEALTH_CHECK_PERIOD: Duration = Duration::from_millis(200);
 
-/// How long to wait after a failed read of the log's tail. Feeds read the stored log meanwhile.
+/// How long to wait before retrying a failed read of the log's newest entries into the shared
+/// in-memory tail. Feeds read the stored log meanwhile.
 pub const TAIL_RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// How long a feed waits before retrying a page that was rejected for overload.
@@ -366,17 +376,19 @@ pub const FEED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// Timer granularity adds up to a millisecond.
 pub const FEED_TICK: Duration = Duration::from_millis(3);
 
-/// How many feeds are woken per tick. That is about 6,000 pages a second, which takes a tenth of a
-/// core.
+/// How many feeds are woken in each [`FEED_TICK`]. This allows about 6,000 pages a second, which
+/// takes a tenth of a core.
 pub const WAKES_PER_TICK: usize = 24;
 
-/// A feed that has waited this long is woken at the next tick, however many are due. With the
-/// commit and two ticks, this stays well within the 50 ms in which an entry should reach its bank.
+/// A feed that has waited this long is woken at the next tick, even if that exceeds
+/// [`WAKES_PER_TICK`]. This delay, plus the commit latency and two ticks, stays well within the 50
+/// ms in which an entry should reach its bank.
 pub const FEED_MAX_WAKE_DELAY: Duration = Duration::from_millis(20);
 
-/// A feed that is catching up waits for others to share its disk reads only if at least this many
-/// banks are reading just behind it. Fewer would share few blocks. Banks are counted, not feeds, so
-/// one bank cannot delay another by opening many.
+/// A feed that is catching up may pause so that slower banks can share its disk reads, but only if
+/// at least this many banks are reading just behind it. Fewer banks would share too few blocks to
+/// be worth the wait. Banks are counted, not feeds, so one bank cannot delay another by opening
+/// many feeds.
 pub const SCAN_MIN_GROUP_BANKS: usize = 8;
 
 /// A feed that is catching up does not wait for banks that are further behind it than this,
@@ -384,7 +396,8 @@ pub const SCAN_MIN_GROUP_BANKS: usize = 8;
 /// load.
 pub const SCAN_MAX_LEAD_WINDOWS: u64 = 64;
 
-/// The longest that one page of a catching-up feed is delayed for other banks.
+/// The longest that one page of a catching-up feed is delayed so that slower banks can share its
+/// disk reads.
 pub const SCAN_MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// How often a feed that is waiting for slower banks checks whether they have caught up. Reading
@@ -395,21 +408,22 @@ pub const SCAN_POLL_PERIOD: Duration = Duration::from_millis(10);
 // The driver, and shutting down
 // -------------------------------------------------------------------------------------------------
 
-/// A new call does not wake the driver if the driver will wake within this time anyway. A replica
-/// that has just forwarded writes to the primary would only hold the next ones until then.
+/// A new call does not wake the driver if the driver will wake within this time anyway. Little
+/// latency is lost: a replica that has just forwarded writes to the primary would hold the next
+/// writes until that wake-up in any case.
 pub const MAX_CALL_DELAY: Duration = Duration::from_micros(500);
 
 /// The period over which the driver's processor utilization is measured. It spans many batches, and
 /// is short enough to react to a burst before a backlog forms.
 pub const INLINE_LOAD_PERIOD: Duration = Duration::from_millis(10);
 
-/// Jobs are not run inline while the driver uses more than this share of a core. Messages would
-/// then wait longer for the driver than it takes to wake a pool thread.
+/// The driver runs no jobs on its own thread while it uses more than this share of a core. Above
+/// this load, such jobs would delay incoming messages by more than it costs to wake a pool thread.
 pub const INLINE_MAX_UTILIZATION: f64 = 0.7;
 
-/// After a job fails to run inline on the driver's thread because it would block, up to this many
-/// later jobs go straight to their thread pool. If every inline attempt fails, 3% of the work is
-/// done twice.
+/// After a job fails to run on the driver's thread because it would block, up to this many later
+/// jobs go straight to their thread pool. So even if every attempt on the driver's thread fails,
+/// only 3% of jobs are attempted twice.
 pub const INLINE_MAX_SKIPS: u32 = 31;
 
 /// The least time between two status requests from one thread to the driver.
@@ -422,8 +436,8 @@ pub const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// sockets.
 pub const SHUTDOWN_LINGER: Duration = Duration::from_millis(20);
 
-/// How often the process checks whether the replica has stopped itself. A stopped replica is inert,
-/// so this need not be quick.
+/// How often the process checks whether the replica has stopped itself, so that the process can
+/// exit. A stopped replica does nothing, so the check need not be frequent.
 pub const STOP_CHECK_PERIOD: Duration = Duration::from_millis(500);
 
 // -------------------------------------------------------------------------------------------------
@@ -445,8 +459,9 @@ pub const ASYNC_WRITES_WAIT: Duration = Duration::from_secs(30);
 /// How often a start checks whether the previous process's io_uring writes have ended.
 pub const ASYNC_WRITES_POLL: Duration = Duration::from_millis(2);
 
-/// The size of the ballast file is `--reserve` divided by this. With the default reserve, that is
-/// twice the largest amount of uncommitted log.
+/// The size of the ballast file (disk space held back for the log) is `--reserve` divided by this
+/// constant. With the default reserve, the ballast is twice the largest possible amount of
+/// uncommitted log.
 pub const BALLAST_DIVISOR: u64 = 16;
 
 /// Recycled table files may use at most 1/N of the free space above `--reserve`, where N is this
@@ -462,42 +477,45 @@ pub const RECYCLED_EPOCHS: u32 = 2;
 // Metrics, probes and the console
 // -------------------------------------------------------------------------------------------------
 
-/// A backup that has more unapplied entries than this is not ready. A restarted replica follows the
-/// primary at once, but its reads wait until it has replayed its log. This exceeds the entries that
-/// are ever in flight, and takes a fraction of a second to replay.
+/// A backup that has more unapplied entries than this fails the readiness probe. A restarted
+/// replica becomes a backup at once, but its reads wait until it has replayed its log. The limit
+/// exceeds the number of entries ever in flight, so a healthy backup stays ready, yet that many
+/// entries replay in a fraction of a second.
 pub const READY_MAX_LAG: u64 = 250_000;
 
 /// How often a gRPC health `Watch` call checks for a change.
 pub const HEALTH_WATCH_PERIOD: Duration = Duration::from_millis(100);
 
-/// The most open connections on the `--http` port. A health probe needs one. The rest absorbs a
-/// flood, so that probes are not evicted before they are answered.
+/// The most open connections on the `--http` port. A health probe needs one connection. The
+/// remainder absorb a flood of connections, so that probes are not evicted before they are
+/// answered.
 pub const HTTP_MAX_CONNECTIONS: usize = 1024;
 
 /// The most bytes in the head of a request on the `--http` port.
 pub const HTTP_MAX_HEAD: usize = 16 << 10;
 
-/// A metrics page larger than this is cached and shared between scrapes. With hundreds of banks it
-/// is nearly a megabyte, and scrapers that do not read could otherwise each hold a copy.
+/// A metrics page larger than this many bytes is cached and shared between scrapes. With hundreds
+/// of banks the page is nearly a megabyte, and scrapers that never read their responses could
+/// otherwise each hold a copy in memory.
 pub const LARGE_METRICS: usize = 64 << 10;
 
 /// How long a large metrics page is cached.
 pub const LARGE_METRICS_KEPT: Duration = Duration::from_secs(1);
 
 /// How long `/livez` and the other pages wait for the driver's status. The driver never blocks, so
-/// one that takes this long is stuck.
+/// if it takes this long, it is stuck.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The largest console sample that is accepted from a peer, in bytes. Most samples have a few
-/// thousand bytes. One that lists [`MAX_LABELLED_BANKS`] banks, each refused for several reasons,
-/// is about half this size.
+/// The largest console sample (a replica's status report for the web console) that is accepted from
+/// a peer, in bytes. Most samples have a few thousand bytes. A sample that lists
+/// [`MAX_LABELLED_BANKS`] banks, each refused for several reasons, is about half the limit.
 pub const MAX_CONSOLE_SAMPLE: usize = 1 << 20;
 
 /// How many events the console keeps. Older ones are in the replicas' logs.
 pub const CONSOLE_EVENTS: usize = 100;
 
-/// How far two replicas' clocks may differ before the console misjudges which event caused another.
-/// Synchronized clocks differ by much less.
+/// How much clock difference between replicas the console tolerates when it decides which event
+/// caused another. Synchronized clocks differ by much less.
 pub const CONSOLE_CLOCK_SKEW: Duration = Duration::from_millis(100);
 
 /// How often a console sample includes the table of banks and all recent events. They make up most
@@ -527,7 +545,7 @@ const _: () = {
     assert!(STALL_CHECK_PERIOD.as_millis() < WRITE_TIMEOUT_UNDER_PRESSURE.as_millis());
 };
 
-/// A pool thread ends once it has had no job for this long. The allocator keeps each thread's pages
-/// until that thread next allocates, so the extra threads that a burst starts would otherwise hold
-/// their peak memory for good.
+/// A pool thread ends once it has had no job for this long. The allocator releases a thread's free
+/// pages only when the thread next allocates or ends. So the extra threads that a burst starts
+/// would otherwise hold their peak memory for ever.
 pub const POOL_THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);

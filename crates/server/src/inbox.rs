@@ -23,7 +23,8 @@ use crate::quota::Reservation;
     reason = "the large ones are the common ones"
 )]
 pub(crate) enum Input {
-    /// A message from a peer. `room` counts it against its connection's limit until it is dropped.
+    /// A message from a peer. The `room` permit counts the message against its connection's limit
+    /// on queued bytes, until the permit is dropped.
     Message {
         from: ReplicaId,
         message: Message,
@@ -31,11 +32,12 @@ pub(crate) enum Input {
     },
     /// The result of a job or a write.
     Done(Done),
-    /// The last live connection from this peer has closed.
+    /// This peer's last open connection of the live (latency-sensitive) class has closed.
     Disconnected(ReplicaId),
     /// A request for the replica's status.
     Status(oneshot::Sender<Status>),
-    /// A request to hand over before shutting down. The sender is signaled when that is done.
+    /// A request to hand over the primary's role before shutting down. The channel is signaled when
+    /// the handover is done.
     Retire(oneshot::Sender<()>),
 }
 
@@ -62,7 +64,8 @@ enum Sleep {
     /// The driver is awake, and will check the inbox before it sleeps.
     #[default]
     Awake,
-    /// The driver will wake soon anyway, so new calls do not wake it. Other inputs do.
+    /// The driver is asleep but will wake soon anyway, so new calls do not wake it. Other inputs do
+    /// wake it.
     Short,
     /// Any input wakes the driver.
     Long,
@@ -80,8 +83,9 @@ impl Handle {
         self.ask(Input::Status).await
     }
 
-    /// Asks the replica to hand over. Completes once another replica is the primary and no call is
-    /// waiting here, which may never happen.
+    /// Asks the replica to hand over the primary's role before shutting down. Completes once
+    /// another replica is the primary and no call is waiting here. This may never happen, so the
+    /// caller needs a timeout.
     pub(crate) async fn retire(&self) {
         self.ask(Input::Retire).await;
     }
@@ -146,11 +150,12 @@ impl Handle {
     }
 }
 
-/// A reply, which stays charged to its caller until the connection's task has taken it.
+/// A reply, whose memory stays charged to the caller's quota until the connection's task has taken
+/// the reply.
 pub struct Answered {
     /// The replica's reply.
     pub reply: Result<Reply, Rejection>,
-    /// The reservation that was made for the call.
+    /// The memory that was reserved for the call and its reply.
     pub charge: Reservation,
 }
 

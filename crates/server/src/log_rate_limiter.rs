@@ -26,8 +26,8 @@ struct KindState {
 /// Permission to log one line.
 #[derive(Debug, PartialEq)]
 pub struct LogPermit {
-    /// How many lines of this kind were skipped since the last one. `None` if there were none,
-    /// which leaves the field out of the line.
+    /// How many lines of this kind were skipped since the last line that was logged. `None` if no
+    /// line was skipped, so that the log line omits the field.
     pub skipped: Option<u64>,
 }
 

@@ -5,10 +5,10 @@
 //! TLS every client is the operator.
 //!
 //! Memory is charged in two ways. [`MemoryQuota::charge`] is called before memory is allocated, and
-//! may refuse. [`MemoryQuota::overdraw`] is for bytes that exist already, such as a response, and a
-//! bank that overdraws too far is disconnected. Each quota shrinks as the pool fills, so that the
-//! last of the pool goes to callers that hold little. `docs/design/caller-limits.md` lists
-//! everything that is charged.
+//! may refuse. [`MemoryQuota::overdraw`] is for bytes that exist already, such as a response, and
+//! never refuses. Instead, a bank that goes too far over its quota is disconnected. Each quota
+//! shrinks as the pool fills, so that the pool's remaining memory goes to callers that hold little.
+//! `docs/design/caller-limits.md` lists everything that is charged.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -67,8 +67,9 @@ impl MemoryPool {
         self.used.load(Relaxed)
     }
 
-    /// Whether the pool is over three quarters full, not counting `being_freed` bytes. Memory must
-    /// then be reclaimed, so that new callers still get [`REDUCED_QUOTA`].
+    /// Whether the pool is over three quarters full, not counting `being_freed` bytes. If so, some
+    /// banks must be disconnected to free memory, so that other callers' quotas do not fall below
+    /// [`REDUCED_QUOTA`].
     pub fn needs_reclaiming(&self, being_freed: usize) -> bool {
         self.used().saturating_sub(being_freed) > self.size / 4 * 3
     }
@@ -118,14 +119,15 @@ impl MemoryQuota {
         let used = self.used();
         let pool_used = self.pool.used();
         let quota = self.pool.quota_at(pool_used);
-        // Unread request data is mostly left out, because only reading it can free it. The last
-        // condition slows streams down before the pool's last eighth, where they would be refused.
+        // The first condition ignores unread request data, because that memory is freed only by
+        // reading more, so waiting for it would deadlock. The last condition makes streams wait
+        // before the pool is seven eighths full, at which point their requests would be refused.
         used.saturating_sub(self.unread.load(Relaxed)) < quota / 2
             && used + SMALL_RESERVATION < quota
             && pool_used < self.pool.size / 16 * 13
     }
 
-    /// Whether the quota is overdrawn so far that the caller must be disconnected.
+    /// Whether the caller is so far over its quota that it must be disconnected.
     pub fn is_overdrawn(&self) -> bool {
         let used = self.used();
         used > OVERDRAFT_LIMIT || used > NEVER_RECLAIMED && self.pool.used() > self.pool.size
@@ -169,8 +171,8 @@ impl Reservation {
                 limit / 4 * 3
             }
         };
-        // Two threads may pass this check together, which overdraws the quota by at most one charge
-        // each.
+        // Two threads may pass this check at the same time. The race is harmless: each thread
+        // exceeds the quota by at most one charge.
         let used = quota.used() + bytes;
         if used > usable(quota.pool.quota_at(quota.pool.used() + bytes)) {
             quota.refusals.fetch_add(1, Relaxed);
@@ -188,7 +190,8 @@ impl Reservation {
     /// Resizes the reservation whether or not the new size fits, like [`MemoryQuota::overdraw`].
     pub fn set(&mut self, bytes: usize) {
         if bytes != self.bytes {
-            // When the reservation shrinks, the difference wraps around, and adding it subtracts.
+            // When the reservation shrinks, the difference wraps around, so the additions below act
+            // as subtractions.
             let difference = bytes.wrapping_sub(self.bytes);
             self.quota.used.fetch_add(difference, Relaxed);
             self.quota.pool.used.fetch_add(difference, Relaxed);

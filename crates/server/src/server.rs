@@ -49,7 +49,7 @@ pub struct Options {
     pub security: Security,
     /// How the log and the superblock are written.
     pub io: IoMode,
-    /// The number of threads that serve clients. `None` chooses one to suit the machine.
+    /// The number of threads that serve clients. `None` chooses a number to suit the machine.
     pub client_threads: Option<NonZero<u8>>,
 }
 
@@ -236,15 +236,17 @@ impl Server {
         }
     }
 
-    /// Hands over to another primary, if that can be done quickly. The process should then exit.
+    /// If this replica is the primary, hands the role to another replica, waiting only briefly. The
+    /// process should then exit.
     pub async fn retire(self) {
         tokio::time::timeout(HANDOVER_TIMEOUT, self.handle.retire())
             .await
             .ok();
         let send_last_sample = async {
             (self.send_last_sample)(&self.handle.status().await);
-            // Wait for one round trip to the driver. The live peer links share its thread, so by
-            // then they have had a chance to send the last sample.
+            // Wait for one more round trip to the driver. The live peer links share the driver's
+            // thread, so by the time the driver answers, they have had a chance to send the last
+            // console sample.
             self.handle.status().await;
         };
         tokio::time::timeout(HANDOVER_TIMEOUT, send_last_sample)
@@ -273,8 +275,8 @@ async fn bind(
     runtime.spawn(listen).await.map_err(io::Error::from)?
 }
 
-/// Raises the limit on open files to the maximum, and returns the new limit. The usual 1,024 is
-/// less than one connection per bank.
+/// Raises the limit on open files to the maximum, and returns the new limit. The usual limit of
+/// 1,024 is too low for every bank to connect.
 fn raise_open_file_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(

@@ -1,8 +1,9 @@
 //! Shares the replica's status among any number of callers, at a bounded cost to the driver.
 //!
-//! `GetStatus`, health checks and the probes all need the status, and the driver computes it on the
-//! commit path's thread. So each thread that serves them has one task that asks the driver, and
-//! concurrent callers share its answer.
+//! `GetStatus`, health checks and the probes all need the status. The driver computes the status on
+//! the thread that also commits payments, so requests for it must be limited. Each thread that
+//! serves such calls has one task that asks the driver, and concurrent callers share that task's
+//! answer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -1,9 +1,9 @@
 //! A directory as a bucket: each object is a file, and its key is its path.
 //!
 //! A put writes and flushes a temporary file, renames it into place and flushes the directories
-//! above it. So an object is whole or absent after a power cut, and any number of processes may
-//! share the directory. The directory may be on a network file system that hangs, so calls run on
-//! helper threads, which the caller can abandon.
+//! above it. So after a power cut an object is either complete or absent, and any number of
+//! processes may share the directory. The directory may be on a network file system that hangs, so
+//! calls run on helper threads, and the caller stops waiting after a timeout.
 
 use std::collections::HashSet;
 use std::fs::{self, DirBuilder, File};
@@ -31,18 +31,20 @@ const INCOMING: &str = ".incoming";
 const FILE_MODE: u32 = 0o640;
 const DIRECTORY_MODE: u32 = 0o750;
 
-/// A temporary file of this age was left by a process that died.
+/// A temporary file older than this is assumed to have been left by a process that died, and is
+/// deleted.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
 
-/// The most helper threads, which bounds the threads and the memory that a hung file system can
-/// hold.
+/// The most file operations that may run at once, each on a helper thread. This bounds the threads
+/// and the memory that a hung file system can tie up.
 const MAX_CALLS: usize = 32;
 
-/// The most directories that are remembered as already flushed. Forgetting older ones costs little,
-/// because new objects go only into the newest few.
+/// The most directories that are remembered as already flushed. When the limit is reached they are
+/// all forgotten, which costs little, because new objects go only into the newest few directories.
 const MAX_FLUSHED_DIRECTORIES: usize = 1024;
 
-/// A size limit above that of any object, so that a stray file is not read into memory whole.
+/// The most bytes read from one file. It exceeds the size of any real object, and keeps a huge
+/// unrelated file from being read into memory.
 const MAX_OBJECT_BYTES: u64 = 8 << 20;
 
 pub(super) struct DirectoryBucket {
@@ -182,7 +184,8 @@ impl Files {
             fs::remove_file(&temporary).ok();
             stored?
         };
-        // Flush even if the file already existed: the process that put it may have died first.
+        // Flush the directory even if the file already existed, because the process that wrote the
+        // file may have died before flushing.
         flush_directory(directory)?;
         Ok(stored)
     }
@@ -208,8 +211,8 @@ impl Files {
         if self.flushed.lock().contains(directory) && directory.is_dir() {
             return Ok(());
         }
-        // Create one level of directories at a time, so that a root which has just vanished is not
-        // recreated.
+        // Create one level of directories at a time, and never the root itself. A root that has
+        // just vanished must cause an error, and not be recreated empty.
         if let Some(parent) = directory.parent().filter(|_| directory != self.root) {
             self.create_durable_directory(parent)?;
             create_directory(directory)?;

@@ -1,8 +1,9 @@
-//! The HTTP client under `object_store`.
+//! The HTTP client that the `object_store` crate uses to reach S3.
 //!
-//! It is built from the hyper and rustls that the server has anyway, which saves compiling a second
-//! HTTP stack and a second cryptography library. It also reduces each error response to its status
-//! and its S3 error code, because the body of a 403 quotes the access key and the session token.
+//! The client is built from the hyper and rustls crates that the server already uses, which avoids
+//! compiling a second HTTP stack and a second cryptography library. It also reduces each error
+//! response to its status and its S3 error code, so that secrets are never logged: the body of a
+//! 403 response quotes the access key and the session token.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -25,7 +26,8 @@ use rustls::{ClientConfig, RootCertStore};
 
 use super::ArchiveUrlError;
 
-/// The connect timeout, which leaves time within a call to try another of the host's addresses.
+/// The timeout for connecting to a store. It is half of a call's timeout, which leaves time to try
+/// another of the host's addresses.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long an idle connection is kept. S3 closes one after about 20 s.

@@ -1,9 +1,8 @@
 //! The real stores of the archive: S3 buckets and directories, as [`Bucket`]s.
 //!
-//! An [`ArchiveUrl`] is parsed without touching its store, and [opened](ArchiveUrl::open) without
-//! calling it, so a store that is down cannot delay a start. Every call gives up after a timeout,
-//! and runs at a low priority. Nothing that is logged, shown or returned as an error contains a
-//! key.
+//! Neither parsing an [`ArchiveUrl`] nor [opening](ArchiveUrl::open) it contacts the store, so a
+//! store that is down cannot delay a replica's start. Every call gives up after a timeout, and runs
+//! at a low priority. Nothing that is logged, shown or returned as an error contains an access key.
 
 mod directory;
 mod http;
@@ -23,12 +22,12 @@ use directory::DirectoryBucket;
 use s3::S3Bucket;
 use url::Location;
 
-/// How long a call may take if it moves few bytes. A store that works answers in well under a
-/// second, and a call that hangs holds up the uploads behind it for this long.
+/// The timeout of a call that transfers few bytes. A working store answers in well under a second.
+/// The timeout is kept short because a hanging call delays the uploads behind it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// A call's timeout grows by one second for each this many bytes that it transfers. That makes 26 s
-/// for the largest object.
+/// The slowest transfer rate that a call's timeout allows for: the timeout grows by one second for
+/// every this many bytes. The largest object therefore gets 26 s.
 const SLOWEST_BYTES_PER_SECOND: u64 = 256 << 10;
 
 /// What to do if the directory of a `file://` store does not exist.
@@ -58,8 +57,8 @@ impl ArchiveUrl {
     }
 }
 
-/// Runs one store's calls with a timeout. Each store has its own thread, so that one cannot hold up
-/// the other.
+/// Runs one store's calls with a timeout. Each store has its own thread, so that a slow store
+/// cannot delay calls to another store.
 struct Caller(runtime::Handle);
 
 impl Caller {
@@ -86,9 +85,9 @@ fn unreachable(detail: impl Into<String>) -> BucketError {
     Outage::new(OutageCause::Unreachable, detail).into()
 }
 
-/// Runs `tasks` concurrently, on this thread and on temporary threads. A round trip to a store
-/// takes far longer than starting a thread. If a thread cannot be started, the others share its
-/// work.
+/// Runs `tasks` concurrently, on this thread and on temporary threads. Starting a thread for each
+/// task is affordable, because a round trip to a store takes far longer. If a thread cannot be
+/// started, the other threads share its work.
 fn run_on_threads(tasks: Vec<mendlog_archive::Task<'_>>) {
     let helpers = tasks.len().saturating_sub(1);
     let queue = parking_lot::Mutex::new(tasks);

@@ -96,7 +96,8 @@ impl Bucket for S3Bucket {
         let bytes = range
             .as_ref()
             .map_or(0, |range| range.end.saturating_sub(range.start));
-        // An HTTP `Range` header cannot express an empty range, so that case is handled separately.
+        // An HTTP `Range` header cannot express an empty range. So for an empty range, request one
+        // byte, which checks that the object exists, and discard that byte.
         let is_empty = range.as_ref().is_some_and(Range::is_empty);
         let options = GetOptions::new().with_range(if is_empty { Some(0..1) } else { range });
         self.caller.wait(bytes, async {

@@ -5,8 +5,8 @@
 //! s3://BUCKET[/PREFIX][?endpoint=https://HOST:PORT&region=REGION&credentials=FILE&ca=FILE]
 //! ```
 //!
-//! A URL never holds a key, and an error never quotes the part of one in which somebody may have
-//! put a key.
+//! A URL may not contain an access key. Errors never quote the parts of a URL where somebody might
+//! have put a key by mistake.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -35,8 +35,8 @@ pub(super) struct S3Location {
     pub prefix: String,
     pub endpoint: Option<String>,
     pub region: Option<String>,
-    /// A file with this store's credentials. It is needed with two stores, which cannot both use
-    /// the `AWS_` environment variables.
+    /// A file with this store's credentials. It is needed when two stores have different
+    /// credentials, since the `AWS_` environment variables can hold only one set.
     pub credentials: Option<PathBuf>,
     /// The CA certificates to trust instead of the system's.
     pub ca: Option<PathBuf>,
@@ -63,7 +63,8 @@ impl ArchiveUrl {
         }
     }
 
-    /// The URL of a directory, in the form that is parsed. The path must be absolute.
+    /// Formats a directory's path as a `file://` URL that [`ArchiveUrl`] can parse. The path must
+    /// be absolute.
     pub fn spell_directory(path: &std::path::Path) -> String {
         const RESERVED: &percent_encoding::AsciiSet = &percent_encoding::CONTROLS
             .add(b'%')
@@ -139,7 +140,7 @@ fn parse_s3(rest: &str) -> Result<S3Location, ArchiveUrlError> {
     Ok(location)
 }
 
-/// Returns the endpoint without a final `/`.
+/// Validates an S3 endpoint URL, and returns it without any trailing `/`.
 pub(super) fn check_endpoint(endpoint: &str) -> Result<String, ArchiveUrlError> {
     if endpoint.contains('@') {
         return Err(keys_in_url());

@@ -1,10 +1,11 @@
 //! Ballast: disk space held in reserve so that the log can still be written when the disk fills.
 //!
 //! The replica stops accepting writes when free space falls below a threshold (the reserve), but
-//! another program can use up the rest at once. A batch that has reached only some disks by then
-//! can neither commit nor be dropped by the next view change, and reads wait for it. So some space
-//! is held in a file, and released just as the log needs it. The disk still looks full, so no new
-//! writes are accepted. The file is unlinked, and disappears with the process.
+//! another program can use up the remaining space at once. A batch that has reached only some disks
+//! by then can neither commit nor be dropped by the next view change, so reads would be blocked
+//! behind it. To let such a batch finish, some space is held in a file, and released just as the
+//! log needs it. The disk still looks full, so no new writes are accepted. The file is unlinked,
+//! and disappears with the process.
 
 use std::fs::File;
 use std::io;

@@ -68,7 +68,8 @@ impl Directory {
     }
 
     /// Fails if the directory has a superblock under the names that format version 3 used. Without
-    /// this check it would pass for a disk that has lost its superblock, and be overwritten.
+    /// this check, the directory would look like a disk that has lost its superblock, and would be
+    /// overwritten.
     pub fn refuse_old_format(self) -> Result<Self, DirectoryError> {
         for name in ["record", "record-spare"] {
             if self.inode(name)?.is_some() {
@@ -103,9 +104,9 @@ impl Directory {
 
     /// Takes a second lock, which is held for as long as the returned file is open anywhere.
     ///
-    /// An io_uring write can outlive its process, and therefore the directory lock. If it completed
-    /// after the next process had started, it could overwrite newer data. So each ring holds this
-    /// lock, and the next process waits for it.
+    /// An io_uring write can outlive its process, and therefore outlive the directory lock. If such
+    /// a write completed after the next process had started, it could overwrite newer data. So each
+    /// ring holds this second lock, and the next process waits for the lock to be released.
     pub fn lock_for_async_writes(&self) -> io::Result<File> {
         let file = self.open(".", OFlags::RDONLY | OFlags::DIRECTORY)?;
         fcntl_lock(&file, libc::F_OFD_SETLK, libc::F_RDLCK)?;

@@ -58,8 +58,9 @@ pub struct OpenFile {
     inode: u64,
     direct: bool,
     buffered: OnceLock<BufferedFile>,
-    /// Whether the directory has been flushed since this file was opened. The process that created
-    /// the file may have died before doing so.
+    /// Whether the directory has been flushed since this file was opened, so that the file's name
+    /// survives a power cut. This starts as false even for an existing file, because the process
+    /// that created the file may have died before flushing the directory.
     name_is_durable: AtomicBool,
     flushing: Mutex<()>,
 }
@@ -184,8 +185,8 @@ impl OpenFile {
 
     fn append(&self, start: u64, blocks: &[Bytes], length: &Mutex<u64>) -> io::Result<()> {
         let bytes = (blocks.len() * BLOCK_SIZE) as u64;
-        // Writes that extend the file hold this lock throughout. Otherwise the zeros after one
-        // write could overwrite the blocks of another.
+        // Hold this lock for the whole of any write that extends the file. Otherwise the zeros that
+        // one write appends after its blocks could overwrite another write's blocks.
         let mut length = length.lock();
         if start + bytes > *length {
             *length = (&self.file).seek(SeekFrom::End(0))?;
@@ -272,11 +273,11 @@ impl RingFile {
         self.name
     }
 
-    /// Whether the file certainly still has its name, and `extents` lie within its length. This
-    /// never blocks.
+    /// Whether the file certainly still has its name, and `extents` lie within its current length.
+    /// This never blocks.
     ///
-    /// Pre-zeroing writes only past the end of a file, so it cannot overwrite an extent that passes
-    /// this check.
+    /// An extent that passes this check is safe from concurrent pre-zeroing, which writes only past
+    /// the end of a file.
     pub fn holds(&self, directory: &Directory, extents: &[Extent]) -> bool {
         let Some((inode, length)) = directory.cached_inode_and_length(&self.path) else {
             return false;

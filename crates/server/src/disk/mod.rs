@@ -151,8 +151,8 @@ impl FileDisk {
             let Some(file) = OpenFile::open(&self.directory, name, access)? else {
                 return Ok(None);
             };
-            // Another thread may have opened the file too. Looping again makes both use the cached
-            // handle.
+            // Cache the file and loop again. If another thread opened the file at the same time,
+            // both threads then use the one handle that was cached.
             self.remember(name, file);
         }
     }
@@ -221,8 +221,8 @@ impl Disk for FileDisk {
     }
 
     fn prefetch(&self, name: FileName, block: u64) {
-        // Skip the usual check that the handle is current. A stale handle only wastes a hint, which
-        // is cheaper than the system call.
+        // Skip the usual check that the handle still refers to the named file. The check needs a
+        // system call, and a stale handle only wastes a prefetch hint.
         let open = self.handles.lock().get(&name).map(|(file, _)| file.clone());
         if let Some(file) = open.or_else(|| self.find(name).ok()?)
             && let Some(buffered) = file.buffered(&self.directory, name)
@@ -291,8 +291,8 @@ impl Disk for FileDisk {
         self.unflushed.discard(name);
         match (recycled, Arc::into_inner(file)) {
             (Some(table), Some(_)) => self.recycled.keep(&self.directory, table),
-            // Another thread still has the file open, and could write into whichever table reused
-            // it. Delete it instead.
+            // Delete the file instead of recycling it. Another thread still has the file open, and
+            // could otherwise write into the table that reused it.
             (Some(table), None) => recycled_files::discard(&self.directory, table)?,
             (None, Some(_)) => unlinked
                 .iter()

@@ -1,9 +1,9 @@
 //! Reads single blocks through the kernel's page cache, for queries and for the transfer ID index.
 //!
 //! An account statement needs two scattered blocks per line, and a duplicate transfer ID needs one
-//! on every replica. Most of those blocks were written in the last few minutes. That is too much
-//! for the replica's own cache, but fits in the machine's spare memory, which the page cache uses
-//! and releases on demand.
+//! block on every replica. Most of these blocks were written in the last few minutes. A few minutes
+//! of blocks are too much for the replica's own cache, but fit in the machine's spare memory, which
+//! the page cache uses and releases on demand.
 //!
 //! The cache is not trusted. The store checks each block against its expected hash, and reads the
 //! device on any mismatch or error. Scrubs never use the cache.
@@ -21,9 +21,9 @@ use rustix::fs::{Advice, fadvise};
 /// On a cache miss in a busy file, this many neighboring blocks are read together. That costs a
 /// device about twice as much as one block.
 const CLUSTER_BLOCKS: u64 = 16;
-/// A file counts as busy while, in each [`BUSY_PERIOD`], it gets one read for every this many of
-/// its blocks. At that rate each group of [`CLUSTER_BLOCKS`] blocks is needed every 80 seconds, so
-/// prefetched neighbors are used before they are evicted.
+/// A file counts as busy while its number of reads in each [`BUSY_PERIOD`] is at least its length
+/// in blocks divided by this constant. At that rate, each group of [`CLUSTER_BLOCKS`] blocks is
+/// read every 80 seconds on average, so prefetched neighbors are used before they are evicted.
 const BLOCKS_PER_READ: u64 = 128;
 /// The period over which a file's rate of reads is measured.
 const BUSY_PERIOD: Duration = Duration::from_secs(10);

@@ -9,16 +9,16 @@ use std::hash::{BuildHasher, RandomState};
 
 use mendlog_store::BLOCK_SIZE;
 
-/// A log append of at least this many bytes is not followed by zeros. It already amortizes the cost
-/// of allocation, and writing every byte twice would slow it.
+/// A log append of at least this many bytes is not followed by zeros. So large an append already
+/// amortizes the cost of allocation, and zeroing ahead would double the bytes written.
 const LARGE: u64 = 32 * BLOCK_SIZE as u64;
 /// The minimum number of zero blocks written ahead of the log. The actual number is random, up to
 /// twice this.
 const SHORTEST_BLOCKS: u64 = 64;
 
 /// How many bytes of zeros should follow an append of `bytes` bytes. The length is random, so that
-/// replicas extend their files at different batches, and a quorum can commit without the one that
-/// is slow.
+/// replicas extend their files at different batches, and a quorum can commit without waiting for
+/// the replica that is extending its file.
 pub fn length_after(bytes: u64) -> usize {
     let blocks = SHORTEST_BLOCKS + RandomState::new().hash_one(bytes) % SHORTEST_BLOCKS;
     if bytes < LARGE {

@@ -1,12 +1,14 @@
 //! File recycling: the file of a removed table is kept, and reused for the next table of a similar
 //! size.
 //!
-//! Many file systems send freed space to the device at once (TRIM), which can stall it for a tenth
-//! of a second. Every compacted run and old snapshot is followed by a similar one, so a removed
-//! table is only renamed, and the next one overwrites it. Leftover bytes are harmless, because
-//! every block is verified by its hash. A table that is shorter than its predecessor keeps the
-//! longer file. Recycled files are deleted when free space runs low, or when they have gone unused
-//! for some epochs. Otherwise the pool would stay as large as the worst backlog had ever made it.
+//! Many file systems report freed space to the device at once (TRIM), which can stall the device
+//! for a tenth of a second. A removed run or snapshot is soon followed by a new table of a similar
+//! size. So a removed table's file is only renamed, and the new table overwrites it. Leftover bytes
+//! are harmless, because every block is verified by its hash. A table that is shorter than its
+//! predecessor keeps the longer file.
+//!
+//! Recycled files are deleted when free space runs low, or when they have gone unused for some
+//! epochs. Otherwise the pool of recycled files would never shrink from its peak size.
 
 use std::fs::File;
 use std::io;
@@ -71,10 +73,11 @@ impl RecycledFiles {
         Some(table)
     }
 
-    /// Adds a file to the pool. It must have been renamed to [`Self::name`], and be open nowhere.
+    /// Adds a file to the pool of recycled files. The file must already have been renamed to
+    /// [`Self::name`], and no thread may have it open.
     pub fn keep(&self, directory: &Directory, table: TableName) {
-        // Keep a file that cannot be opened too, since it still shows that the directory has been
-        // used.
+        // Add the file even if it cannot be opened, since its presence still shows that a replica
+        // has used the directory.
         let metadata = open(directory, table).and_then(|file| file.metadata());
         self.0.lock().push(Recycled {
             table,
@@ -154,8 +157,8 @@ fn open(directory: &Directory, table: TableName) -> io::Result<File> {
     directory.open(&RecycledFiles::name(table), OFlags::RDWR)
 }
 
-/// Whether a file has another hard link. That is probably a backup, so its bytes must not be
-/// changed.
+/// Whether a file has another hard link. The other link is probably a backup, so the file's bytes
+/// must not be changed.
 fn is_backed_up(file: &File) -> io::Result<bool> {
     Ok(rustix::fs::fstat(file)?.st_nlink > 1)
 }

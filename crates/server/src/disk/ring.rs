@@ -99,8 +99,8 @@ impl Ring {
                 }
             }
         }
-        // Another thread's failed flush may have lost this write, and the file may have been
-        // deleted meanwhile. In either case the write must be repeated.
+        // Decline the write, so that it is repeated, if another thread's flush failed or the file
+        // was deleted while the write was in flight. Either event may have lost the data.
         let is_undisturbed = disk.unflushed.failures() == failed_flushes;
         let is_in_place = file.holds(&disk.directory, &write.extents);
         if is_whole && is_undisturbed && is_in_place {

@@ -2,8 +2,9 @@
 //! writes are lost.
 //!
 //! A failed flush loses the writes of every thread that was using the file, but the kernel reports
-//! it only once: the next flush succeeds, with nothing left to write. If a repair's flush received
-//! the error for a log append, the lost append would be acknowledged. So a loss is reported to the
+//! the failure only once: the next flush succeeds, with nothing left to write. For example, a
+//! repair job's flush could receive the error for a lost log append. The append's own flush would
+//! then succeed, and the lost append would be acknowledged. So this module reports a loss to the
 //! next flush, and also to the next flush of each thread that wrote.
 
 use std::collections::BTreeMap;
@@ -80,8 +81,8 @@ impl Unflushed {
         self.files.lock().remove(&file);
     }
 
-    /// Runs `flush`. Fails if that fails, or if the calling thread's earlier writes to `file` were
-    /// lost.
+    /// Runs `flush`. Returns an error if `flush` fails, or if the calling thread's earlier writes
+    /// to `file` were lost.
     pub fn flush(&self, file: FileName, flush: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         let covered = self
             .files

@@ -104,8 +104,8 @@ struct Task {
     thread: mpsc::Sender<BlockingWrite>,
 }
 
-/// The files that the ring may write. Opening and closing a file can block, so only the blocking
-/// thread changes them.
+/// The files that the ring may write. Opening or closing a file can block, so only the blocking
+/// thread opens or replaces these files.
 #[derive(Default)]
 struct RingFiles {
     log: Option<RingFile>,

@@ -1,10 +1,10 @@
 //! Per-caller metrics, including every refusal, so that an operator can tell which bank is causing
 //! trouble.
 //!
-//! A connection looks up its caller's [`CallerMetrics`] once, and then pays only for atomic
-//! additions. Every rule that rejects a connection or a call reports to [`CallerMetrics::refused`],
-//! which is the only source of `mendlog_refusals_total` and of `Refused` log lines.
-//! `docs/operations.md` lists the reasons.
+//! A connection looks up its caller's [`CallerMetrics`] once, and after that each update is only an
+//! atomic addition. Every rule that rejects a connection or a call reports to
+//! [`CallerMetrics::refused`], which is the only source of `mendlog_refusals_total` and of
+//! `Refused` log lines. `docs/operations.md` lists the reasons.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,8 +18,9 @@ use parking_lot::Mutex;
 use crate::config::{MAX_LABELLED_BANKS, REFUSAL_LOG_INTERVAL};
 use crate::log_rate_limiter::LogRateLimiter;
 
-/// A limit on `Refused` lines over all callers: 20 per reason, and then one a second. During an
-/// outage every bank is refused for the same reason.
+/// A limit on `Refused` log lines over all callers: a burst of 20 for each reason, and then one a
+/// second. The limit for each caller is not enough, because during an outage every bank is refused
+/// for the same reason.
 static LINES: LazyLock<Mutex<LogRateLimiter<&'static str>>> =
     LazyLock::new(|| Mutex::new(LogRateLimiter::new(20, Duration::from_secs(1))));
 
@@ -42,7 +43,7 @@ pub struct CallerMetrics {
     pub answers: AtomicU64,
     /// Entries in the caller's writes that the ledger accepted.
     pub accepted_entries: AtomicU64,
-    /// Entries in the caller's writes that were logged with any other outcome.
+    /// Entries in the caller's writes that were logged but refused by the ledger.
     pub refused_entries: AtomicU64,
     /// Bytes read from the caller's connections, after decryption.
     pub received_bytes: AtomicU64,

@@ -40,8 +40,8 @@ pub struct ConsoleEvent {
 pub struct EventHistory(BTreeSet<ConsoleEvent>);
 
 impl EventHistory {
-    /// Adds an event, if it is new. When full, drops the oldest of the most common kind, so that a
-    /// run of repairs does not push out the view change before it.
+    /// Adds an event, if it is new. When the set is full, this drops the oldest event of the most
+    /// common kind, so that a run of repairs does not push out an earlier view change.
     pub fn insert(&mut self, event: ConsoleEvent) {
         self.0.insert(event);
         if self.0.len() <= CONSOLE_EVENTS {
@@ -62,14 +62,15 @@ impl EventHistory {
         self.0.iter()
     }
 
-    /// Says why the view changed, if `event` is that of a new primary.
+    /// Explains why the view changed, if `event` reports a new primary.
     ///
-    /// Only the old primary knows whether it chose to step down, so this needs both replicas'
-    /// events.
+    /// Only the old primary knows whether it chose to step down, so the history must include both
+    /// the old and the new primary's events.
     pub fn cause_of(&self, event: &ConsoleEvent) -> Option<String> {
         let (view, primary) = event.replaces?;
         // Ignore resignations from after the new primary started. A paused primary resigns when it
-        // wakes and finds that it has been replaced, which did not cause the view change.
+        // wakes and finds that it has been replaced, so such a resignation is a result of the view
+        // change and not its cause.
         let latest = event
             .time
             .saturating_add(CONSOLE_CLOCK_SKEW.as_micros() as u64);
@@ -107,7 +108,8 @@ impl EventRecorder {
         self.history.insert(started);
     }
 
-    /// Records an event, unless it is routine or every backup would repeat it.
+    /// Records an event for the console, unless the event is routine or every backup would report
+    /// it.
     pub fn record(&mut self, event: &Event) {
         match event {
             Event::Following { view, primary } => {
@@ -123,8 +125,8 @@ impl EventRecorder {
             Event::Leading { view, .. } => {
                 recorded.replaces = self.last_view.replace((view.0, self.me));
             }
-            // Do not record these as voluntary resignations. They are the result of losing contact
-            // with the backups.
+            // Do not record these two reasons as voluntary resignations. They are the result of
+            // losing contact with the backups.
             Event::Resigned {
                 reason: Reason::LaterView | Reason::QuorumLost,
                 ..

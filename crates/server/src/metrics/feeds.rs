@@ -1,5 +1,5 @@
-//! Metrics and log lines for feeds (`ReadLog` calls): how many follow the log, how late their
-//! entries are, and why a feed was ended.
+//! Metrics and log lines for feeds (`ReadLog` calls): how many subscribers follow the log, how late
+//! their entries are, and why a feed was ended.
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 

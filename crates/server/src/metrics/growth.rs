@@ -17,8 +17,8 @@ pub struct Growth {
 }
 
 impl Growth {
-    /// Records the stored bytes. `stored` is `None` while the replica catches up, since that growth
-    /// does not reflect the rate of new entries.
+    /// Records how many bytes the replica stores at time `now`. Pass `None` while the replica is
+    /// catching up, since growth during a catch-up does not reflect the rate of new entries.
     pub fn observe(&mut self, now: Instant, stored: Option<u64>) {
         if let (Some((then, before)), Some(stored)) = (self.last, stored) {
             let passed = now - then;

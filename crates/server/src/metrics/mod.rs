@@ -71,8 +71,8 @@ impl Metrics {
         self.refused_connections.fetch_add(1, Relaxed);
     }
 
-    /// Counts and logs a refused handshake on the client port. One that merely broke off, like a
-    /// load balancer's probe, is ignored.
+    /// Counts and logs a refused handshake on the client port. A connection that merely closed
+    /// during the handshake, as a load balancer's probe does, is ignored.
     pub fn client_handshake_failed(&self, address: SocketAddr, error: &std::io::Error) {
         if error.kind() == ErrorKind::InvalidData {
             self.callers.anonymous.refused("client_handshake");

@@ -1,14 +1,15 @@
 //! Accepts connections, and runs their handshakes so that they cannot slow authenticated traffic.
 //!
 //! Anyone who can reach a port can open sockets and start TLS handshakes. Each port has a
-//! [`HandshakeQueue`], which bounds that cost and shares it so that a flood mostly delays itself:
+//! [`HandshakeQueue`], which bounds the cost of handshakes, and shares it so that a flood mostly
+//! delays the flood's own connections:
 //!
 //! - Handshakes run on a dedicated thread, and use at most half of its processor time.
 //! - That time is shared round-robin at three levels: among ports, between source addresses that
 //!   have authenticated before and those that have not, and among addresses.
-//! - The queue has a fixed size. When it is full, a new connection evicts the oldest one of the
-//!   largest group with the same source and [`Stage`]. So silent sockets evict only silent sockets,
-//!   even behind one NAT.
+//! - The queue has a fixed size. Its connections are grouped by source address and [`Stage`]. When
+//!   the queue is full, a new connection evicts the oldest connection of the largest group. So a
+//!   flood of sockets that send nothing does not evict real handshakes, even from the same address.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -54,16 +55,17 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
     result
 }
 
-/// Advertises a maximum segment size of [`CLIENT_MAX_SEGMENT`] on a listener. Clients need this,
-/// because after a fail-over they open a connection with a backlog to send. Peers do not: their
-/// connections are long-lived, and small segments would slow them down.
+/// Advertises a maximum segment size of [`CLIENT_MAX_SEGMENT`] on a listener. The client port needs
+/// this limit, because after a fail-over clients open new connections with a backlog to send. The
+/// peer port does not: peers' connections are long-lived, and small segments would slow them down.
 pub fn limit_segment_size(listener: &TcpListener) {
     // Ignore failure, since the segment size affects only speed.
     SockRef::from(listener).set_tcp_mss(CLIENT_MAX_SEGMENT).ok();
 }
 
 thread_local! {
-    /// The processor time that handshakes may still use on this thread. All its queues share this.
+    /// The processor time that handshakes may still use on this thread. All the handshake queues on
+    /// the thread share this budget.
     static TIME_BUDGET: Arc<FifoMutex<TokenBucket<Instant>>> = Arc::default();
 }
 
@@ -72,7 +74,8 @@ pub struct HandshakeQueue {
     listener: TcpListener,
     capacity: usize,
     shared: Arc<Shared>,
-    /// Bounds the open sockets. An evicted connection keeps its descriptor until its task has run.
+    /// Bounds the number of open sockets. This is separate from the queue's length, because an
+    /// evicted connection keeps its descriptor until its task has run.
     descriptors: Arc<Semaphore>,
     accepted: usize,
     log_limiter: LogRateLimiter<()>,
@@ -80,8 +83,8 @@ pub struct HandshakeQueue {
 
 struct Shared {
     pending: Mutex<Pending>,
-    /// Round-robin locks: one for unknown source addresses, and one for those that have
-    /// authenticated before.
+    /// Two FIFO locks, by which handshakes take turns: one for unknown source addresses, and one
+    /// for addresses that have authenticated before.
     lanes: [FifoMutex<()>; 2],
     time_budget: Arc<FifoMutex<TokenBucket<Instant>>>,
     metrics: Arc<CallerMetrics>,
@@ -213,8 +216,9 @@ impl HandshakeQueue {
     }
 }
 
-/// How many connections are accepted before handshakes get to run. Under a flood, accepting must be
-/// faster than handshaking, or honest callers would wait behind the flood in the kernel's backlog.
+/// How many connections are accepted in a row before handshakes get a turn to run. Under a flood,
+/// accepting must be faster than handshaking, or honest callers would wait behind the flood in the
+/// kernel's backlog.
 fn batch_size(capacity: usize) -> usize {
     capacity.div_ceil(8)
 }
@@ -250,8 +254,8 @@ impl Pending {
         Some(evicted)
     }
 
-    /// Evicts the oldest connection of the largest group. Ties go against sources that have never
-    /// authenticated.
+    /// Evicts the oldest connection of the largest group. In a tie, a source address that has never
+    /// authenticated is evicted first.
     fn evict(&mut self) {
         let candidates = self.groups.iter().filter_map(|(&key, group)| {
             let size = group.members.len()
@@ -328,8 +332,9 @@ impl HandshakePermit {
                 if let Some(debt) = time_budget.time_in_debt(HANDSHAKE_TIME) {
                     tokio::time::sleep(debt).await;
                 } else {
-                    // Yield, so that other handshakes can queue for the locks. Otherwise they would
-                    // run in order of arrival, and a flood would be ahead of everyone.
+                    // Yield, so that other handshakes can queue for the locks. Otherwise handshakes
+                    // would run in order of arrival, and honest callers would wait behind the whole
+                    // flood.
                     tokio::task::yield_now().await;
                 }
                 let before = thread_time();

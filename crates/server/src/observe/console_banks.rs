@@ -1,6 +1,6 @@
-//! The console's table of banks: each one's traffic and refusals, summed over the replicas.
+//! The console's table of banks: each bank's traffic and refusals, summed over the replicas.
 //!
-//! Only the operator is shown this.
+//! Only the operator may see this table.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
@@ -35,8 +35,8 @@ pub struct BankRow {
 }
 
 impl BankRow {
-    /// Adds another replica's statistics for the same caller. They come from the network, so the
-    /// sums saturate instead of overflowing.
+    /// Adds another replica's statistics for the same caller. The numbers come from the network and
+    /// may be absurd, so the sums saturate instead of overflowing.
     fn add(&mut self, other: &Self) {
         self.connections = self.connections.saturating_add(other.connections);
         self.entry_rate += other.entry_rate;
@@ -75,7 +75,7 @@ impl BankSampler {
         }
     }
 
-    /// The table at `now`, with the rates since the previous one.
+    /// Computes the table at `now`. Its rates are averages since the previous call.
     pub fn sample(
         &mut self,
         now: Instant,

@@ -1,7 +1,8 @@
-//! The status summary that each replica sends to its peers once a second, for the web console.
+//! The status summary (a *sample*) that each replica sends to its peers once a second, for the web
+//! console.
 //!
-//! It lets any replica's console show the whole cluster. Samples travel on the peer links but are
-//! not part of the replication protocol, and nothing is decided from them. They are therefore JSON,
+//! Samples let any replica's console show the whole cluster. They travel on the peer links but are
+//! not part of the replication protocol, and no decision depends on them. They are therefore JSON,
 //! and unknown or missing fields are tolerated.
 
 use mendlog_replica::{Role, Status};
@@ -64,8 +65,8 @@ pub struct ConsoleSample {
     pub version: String,
     /// How long the replica's process has been running.
     pub uptime_seconds: u64,
-    /// The replica's events that are new since its previous sample. Periodically it is all the
-    /// events that the replica keeps.
+    /// The replica's events that are new since its previous sample. Every few seconds, a sample has
+    /// all the events that the replica keeps instead.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub events: Vec<ConsoleEvent>,
     /// Each caller's traffic statistics at this replica. They are sent only periodically, so most

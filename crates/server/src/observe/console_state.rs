@@ -19,7 +19,7 @@ use crate::metrics::{ConsoleEvent, EventHistory, latency_histogram};
 const POINTS: usize = 600;
 
 /// A console sample older than this is left out of the next point on the throughput and latency
-/// charts, because the previous point counted it.
+/// charts, because the previous point has already counted the sample.
 const FRESH: Duration = Duration::from_millis(1250);
 
 /// The latest sample from each replica, and the history that is plotted from them.
@@ -106,7 +106,8 @@ impl ConsoleState {
         console_banks::sum(recent.map(|(_, table)| table))
     }
 
-    /// The body of `/console.json`. It says nothing about banks.
+    /// The body of `/console.json`. Anyone may read this page, so it has no figures about
+    /// individual banks.
     pub fn to_json(&self, now: Instant, config: &Config, version: &str, tls: bool) -> String {
         let event = |event: &ConsoleEvent| {
             json!({

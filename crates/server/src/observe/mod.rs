@@ -82,8 +82,9 @@ impl Monitor {
         })
     }
 
-    /// Takes a console sample on each whole second, and sends it to the peers. Peers do the same,
-    /// so half a second later all samples have arrived and that second is plotted. Never returns.
+    /// Takes a console sample on each whole second of the wall clock, and sends it to the peers.
+    /// The peers do the same, so their samples should all have arrived half a second later, when
+    /// this function plots that second's point. Never returns.
     pub async fn sample_forever(self: Arc<Self>, send_to_peers: impl Fn(&[u8])) {
         let mut trouble = String::new();
         let mut bank_sampler = BankSampler::new(self.started);
@@ -134,7 +135,7 @@ impl Monitor {
         send_to_peers(&serde_json::to_vec(&console_sample).expect("a sample is plain data"));
     }
 
-    /// A sample without events or banks.
+    /// Builds a console sample from `status`, leaving the events and the table of banks empty.
     fn sample(&self, status: &Status, latencies: Vec<(u64, u64)>) -> ConsoleSample {
         let disk_seconds_left = self.metrics.disk_seconds_left(status, &self.config);
         let system = rustix::system::uname();
@@ -148,7 +149,8 @@ impl Monitor {
         }
     }
 
-    /// This replica's events that are not in `sent`, a sorted list. They are then added to it.
+    /// Returns this replica's events that are not in the sorted list `sent`, and updates `sent` to
+    /// include them.
     fn unsent_events(&self, sent: &mut Vec<ConsoleEvent>) -> Vec<ConsoleEvent> {
         let events: Vec<_> = self.metrics.events.lock().history.iter().cloned().collect();
         let unsent = events.iter().filter(|it| sent.binary_search(it).is_err());
@@ -157,7 +159,7 @@ impl Monitor {
         unsent
     }
 
-    /// Stores a console sample from `peer`. An oversized or invalid one is ignored.
+    /// Stores a console sample from `peer`. An oversized or invalid sample is ignored.
     pub fn on_peer_sample(&self, peer: ReplicaId, bytes: &[u8]) {
         if let Some(Ok(console_sample)) =
             (bytes.len() <= MAX_CONSOLE_SAMPLE).then(|| serde_json::from_slice(bytes))

@@ -96,7 +96,7 @@ impl Pages {
         })
     }
 
-    /// Whether whoever calls on `port` is the operator. Without TLS, everybody is.
+    /// Whether a caller on `port` counts as the operator. Without TLS, every caller does.
     fn is_operator(&self, port: Port) -> bool {
         port == Port::Operator || !self.monitor.has_tls()
     }

@@ -33,7 +33,8 @@ type Labels<const N: usize> = [(&'static str, String); N];
 pub enum BankLabels {
     /// Each bank has its own series.
     Each,
-    /// All banks share the label `all`, for a reader who has shown no certificate.
+    /// All banks are summed under the label `all`. This is for readers who have not presented a
+    /// certificate.
     Summed,
 }
 
@@ -671,8 +672,8 @@ fn connections(page: &mut Page, monitor: &Monitor) {
     }
 }
 
-/// Adds each caller's traffic and refusals. The page may need no authentication, so only counts
-/// belong here, never accounts or amounts.
+/// Adds each caller's traffic and refusals. The metrics page may be served without authentication,
+/// so only counts belong here, never accounts or amounts.
 fn callers(page: &mut Page, monitor: &Monitor, banks: BankLabels) {
     let usage = monitor.connections.usage();
     let mut gauge = |name: &str, help: &str, value: fn(&Usage) -> usize| {

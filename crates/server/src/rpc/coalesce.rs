@@ -1,10 +1,10 @@
-//! Interrupt coalescing for a client thread: under load, it polls its sockets less often and
-//! handles several requests per wake-up.
+//! Interrupt coalescing for a client thread: under load, the thread polls its sockets less often
+//! and handles several requests per wake-up.
 //!
-//! At peak load a request reaches each client thread every 80 µs. Sleeping and waking for each one
-//! costs more than serving it, and wakes the driver too. So while calls are that frequent, the
-//! thread polls its sockets at most once per [`COALESCE_GAP`]. Replies from the driver are never delayed.
-//! `journal/wake-ups.md` has the measurements.
+//! At peak load a request reaches each client thread every 80 µs. Sleeping and waking for each
+//! request costs more than serving it, and wakes the driver too. So while calls are frequent, the
+//! thread polls its sockets at most once per [`COALESCE_GAP`]. Replies from the driver are never
+//! delayed. `journal/wake-ups.md` has the measurements.
 
 use std::time::Instant;
 
@@ -74,8 +74,8 @@ impl Coalescer {
         self.state.lock().calls += calls;
     }
 
-    /// Called by the client thread when it has run out of tasks. If it is coalescing, blocks until
-    /// its next poll is due.
+    /// Called by the client thread when it has run out of tasks. If the thread is busy enough to
+    /// coalesce, this blocks until its next poll of the sockets is due.
     pub fn end_turn(&self) {
         let mut state = self.state.lock();
         if let Some(until) = state.pauses_until().filter(|&until| until > Instant::now()) {
@@ -83,7 +83,8 @@ impl Coalescer {
         }
     }
 
-    /// Ends the thread's pause, or prevents its next one, because the driver has replies for it.
+    /// Ends the client thread's current pause, or prevents its next pause, because the driver has
+    /// replies for the thread.
     pub fn interrupt(&self) {
         self.state.lock().has_replies = true;
         self.interrupted.notify_one();

@@ -60,10 +60,12 @@ struct Registry {
 /// One caller's connections, and the state that they share.
 struct CallerConnections {
     metrics: Arc<CallerMetrics>,
-    /// A bank's memory quota. It is unused for the operator, who has one per connection.
+    /// A bank's memory quota. This field is unused for the operator, who has a separate quota for
+    /// each connection.
     quota: Arc<MemoryQuota>,
     limits: Arc<BankLimits>,
-    /// The open connections, oldest first. Dropping a connection's sender closes it.
+    /// The open connections, oldest first. Each is represented by a channel's sender, and dropping
+    /// the sender closes the connection.
     open: BTreeMap<u64, oneshot::Sender<()>>,
 }
 
@@ -131,8 +133,9 @@ impl Connections {
 
     /// Admits a connection, or counts its refusal and returns `None`.
     ///
-    /// At a limit on the number of connections, the oldest is closed rather than the new one
-    /// refused. A crashed machine leaves connections behind that still look open.
+    /// When a limit on the number of connections is reached, the oldest connection is closed
+    /// instead of the new one being refused. The oldest may well be dead, because a crashed machine
+    /// leaves connections behind that still look open.
     pub(super) fn register(
         self: &Arc<Self>,
         caller: Caller,
@@ -218,7 +221,8 @@ impl Connections {
         }
     }
 
-    /// While the banks' pool is nearly full, disconnects the bank that holds the most.
+    /// While the banks' memory pool is nearly full, disconnects the bank that holds the most
+    /// memory.
     ///
     /// Refusing new charges is not enough, because banks that took their memory early could keep it
     /// for ever.

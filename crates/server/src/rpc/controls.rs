@@ -7,8 +7,8 @@ use mendlog_ledger::{
 };
 use mendlog_state::BankLimits;
 
-/// Decodes one control. An error message continues the control's field path, as in
-/// `.kind must not be ...`, and the caller prepends the start of that path.
+/// Decodes one control. An error message is the end of a field path plus the problem, as in
+/// `.kind must not be ...`. The caller prepends the start of the path, such as `controls[3]`.
 pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
     let control = match control
         .kind

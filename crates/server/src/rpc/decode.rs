@@ -20,8 +20,8 @@ const DEFAULT_STATEMENT: usize = 100;
 
 type Result<T> = std::result::Result<T, ConnectError>;
 
-/// What is wrong with one item of a list. The text continues the item's path, as in
-/// `.id must be a UUID`.
+/// What is wrong with one item of a list, as in `.id must be a UUID`. The text is appended to the
+/// item's path, such as `transfers[3]`.
 type Flaw = &'static str;
 
 /// Decodes a `CreateAccounts` request.

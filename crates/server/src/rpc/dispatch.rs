@@ -27,8 +27,8 @@ use crate::quota::Reservation;
 /// estimate.
 const OVERHEAD: usize = 512;
 
-/// The capacity that the buffers for calls and replies between threads keep. After a burst they
-/// shrink back to it.
+/// How many calls or replies the buffers between threads keep capacity for. After a burst, the
+/// buffers shrink back to this capacity.
 pub const BUFFERED_CALLS: usize = 4096;
 
 /// A call that has been charged to its caller's quota, and is ready to submit.
@@ -54,7 +54,7 @@ impl Replies {
         self.0[waiter.thread].0.push((waiter, reply));
     }
 
-    /// Hands the queued replies to their client threads, and wakes those.
+    /// Hands the queued replies to their client threads, and wakes those threads.
     pub fn flush(&mut self) {
         for (batch, dispatcher) in self.0.iter_mut().filter(|(batch, _)| !batch.is_empty()) {
             dispatcher.replies.lock().append(batch);
@@ -169,8 +169,8 @@ impl Dispatcher {
         self.called.notify_one();
     }
 
-    /// The task that moves queued calls to the driver's inbox. A woken task goes to the back of its
-    /// thread's run queue, so all ready connections add their calls first.
+    /// The task that moves queued calls to the driver's inbox. When this task is woken, it goes to
+    /// the back of its thread's run queue, so all ready connections add their calls before it runs.
     async fn send_calls(self: Arc<Self>) {
         loop {
             self.called.notified().await;

@@ -1,9 +1,10 @@
 //! Serves a feed: one `ReadLog` call, which is a stream of pages of log entries.
 //!
-//! A [`Cursor`] decides which page comes next. This module fetches it, from the in-memory tail that
-//! [`Subscribers`] share or with an ordinary query, and waits when there are no new entries. A page
-//! is fetched only when HTTP/2 can send it, and only a position is kept between pages. So a stalled
-//! consumer holds one page, which is charged to its quota, and delays nobody.
+//! A [`Cursor`] decides which page comes next. This module fetches the page, either from the
+//! in-memory tail that [`Subscribers`] share or with an ordinary query, and waits when there are no
+//! new entries. A page is fetched only when HTTP/2 can send it, and only a position is kept between
+//! pages. So a stalled consumer holds just one page, which is charged to its quota, and delays no
+//! other consumer.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -119,8 +120,9 @@ impl Feed {
                         .cut_off(feed.caller_context.caller, refusal);
                     encode::refusal(refusal)
                 })?;
-                // Skip empty pages of the whole log. A bank's empty page reports progress past
-                // other banks' entries, but the whole log has an entry at every position.
+                // Send an empty page only for a bank's feed, where it reports progress past other
+                // banks' entries. The operator's feed has an entry at every position, so its empty
+                // pages report nothing.
                 if !page.entries.is_empty() || feed.cursor.feed() != Caller::Operator {
                     let entries = encode::entries(page.entries);
                     let through_position = page.through.0;
@@ -140,8 +142,9 @@ impl Feed {
         })
     }
 
-    /// Refuses the call if the consumer's cursor is beyond the point to which the ledger has been
-    /// restored, since it has then read entries that are no longer in the log.
+    /// Refuses the call if the consumer has read entries that a restore has since discarded. That
+    /// is the case if its cursor is from an earlier incarnation of the log, and beyond the restore
+    /// point.
     async fn check_cursor(&mut self) -> Result<(), ConnectError> {
         let restores = match self.subscribers.restores.get() {
             Some(restores) => restores,

@@ -21,13 +21,13 @@ const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
 
-/// The size of a connection's read buffer, all of which stays allocated while any slice of it
-/// lives. The `h2` library keeps a pseudo-header such as `:path` as a slice, even in the HPACK
-/// table, where it counts as only 40 bytes.
+/// The size of a connection's read buffer, all of which stays allocated while any slice of it is in
+/// use. The `h2` library keeps a pseudo-header such as `:path` as such a slice, even in the HPACK
+/// table. So a table entry that HPACK counts as 40 bytes can keep a whole buffer allocated.
 pub const PINNED_BUFFER_BYTES: usize = 32 << 10;
 
-/// How many pseudo-headers in a connection's HPACK table are covered by its fixed memory charge. An
-/// honest client has its `:authority` and a few `:path` values there.
+/// How many pseudo-headers in a connection's HPACK table are covered by the connection's fixed
+/// memory charge. An honest client's table has only its `:authority` and a few `:path` values.
 const USUAL_PSEUDO_HEADERS: u32 = 8;
 
 /// HPACK's static table starts with the pseudo-headers, up to this index.
@@ -61,8 +61,8 @@ pub struct FrameCounts {
     /// The number of frames that carry no part of a request: pings, resets, settings, window
     /// updates, and empty or unknown frames.
     pub control_frames: u32,
-    /// The refusal reason to report if these frames exceed the bank's rate. It is named after the
-    /// last of them.
+    /// The refusal reason to report if these frames take the bank over its rate limit. The reason
+    /// names the kind of the last control frame that was seen.
     pub control_reason: &'static str,
 }
 

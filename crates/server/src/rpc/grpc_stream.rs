@@ -2,10 +2,10 @@
 //! using the RPC library.
 //!
 //! The library passes a stream's messages between tasks one at a time, so each message waits for
-//! every other connection on the thread. On a busy thread that caps the busiest bank's throughput
-//! and causes most of the tail latency (`journal/rpc.md`). This module takes all messages that have
-//! arrived at once. Other protocols and encodings go through the library, and use the same
-//! [`TransferStream`].
+//! every other connection on the thread. On a busy thread, this waiting caps the busiest bank's
+//! throughput and causes most of the tail latency (`journal/rpc.md`). This module instead handles
+//! all the messages that have arrived in one step. Other protocols and encodings go through the
+//! library, and use the same [`TransferStream`].
 
 use std::convert::Infallible;
 use std::pin::Pin;
@@ -94,8 +94,8 @@ struct Requests<B> {
     /// consumed.
     frame_charge: Reservation,
     offload_thread: OffloadThread,
-    /// A large message that the offload thread is decoding. Later messages wait for it, to keep
-    /// their order.
+    /// The pending result for a large message that the offload thread is decoding. Later messages
+    /// wait for this result, so that requests stay in order.
     decoding: Option<RemoteHandle<Result<Request, ConnectError>>>,
 }
 
@@ -166,8 +166,8 @@ impl<B> Requests<B> {
         }
     }
 
-    /// Moves bytes from the current frame to `gathered`, until that has `size` bytes or the frame
-    /// is empty.
+    /// Moves bytes from the current frame to `gathered`, until `gathered` has `size` bytes or the
+    /// frame is empty.
     fn gather(&mut self, size: usize) {
         let wanted = size.saturating_sub(self.gathered.len());
         self.gathered.reserve_exact(wanted);

@@ -1,11 +1,11 @@
 //! Serves one HTTP/2 connection, so that every buffered request byte is charged to the memory
 //! quota.
 //!
-//! This uses the `h2` library directly. With `hyper`, request data that a call has not read yet is
-//! buffered invisibly, up to the whole flow control window, and each frame keeps its read buffer
-//! allocated. Here a call's task takes its frames as they arrive, and copies and charges what the
-//! call does not read at once. The window is released only when the call reads the data, so
-//! back-pressure works as usual.
+//! This module uses the `h2` library directly. With `hyper`, request data that a call has not read
+//! yet would be buffered where it cannot be charged, up to the whole flow control window, and each
+//! frame would keep its read buffer allocated. Here a call's task takes its frames as they arrive,
+//! and copies and charges any data that the call does not read at once. The flow control window is
+//! released only when the call reads the data, so back-pressure works as usual.
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -36,7 +36,8 @@ use crate::quota::{MemoryQuota, Reservation};
 /// The memory needed to keep a chunk of a body, besides its bytes.
 const CHUNK_OVERHEAD: usize = 128;
 
-/// The capacity for chunks that a call's queue keeps. The call's fixed memory charge covers it.
+/// How many chunks a call's queue keeps capacity for. The call's fixed memory charge covers this
+/// capacity.
 const USUAL_CHUNKS: usize = 64;
 
 /// Serves HTTP/2 on a connection until it closes, with one task per call.
@@ -56,8 +57,9 @@ pub(super) async fn serve(session: &Arc<Session>, transport: Metered) -> Result<
         } else {
             OPERATOR_MAX_STREAMS
         })
-        // The library rejects larger headers without telling us. Set its limit above ours, so that
-        // refusals are normally counted.
+        // The library rejects headers above this limit without reporting it. Set the limit above
+        // `MAX_HEADER_BYTES`, so that most oversized headers reach this server's own check and are
+        // counted as refusals.
         .max_header_list_size(2 * MAX_HEADER_BYTES as u32)
         .handshake(transport);
     let Ok(connection) = timeout(CLIENT_IDLE_TIMEOUT, handshake).await else {
@@ -144,8 +146,8 @@ async fn answer<B: Body<Data = Unsent> + Unpin>(
     Ok(())
 }
 
-/// Waits until the stream may send. Reserving one byte leaves the connection's window to other
-/// streams meanwhile, and `send_data` reserves the rest.
+/// Waits until the stream has flow control window to send. Only one byte is reserved, so that other
+/// streams can use the connection's window in the meantime. `send_data` later reserves the rest.
 async fn wait_for_window(stream: &mut SendStream<Unsent>) -> Result<(), h2::Error> {
     stream.reserve_capacity(1);
     while stream.capacity() == 0 {
@@ -267,8 +269,8 @@ impl Received {
         }
     }
 
-    /// Replaces the newly arrived chunks with one charged copy, which frees the connection's read
-    /// buffers.
+    /// Replaces the newly arrived chunks with a single copy that is charged to the quota. The
+    /// original chunks are slices of the connection's read buffers, which can then be freed.
     fn copy_unread(&mut self) {
         if self.chunks.len() > self.copies {
             let copy = Vec::from(self.chunks.split_off(self.copies)).concat();
@@ -283,8 +285,8 @@ impl Received {
     }
 
     fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<io::Result<Bytes>>> {
-        // Release the charge for the previous chunk. The reader has finished with it, or has
-        // charged for it itself.
+        // Release the charge for the previous chunk. By now the reader has either finished with
+        // that chunk or charged for it separately.
         self.charge.set(self.copied_bytes);
         if let Some(chunk) = self.chunks.pop_front() {
             if self.copies > 0 {

@@ -2,9 +2,10 @@
 //! connection limits.
 //!
 //! The HTTP/2 library handles pings, resets and other control frames internally, and reads for as
-//! long as there is input. So for a bank, [`Metered`] scans the frames as they pass (see
-//! [`frames`](super::frames)), and pauses reading when there are too many. It also closes a
-//! connection whose peer has stopped reading (see [`stall`](super::stall)).
+//! long as there is input, so a flood of them could occupy a thread. For a bank, [`Metered`]
+//! therefore scans the frames as they pass (see [`frames`](super::frames)), and pauses reading when
+//! there are too many control frames. It also closes a connection whose client has stopped reading
+//! (see [`stall`](super::stall)).
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;

@@ -150,8 +150,9 @@ impl CallerContext {
         }
     }
 
-    /// The caller of an RPC that only the operator may make, or a permission error that names the
-    /// action `to`. The ledger authorizes all other calls.
+    /// Returns the caller of an RPC that only the operator may make. If the caller is a bank,
+    /// returns the error "only the operator may `to`". All other calls are authorized by the
+    /// ledger.
     fn operator<'a>(context: &'a RequestContext, to: &str) -> Result<&'a Self, ConnectError> {
         Some(Self::of(context)?)
             .filter(|caller_context| caller_context.caller == Caller::Operator)
@@ -170,8 +171,9 @@ struct ClientThread {
     banks: Mutex<HashMap<Caller, (Arc<TimeSlicer>, OffloadThread)>>,
 }
 
-/// Starts `count` client threads. Their connections are accepted and authenticated on `acceptor`,
-/// to which `listener` must belong. Returns the driver's handle for replying to calls.
+/// Starts `count` client threads. Their connections are accepted and authenticated on the
+/// `acceptor` runtime, with which `listener` must be registered. Returns the driver's handle for
+/// replying to calls.
 pub fn start(
     shared: Arc<Shared>,
     count: usize,

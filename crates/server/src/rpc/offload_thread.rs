@@ -1,9 +1,9 @@
-//! The offload thread, on which a client thread has its large messages decoded and encoded.
+//! The offload thread, which decodes and encodes a client thread's large messages.
 //!
-//! Decoding 10,000 transfers takes a millisecond, and encoding as many entries takes several. That
-//! would delay all the client thread's other connections. So each client thread has a second
-//! thread, where large calls wait only for each other. A call's size is unknown until it has
-//! arrived, so every call starts on the client thread.
+//! Decoding 10,000 transfers takes a millisecond, and encoding as many entries takes several. Doing
+//! this work on the client thread would delay all its other connections. So each client thread has
+//! a second thread, where large calls wait only for each other. A call's size is unknown until its
+//! body has arrived, so every call starts on the client thread and may move later.
 
 use std::future::poll_fn;
 use std::io;
@@ -65,8 +65,8 @@ impl OffloadThread {
         handle
     }
 
-    /// Runs `call` on the current thread. If `is_large` holds when the call is pending, moves it to
-    /// the offload thread.
+    /// Runs `call` on the current thread, but moves it to the offload thread if `is_large` returns
+    /// true at a moment when the call is pending.
     pub async fn run_if<Call>(&self, is_large: impl Fn() -> bool, mut call: Call) -> Call::Output
     where
         Call: Future<Output: Send> + Send + Unpin + 'static,

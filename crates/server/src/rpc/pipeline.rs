@@ -4,9 +4,9 @@
 //! Each request goes straight to the replica, whose admission control treats it like a unary call.
 //! A stream with too much in flight is not read, so HTTP/2 flow control slows its sender.
 //!
-//! An error ends the stream, but the other requests first get a grace period to be answered, since
-//! the client resends any that are not. The grace is longer under overload, when resends would do
-//! most harm.
+//! An error ends the stream. Before the stream ends, its other requests get a grace period in which
+//! to be answered, because the client must resend every unanswered request. The grace period is
+//! longer under overload, when resends would do most harm.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -33,7 +33,7 @@ pub struct TransferStream<Requests> {
     caller_context: CallerContext,
     /// The incoming requests. `None` once no more will be read.
     requests: Option<Requests>,
-    /// The quota bytes of the requests that have not been answered.
+    /// The bytes of memory quota that are reserved for the stream's unanswered requests.
     in_flight: usize,
     sender: mpsc::UnboundedSender<(RequestId, Answered)>,
     answers: mpsc::UnboundedReceiver<(RequestId, Answered)>,

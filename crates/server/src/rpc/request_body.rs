@@ -31,8 +31,8 @@ const PROTOBUF_COST: usize = 4;
 /// The memory needed to keep a chunk of a body, besides its bytes.
 const CHUNK_OVERHEAD: usize = 64;
 
-/// How many messages of a stream the library holds: it reads two ahead, and keeps a buffer large
-/// enough for a third.
+/// How many messages of a stream the RPC library holds in memory: it reads two messages ahead, and
+/// keeps a buffer large enough for a third.
 const MESSAGES_HELD: usize = 3;
 
 /// The length of the message prefix in gRPC and in Connect's streams: a flags byte and a four-byte
@@ -123,12 +123,14 @@ impl BodyAccount {
         }
     }
 
-    /// The error for which the body was cut off, if it was.
+    /// The error that made reading the body stop, such as an exceeded quota. `None` if there was no
+    /// such error.
     pub fn failure(&self) -> Option<ConnectError> {
         self.0.lock().failure.clone()
     }
 
-    /// Whether the request or its response is large enough for the offload thread.
+    /// Whether the request or its response is large enough that the call should move to the offload
+    /// thread.
     pub fn is_large(&self) -> bool {
         self.0.lock().large
     }
@@ -252,8 +254,9 @@ where
         context: &mut Context,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
         if self.account.mark_if_large() {
-            // Yield once, so that the call can move to the offload thread. It can move only while
-            // it is pending, and its whole body may have arrived already.
+            // Yield once, so that the call can move to the offload thread. A call can move only
+            // while it is pending, and it would never be pending if its whole body had already
+            // arrived.
             context.waker().wake_by_ref();
             return Poll::Pending;
         }

@@ -3,8 +3,8 @@
 //!
 //! The HTTP library buffers a response for as long as the caller does not read it. Without a
 //! charge, one connection could request a thousand large responses, read none, and hold a gigabyte.
-//! A response that already exists is never refused. Instead the caller's next calls are, until it
-//! has read what it asked for.
+//! A response that already exists is always charged, even beyond the quota. The caller's later
+//! calls are then refused until it has read its responses.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -31,8 +31,8 @@ pub(super) struct ChargedResponseBody<B> {
     _call: OpenCall,
 }
 
-/// A chunk of a response, with its memory reservation. The two travel together, because the HTTP
-/// library keeps chunks after it has dropped the body.
+/// A chunk of a response, with its memory reservation. The reservation is stored with the chunk,
+/// and not in the body, because the HTTP library keeps chunks after it has dropped the body.
 #[derive(Default)]
 pub struct Unsent {
     bytes: Bytes,
@@ -55,8 +55,8 @@ impl<B> ChargedResponseBody<B> {
     }
 }
 
-/// The refusal reason for a gRPC status that means that the call itself was invalid. Other errors
-/// are counted where they are decided.
+/// Returns the refusal reason to count if the gRPC status in `headers` says that the call itself
+/// was invalid. Other errors are counted by the code that raises them.
 fn grpc_error(headers: &HeaderMap) -> Option<&'static str> {
     match headers.get("grpc-status")?.as_bytes() {
         b"3" => Some("invalid_argument"),

@@ -106,11 +106,12 @@ impl Session {
         ChargedResponseBody::of(response, self.caller_context.quota.clone(), call)
     }
 
-    /// Refuses a bank's request for a web page, and refuses API calls that a web page makes
-    /// (cross-site request forgery).
+    /// Refuses a bank's request for a web page, and refuses API calls that a web page makes as the
+    /// operator (cross-site request forgery).
     ///
-    /// A browser that has the operator's certificate presents it on behalf of any site that it has
-    /// open. It marks every POST with `Origin`, which no other client sends.
+    /// A browser that has the operator's certificate presents it on behalf of any site that is open
+    /// in the browser. Browsers add an `Origin` header to every POST, and other clients do not, so
+    /// that header identifies such calls.
     fn check_browser<B>(&self, request: &Request<B>) -> Result<(), ConnectError> {
         let why = match (self.caller_context.is_bank(), is_for_page(request)) {
             (true, true) => "only the operator may see the console and the metrics on this port",
@@ -139,13 +140,14 @@ impl Session {
             .offload_thread
             .run_if(|| account.is_large(), call)
             .await;
-        // Report why the body was cut off. The library would report an internal error, which
-        // clients do not retry.
+        // If reading the body failed, report the real reason. The library would report an internal
+        // error, which clients do not retry.
         if let Some(failure) = account.failure() {
             let protocol = HeaderMap::from_iter(content_type.map(|value| (CONTENT_TYPE, value)));
             response = failure.into_http_response(&protocol);
         }
-        // The library sends no body with this status, so `curl` would show nothing.
+        // Add an explanation to this status. The library sends it with no body, so `curl` would
+        // show nothing.
         if response.status() == StatusCode::UNSUPPORTED_MEDIA_TYPE {
             let why = "content-type must be application/grpc or, for a call that is no stream, application/json";
             *response.body_mut() = explanation(ConnectError::invalid_argument(why));
@@ -154,8 +156,9 @@ impl Session {
     }
 }
 
-/// Whether a request is for a web page. Its path then has one segment, and an RPC's has two.
-/// `HEAD` is left out, because the HTTP/2 server would send it a body.
+/// Whether a request is a `GET` of a web page. A page's path has one segment, and an RPC's path has
+/// two. `HEAD` requests are not accepted, because this HTTP/2 server would wrongly answer them with
+/// a body.
 fn is_for_page<B>(request: &Request<B>) -> bool {
     request.method() == Method::GET && request.uri().path().rfind('/') == Some(0)
 }

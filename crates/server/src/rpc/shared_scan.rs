@@ -1,11 +1,11 @@
 //! Synchronized scans: keeps banks that are catching up on their feeds close together in the log,
 //! so that they share disk reads.
 //!
-//! A log block holds entries of dozens of banks. If they read it at about the same time, it comes
-//! from the disk once and then from the cache. After an outage banks reconnect at different
-//! moments, and would stay that far apart. So a bank that is slightly ahead of a group waits for
-//! the group. This affects only when a page is read, never its content. Distances are measured in
-//! windows of [`WINDOW_POSITIONS`] positions.
+//! A log block holds entries of dozens of banks. If those banks read the block at about the same
+//! time, it comes from the disk once and then from the cache. After an outage, however, banks
+//! reconnect at different moments, and so read different parts of the log. So a bank that is
+//! slightly ahead of a group of banks waits for the group. Waiting affects only when a page is
+//! read, never its content. Distances are measured in windows of [`WINDOW_POSITIONS`] positions.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -19,8 +19,8 @@ use tokio::time::{Instant, sleep};
 use crate::config::{SCAN_MAX_LEAD_WINDOWS, SCAN_MAX_WAIT, SCAN_MIN_GROUP_BANKS, SCAN_POLL_PERIOD};
 use crate::metrics::QueueMeter;
 
-/// The reads of old feed pages that are in progress. A slow consumer rarely has one in progress, so
-/// it delays nobody.
+/// Tracks the reads of old feed pages that are in progress. Banks wait only for reads in progress,
+/// so a slow consumer, which is usually between reads, delays nobody.
 #[derive(Default)]
 pub struct SharedScan {
     /// The number of reads in progress, by scan window (a range of log positions) and by bank.

@@ -1,9 +1,9 @@
-//! The write timeout for a bank's connection whose peer has stopped reading.
+//! The write timeout for a bank's connection whose client has stopped reading.
 //!
-//! Unsent answers are charged to the bank's memory quota, and only reading frees them. Without this
-//! timeout one stuck process could keep the whole quota, and all the bank's other connections would
-//! be refused for ever. The keep-alive does not cover this, because a peer can go on sending while
-//! it reads nothing.
+//! Unsent answers are charged to the bank's memory quota, and are freed only when the client reads
+//! them. Without this timeout, one stuck client process could keep the whole quota, and all the
+//! bank's other connections would be refused for ever. The keep-alive does not detect this case,
+//! because a client can go on sending while it reads nothing.
 //!
 //! [`Metered`](super::metered::Metered) creates a [`WriteStall`] when a write would block, and
 //! drops it when a flush completes.
@@ -26,7 +26,8 @@ const STALLED_BYTES: usize = 512 << 10;
 pub struct WriteStall {
     quota: Arc<MemoryQuota>,
     last_progress: Instant,
-    /// The quota's count of refusals at `last_progress`.
+    /// How many charges the quota had refused at `last_progress`. An increase since then shows that
+    /// the bank is short of memory.
     refusals: usize,
     next_check: Pin<Box<Sleep>>,
     _queued: Reservation,

@@ -42,8 +42,9 @@ pub struct Subscribers {
     pub metrics: Arc<Metrics>,
     /// Synchronizes the feeds that are reading the stored log to catch up.
     pub shared_scan: SharedScan,
-    /// The ledger's past restores, against which feeds' cursors are checked. They are read only
-    /// once, because a running cluster never logs a restore.
+    /// The ledger's past restores, against which feeds' cursors are checked. They are read from the
+    /// replica only once, because a restore is done offline and so cannot happen while this process
+    /// runs.
     pub restores: OnceLock<Arc<Restores>>,
     tail: RwLock<Tail>,
     feeds: Mutex<Feeds>,
@@ -54,15 +55,15 @@ pub struct Subscribers {
 struct Feeds {
     followed: HashMap<Caller, FollowedFeed>,
     queue: WakeQueue<Caller>,
-    /// Limits the subscriptions of each calling bank. The operator's subscriptions to a bank's feed
-    /// do not count.
+    /// For each bank, a semaphore that limits how many subscriptions the bank may have open. The
+    /// operator's subscriptions to a bank's feed do not count.
     permits: HashMap<BankId, Arc<Semaphore>>,
 }
 
 /// A feed (one bank's, or the whole log) that has at least one subscriber.
 struct FollowedFeed {
-    /// Wakes the feed's subscribers on each change. Its value becomes a rejection once they must
-    /// move to another replica.
+    /// Wakes the feed's subscribers each time a value is sent. The value is `None` for a normal
+    /// wake-up, and a rejection when the subscribers must move to another replica.
     signal: watch::Sender<Option<Rejection>>,
     /// The last position in the in-memory tail when this feed was last put in the wake queue.
     queued_at: Position,
@@ -135,7 +136,8 @@ impl Subscribers {
     }
 
     async fn run(self: Arc<Self>, dispatcher: Arc<Dispatcher>) {
-        // Use a separate memory pool, so that no caller's use of memory can stop the tail.
+        // Give this task a memory pool of its own, so that callers who fill the shared pools cannot
+        // stop the tail from being read.
         let quota =
             MemoryPool::new(OPERATOR_POOL_BYTES).quota(self.metrics.callers.of(Caller::Operator));
         let limits = Arc::default();
@@ -227,9 +229,10 @@ impl Subscribers {
         }
     }
 
-    /// Makes a periodic linearizable read on behalf of all subscribers, because a partitioned
-    /// replica would otherwise look like an idle log. Returns when no subscribers are left, or all
-    /// have been told to leave.
+    /// Periodically checks, with a linearizable read, that this replica can reach a quorum. Without
+    /// the check, subscribers could not tell a partitioned replica from an idle log. Returns when
+    /// no subscribers are left, or after a failed check has told them all to move to another
+    /// replica.
     async fn check_health(&self, dispatcher: &Dispatcher, caller_context: &CallerContext) {
         loop {
             sleep(FEED_HEALTH_CHECK_PERIOD).await;
@@ -283,9 +286,9 @@ impl Feeds {
 }
 
 impl Subscription {
-    /// Waits until the feed may have new entries since this or [`skip_wait`](Self::skip_wait) last
-    /// returned, or should report its position. Fails if the subscriber must move to another
-    /// replica.
+    /// Waits until the feed may have new entries, or should report its position. It returns at once
+    /// if there has been a wake-up since the last call to this method or to
+    /// [`skip_wait`](Self::skip_wait). Fails if the subscriber must move to another replica.
     pub async fn wait(&mut self) -> Result<(), Rejection> {
         // Ignore a closed channel: it closes only after a rejection has been stored, which
         // `skip_wait` returns.

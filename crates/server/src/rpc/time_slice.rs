@@ -2,8 +2,8 @@
 //!
 //! Tokio is fair among tasks, but a bank can have thousands of tasks. So all of a bank's tasks on
 //! one thread run through one [`TimeSlicer`]. When they have together run for [`TIME_SLICE`], they
-//! all yield to the thread's other tasks. Nothing is refused, and a bank that is alone on a thread
-//! still gets all of it.
+//! all yield to the thread's other tasks. No call is refused, and a bank that is alone on a thread
+//! still gets all of the thread's time.
 
 use std::pin::Pin;
 use std::sync::Arc;

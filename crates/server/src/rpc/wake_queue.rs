@@ -1,9 +1,9 @@
 //! Paces the wake-ups of feeds that have new entries.
 //!
-//! Sending a page costs a wake-up, a TLS record and a system call, however few entries it has. So
-//! only a few feeds are woken per tick, in the order in which their entries arrived, and the others
-//! accumulate entries meanwhile. When the log is quiet no feed waits. When it is busy, the feeds'
-//! writes are spread evenly between the responses to payments.
+//! Sending a page costs a wake-up, a TLS record and a system call, however few entries the page
+//! has. So only a few feeds are woken per tick, in the order in which their entries arrived, and
+//! the other feeds accumulate entries meanwhile. When the log is quiet, no feed waits. When the log
+//! is busy, the feeds' writes are spread evenly between the responses to payments.
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::Hash;

@@ -1,9 +1,11 @@
-//! Runs small jobs directly on the driver's thread, when that is faster than using a thread pool.
+//! Runs small jobs directly on the driver's thread (*inline*), when that is faster than using a
+//! thread pool.
 //!
-//! Running a job inline saves two wake-ups. But everything on the commit path queues behind it, and
-//! the driver's work cannot be spread over more threads. So jobs go to their pools when the driver
-//! is busy, and when recent inline attempts would have blocked. That happens when most batches have
-//! an old transfer ID that must be read from the disk.
+//! Running a job inline saves two wake-ups. But everything on the commit path waits while the job
+//! runs, and the driver's work cannot be spread over more threads. So jobs go to their pools when
+//! the driver is busy. They also go to their pools when recent inline attempts were abandoned
+//! because they would have blocked, as happens when most batches have an old transfer ID that must
+//! be read from the disk.
 //!
 //! A job's result is the same wherever it runs. The simulator makes the choice at random.
 

@@ -128,7 +128,7 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
             queue.idle.retain(|thread| thread.id() != me.id());
             if job.is_none() {
                 // Exit after a long idle time, but only if another thread is idle too, so that the
-                // pool always keeps one.
+                // pool always keeps at least one thread.
                 if done.is_none()
                     && worked_at.elapsed() >= POOL_THREAD_IDLE_TIMEOUT
                     && !queue.idle.is_empty()

@@ -40,8 +40,8 @@ impl Timer {
         })
     }
 
-    /// Waits until `deadline` at the latest. Setting the timer costs a system call, so one that is
-    /// already set for an earlier time is left alone.
+    /// Waits until `deadline` at the latest, and may return earlier. Setting the timer costs a
+    /// system call, so the timer is left alone if it is already set for an earlier time.
     pub async fn wait_until(&mut self, deadline: Instant) {
         if self.set_for.is_none_or(|set_for| deadline < set_for) {
             // Wait at least a nanosecond, because zero would disarm the timer.

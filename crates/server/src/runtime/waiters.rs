@@ -2,8 +2,8 @@
 
 use mendlog_replica::CallToken;
 
-/// The number of low bits of a token that hold its slot index. Memory quotas allow far fewer open
-/// calls than these can count.
+/// The number of low bits of a token that hold its slot index. Memory quotas keep the number of
+/// open calls far below 2^`SLOT_BITS`.
 const SLOT_BITS: u32 = 26;
 
 /// A slab of open calls. The most recently freed slot is reused first, so it is usually in the

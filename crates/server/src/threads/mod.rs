@@ -34,8 +34,9 @@ pub fn spawn_runtime_with(
     Ok(handle)
 }
 
-/// The default number of client threads. Two can carry a replica's share of the peak load. With
-/// more, each is woken for less work, and wake-ups are most of the cost.
+/// The default number of client threads, which is at most two. Two threads can carry a replica's
+/// share of the peak load. With more threads, each would be woken for less work, and wake-ups are
+/// most of the cost.
 pub fn default_client_threads() -> usize {
     thread::available_parallelism()
         .map_or(1, usize::from)

@@ -11,8 +11,8 @@ const SHORT_SLICE_NANOS: u64 = 300_000;
 /// How far the nice value of latency-sensitive threads is below that of the process's other
 /// threads.
 const NICE_OFFSET: i32 = 10;
-/// How much higher the nice value of the archive's threads is. They then get a quarter of a
-/// contended core, so uploads never starve.
+/// How much higher the nice value of the archive's threads is than that of the process's other
+/// threads. The archive's threads still get a quarter of a contended core, so uploads never starve.
 const ARCHIVE_NICENESS: i32 = 5;
 
 /// How urgent a thread's work is.
@@ -31,8 +31,8 @@ pub enum ThreadPriority {
 impl ThreadPriority {
     /// Applies this priority to the calling thread.
     pub fn apply(self) {
-        // Start from the main thread's nice value. This thread's own was inherited from its
-        // creator, and may be lowered already.
+        // Start from the main thread's nice value. The calling thread inherited its own value from
+        // the thread that created it, so that value may already have been lowered.
         let Ok(usual) = getpriority_process(Some(getpid())) else {
             return;
         };

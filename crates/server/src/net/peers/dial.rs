@@ -26,7 +26,8 @@ pub struct Link {
     address: String,
     /// The frames that are waiting to be sent.
     pub outbox: Outbox,
-    /// Signaled when the peer connects to us. It is then up, so the dialer skips its back-off.
+    /// Signaled when the peer connects to this replica. The peer is then known to be up, so the
+    /// dialer skips its back-off.
     pub seen: Notify,
 }
 
@@ -66,8 +67,9 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
                 link.outbox.clear();
                 let is_outage = matches!(error, HelloError::Io(_));
                 let is_brief = is_outage && down_since.elapsed() < PEER_WARN_AFTER;
-                // Log once for an outage, and once more if the cause turns out to be a
-                // configuration error. The bulk link would only repeat the live link's warning.
+                // Log once when the peer becomes unreachable, and once more if the cause turns out
+                // to be a configuration error. Log only for the live link, since the bulk link
+                // would repeat the same warning.
                 if class == Class::Live && !is_brief && logged_as_outage != Some(is_outage) {
                     logged_as_outage = Some(is_outage);
                     tracing::warn!(event = "PeerUnreachable", %peer, address = link.address, "cannot reach a peer: {error}");

@@ -2,9 +2,9 @@
 //! cluster and the protocol version.
 //!
 //! The dialer sends a hello and the listener answers with its own. The listener answers even a
-//! hello that it will refuse, so that both can log what is wrong. The dialer then sends one byte to
-//! show that it is still there. Without that byte, a hello that was delayed by a partition could
-//! displace a newer connection.
+//! hello that it will refuse, so that both ends can log what is wrong. The dialer then sends one
+//! byte to show that it has not given up. Without that byte, an abandoned connection whose hello
+//! was delayed by a partition could displace a newer connection.
 
 use std::io;
 

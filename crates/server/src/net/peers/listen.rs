@@ -26,8 +26,8 @@ use crate::log_rate_limiter::{LogPermit, LogRateLimiter};
 use crate::net::handshakes::{HandshakePermit, HandshakeQueue};
 use crate::net::security::{ConnectionGrant, Transport};
 
-/// The open incoming connections of one link, oldest first. Dropping a connection's sender closes
-/// it.
+/// The open incoming connections of one link, oldest first. Each is represented by a channel's
+/// sender, and dropping the sender closes the connection.
 #[derive(Default)]
 struct Connections(VecDeque<oneshot::Sender<()>>);
 

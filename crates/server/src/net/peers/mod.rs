@@ -188,7 +188,8 @@ impl Links {
         self.batches[class as usize].0.push((to, message));
     }
 
-    /// Hands the queued messages to the links' threads, or drops them if those are too far behind.
+    /// Hands the queued messages to the links' threads. The messages are dropped if a thread is too
+    /// far behind.
     pub fn flush(&mut self) {
         for (batch, sender) in self
             .batches

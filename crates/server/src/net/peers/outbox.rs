@@ -43,7 +43,8 @@ impl Outbox {
         }
     }
 
-    /// Adds a frame, and drops the oldest ones that exceed either bound.
+    /// Adds a frame, and drops the oldest frames until the queue is within its limits on bytes and
+    /// on age.
     pub fn push(&self, frame: Bytes) {
         let mut queue = self.queue.lock();
         let now = Instant::now();

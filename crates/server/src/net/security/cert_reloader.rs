@@ -150,8 +150,9 @@ impl CertReloader {
                 .reread_deny_list(reader)
                 .and(self.reread_keys(reader, &mut pems));
             failures = if result.is_ok() { 0 } else { failures + 1 };
-            // Tolerate one failure, which may only mean that a new certificate has been copied and
-            // its key has not yet.
+            // Report the files as unusable only after two failures in a row. A single failure may
+            // only mean that a new certificate has been copied into place but its key has not been
+            // copied yet.
             self.current.lock().1.files_usable = failures < 2;
             if let (Err(error), 2) = (result, failures % 600) {
                 tracing::error!(
@@ -202,8 +203,8 @@ impl CertReloader {
 
     /// Withdraws the grant of each open connection whose certificate is no longer acceptable.
     fn check_grants(&self) {
-        // Take the entries out of the lock, because verifying chains is slow and new handshakes
-        // must not wait for it.
+        // Move the entries out of the mutex while checking them, because verifying chains is slow
+        // and new handshakes must not wait for the lock.
         let trust = self.trust();
         let mut grants = mem::take(&mut *self.grants.lock());
         let mut closed = std::collections::BTreeSet::new();

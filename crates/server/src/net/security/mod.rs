@@ -146,8 +146,9 @@ impl Security {
         let Some(cert_reloader) = &self.0 else {
             return Ok((Box::new(socket), None, ConnectionGrant::default()));
         };
-        // A one-byte buffer is bypassed by every read, and costs no memory. It is replaced by a
-        // real one after authentication.
+        // Use a one-byte read buffer during the handshake, so that unauthenticated connections cost
+        // no buffer memory. Every read bypasses so small a buffer. It is replaced by a full-sized
+        // buffer after authentication.
         let trust = cert_reloader.trust();
         let socket = BufReader::with_capacity(1, socket);
         match TlsAcceptor::from(config(&trust).clone())
@@ -187,8 +188,8 @@ async fn drain_before_close(mut socket: Socket) {
     .ok();
 }
 
-/// An error for a refused handshake. It has the same kind as rustls's refusals, which distinguishes
-/// it from a broken connection.
+/// Creates the error for a refused handshake. Its kind is `InvalidData`, as for rustls's own
+/// refusals, so that callers can tell a refusal from a broken connection.
 fn refusal(why: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, why)
 }

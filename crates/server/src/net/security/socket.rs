@@ -1,7 +1,9 @@
-//! A socket that follows its connection from the handshake thread to the thread that serves it.
+//! A socket that moves with its connection from the handshake thread to the thread that serves the
+//! connection.
 //!
-//! Tokio reports a socket's events through the runtime that registered it. Left registered with the
-//! handshake thread, an authenticated connection would wait whenever that thread is flooded.
+//! Tokio reports a socket's events through the runtime that registered the socket. If an
+//! authenticated connection stayed registered with the handshake thread, it would stall whenever
+//! that thread was flooded with handshakes.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;

@@ -1,9 +1,9 @@
 //! Certificate verification and the rustls configurations, built from one reading of the TLS files.
 //!
 //! One function, [`CertVerifier::check`], decides every handshake: a client's, and a peer's in
-//! either direction. It rests on [`Keys::verify`], which also checks the replica's own certificate
-//! and rechecks open connections. Host names are not checked, because a peer's address is not its
-//! identity.
+//! either direction. It calls [`Keys::verify`], which is also used to check the replica's own
+//! certificate and to recheck open connections. Host names are not checked, because a peer's
+//! address is not its identity.
 
 use std::sync::Arc;
 
@@ -123,9 +123,10 @@ fn provider() -> Arc<CryptoProvider> {
         reason = "ring has no post-quantum key exchange, but builds anywhere"
     )]
     let mut provider = ring::default_provider();
-    // Drop P-384: when both sides support it, rustls insists on it even at the cost of an extra
-    // round trip. It would be most of a handshake's work, and a sixth of the banks reconnect at
-    // once when a replica fails.
+    // Disable the P-384 key exchange. When both sides support P-384, rustls insists on it even at
+    // the cost of an extra round trip. P-384 would then be most of a handshake's work, and
+    // handshakes must be cheap, because a sixth of the banks reconnect at once when a replica
+    // fails.
     provider
         .kx_groups
         .retain(|group| group.name() != rustls::NamedGroup::secp384r1);
@@ -231,7 +232,8 @@ impl From<CertRejection> for rustls::Error {
 }
 
 /// Implements the signature checks that both of rustls's verifier traits require, by delegating to
-/// the standard verifier. They prove that the other end holds the certificate's key.
+/// the standard verifier. These checks prove that the other end holds the certificate's private
+/// key.
 macro_rules! leave_signatures_to_the_authority {
     ($($method:ident),*) => {
         $(fn $method(
