@@ -288,5 +288,5 @@ fi
 wait "${work[@]}"
 "$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} &&
     each "$all" act finish &&
-    { [ -z "${ARCHIVE:-}" ] || MENDLOG_ARCHIVE=file://$home/disk-$sound_store/store "$MENDLOG" archive verify --replay --scratch "$home" | tail -3; } &&
+    { [ -z "${ARCHIVE:-}" ] || MENDLOG_ARCHIVE=file://$home/disk-$sound_store/store "$MENDLOG" archive verify --replay --scratch "$home" 2>&1 | tail -3; } &&
     [ ! -e "$home/errors" ] && held=1

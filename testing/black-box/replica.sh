@@ -20,6 +20,8 @@ signal() { ! running || kill "-$1" "$(cat "$NOTES/pid")"; }
 halt() {
     signal "$1"
     while running; do sleep 0.02; done
+    # A thread of another replica may be given the same ID, and would then be taken for this one.
+    rm -f "$NOTES/pid"
     # Wait for the directory's lock, which the process's last thread may still hold.
     [ ! -d "$MENDLOG_DATA" ] || flock "$MENDLOG_DATA" true
 }
