@@ -15,7 +15,7 @@ build:
 	cargo build --release --locked
 
 # The quickest checks come first.
-test: fmt patches imports proto alerts clippy rust python java conformance console
+test: fmt patches imports docs proto alerts clippy rust python java conformance console
 
 # Runs every case of the PAR paper's experiments. See docs/design/testing.md.
 evaluation:

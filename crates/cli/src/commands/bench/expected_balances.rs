@@ -8,11 +8,12 @@ use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use mendlog_client::{
-    Account, AccountId, Client, MAX_ITEMS, Outcome, Receipt, Transfer, TransferKind,
+    Account, AccountId, Client, Entry, MAX_ITEMS, Outcome, Receipt, Search, Transfer, TransferKind,
+    Uuid,
 };
 use parking_lot::Mutex;
 
@@ -25,6 +26,8 @@ use crate::output;
 const REQUESTS_AT_ONCE: usize = 4;
 /// How many transfer IDs are looked up per request. Each costs the replica a disk read.
 const LOOK_UPS_AT_ONCE: usize = 500;
+/// How far this machine's clock may be ahead of the cluster's, for searches by time.
+const CLOCK_MARGIN: Duration = Duration::from_secs(60);
 
 /// The expected state of the benchmark's accounts.
 pub struct ExpectedBalances {
@@ -250,9 +253,8 @@ impl ExpectedBalances {
         }
 
         for page in tally.sample.clone().chunks(LOOK_UPS_AT_ONCE) {
-            let entries = client
-                .transfers(&page.iter().map(|sent| sent.1.id).collect::<Vec<_>>())
-                .await?;
+            let ids: Vec<_> = page.iter().map(|sent| sent.1.id).collect();
+            let entries = self.look_up(client, &ids).await?;
             for (index, (position, transfer)) in page.iter().enumerate() {
                 let entry = entries.get(index);
                 let found = entry.map(|entry| (entry.position, entry.transfer(), entry.outcome));
@@ -264,6 +266,19 @@ impl ExpectedBalances {
             }
         }
         Ok(())
+    }
+
+    /// Looks up transfers of this run, even if they have left the ID window since.
+    async fn look_up(&self, client: &Client, ids: &[Uuid]) -> Result<Vec<Entry>> {
+        let found = client.search_transfers(Search::default(), ids).await?;
+        if found.not_in_window.is_empty() {
+            return Ok(found.entries);
+        }
+        let whole_run = Search {
+            since: Some(SystemTime::now() - self.epoch.elapsed() - CLOCK_MARGIN),
+            ..Search::default()
+        };
+        Ok(client.search_transfers(whole_run, ids).await?.entries)
     }
 
     fn may_hold(&self, id: AccountId, held: u64, tally: &Tally) -> bool {
