@@ -2,7 +2,7 @@
 //! are older than the window.
 //!
 //! The ledger stores the window's minimum size and its horizon (see
-//! [`WindowState`](mendlog_ledger::WindowState)). This module adds what only the state machine
+//! [`WindowState`]). This module adds what only the state machine
 //! knows: where epochs end, and which epochs have a searchable index in the archive.
 //! `docs/design/id-window.md` has the whole design.
 
