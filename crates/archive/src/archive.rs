@@ -1,6 +1,6 @@
 //! Reads and writes the objects of one incarnation (one restored or recovered copy of a ledger) in
-//! one bucket. Blocks and seals are written under the incarnation's own key prefix. They are read
-//! from that prefix, and from the prefixes of the incarnations that it descends from.
+//! one bucket. Blocks and epoch markers are written under the incarnation's own key prefix. They
+//! are read from that prefix, and from the prefixes of the incarnations that it descends from.
 //!
 //! Replicas upload without coordination, so objects may overlap. A reader tries each object that
 //! covers a block until one gives the expected hash.
@@ -18,7 +18,7 @@ use crate::bucket::{LIST_PAGE, list_all};
 use crate::key::{EpochKey, Prefix};
 use crate::metadata::{self, MetadataError};
 use crate::{
-    Bucket, BucketError, Identity, Object, Origin, Outage, OutageCause, PutMode, Seal, Task,
+    Bucket, BucketError, EpochMarker, Identity, Object, Origin, Outage, OutageCause, PutMode, Task,
 };
 
 /// The most keys to keep in cached listings. This many take about 10 MB. The cache is emptied when
@@ -39,17 +39,17 @@ pub enum Miss {
     Unavailable(#[from] Outage),
 }
 
-/// A [`Seal`] as a listing shows it: what can be learned from the seal's key and from the keys of
-/// its read-back statements, without reading any object.
+/// An [`EpochMarker`] as a listing shows it: what can be learned from the epoch marker's key and
+/// from the keys of its read-back statements, without reading any object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SealedEpoch {
-    /// The incarnation that wrote the seal.
+pub struct ListedEpochMarker {
+    /// The incarnation that wrote the epoch marker.
     pub incarnation: u64,
-    /// How many segments the sealed checkpoint covers.
+    /// How many segments the uploaded checkpoint covers.
     pub segments: u32,
     /// The root hash of the checkpoint's manifest.
     pub root: Hash,
-    /// The replicas that have read the sealed history back from this bucket.
+    /// The replicas that have read the uploaded history back from this bucket.
     pub readers: ReplicaSet,
 }
 
@@ -554,51 +554,62 @@ impl Archive {
         }
     }
 
-    /// Writes a seal. The caller must have uploaded the checkpoint and all the history before it.
-    pub fn put_seal(&self, seal: Seal) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.epoch_key(seal, None), &seal).map(drop)
+    /// Writes an epoch marker. The caller must have uploaded the checkpoint and all the history
+    /// before it.
+    pub fn put_epoch_marker(&self, marker: EpochMarker) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &self.epoch_key(marker, None), &marker).map(drop)
     }
 
     /// Writes a read-back statement. The statement records that `reader` has downloaded and
-    /// verified everything that `seal` covers, except the parts already covered by an earlier
-    /// verified seal.
-    pub fn put_read_back(&self, seal: Seal, reader: ReplicaId) -> Result<(), Outage> {
-        metadata::write(self.bucket(), &self.epoch_key(seal, Some(reader)), &seal).map(drop)
+    /// verified everything that `marker` covers, except the parts already covered by an earlier
+    /// verified epoch marker.
+    pub fn put_read_back(&self, marker: EpochMarker, reader: ReplicaId) -> Result<(), Outage> {
+        metadata::write(
+            self.bucket(),
+            &self.epoch_key(marker, Some(reader)),
+            &marker,
+        )
+        .map(drop)
     }
 
-    fn epoch_key(&self, seal: Seal, reader: Option<ReplicaId>) -> String {
+    fn epoch_key(&self, marker: EpochMarker, reader: Option<ReplicaId>) -> String {
         self.prefix.epoch(EpochKey {
-            count: seal.manifest.name.end,
-            root: seal.manifest.root,
+            count: marker.manifest.name.end,
+            root: marker.manifest.root,
             reader,
         })
     }
 
-    /// The seals that cover at least `from` segments, oldest first. They include this incarnation's
-    /// own seals, and its ancestors' seals for the history that this incarnation shares with them.
-    pub fn seals(&self, from: u32) -> Result<Vec<SealedEpoch>, Outage> {
-        let mut seals: Vec<SealedEpoch> = Vec::new();
+    /// The epoch markers that cover at least `from` segments, oldest first. They include this
+    /// incarnation's own epoch markers, and its ancestors' epoch markers for the history that this
+    /// incarnation shares with them.
+    pub fn epoch_markers(&self, from: u32) -> Result<Vec<ListedEpochMarker>, Outage> {
+        let mut epoch_markers: Vec<ListedEpochMarker> = Vec::new();
         for ancestor in self.ancestry()? {
-            let mut listed = self.listed_seals(ancestor.prefix, from)?;
+            let mut listed = self.listed_epoch_markers(ancestor.prefix, from)?;
             while ancestor.prefix != self.prefix
                 && let Some(last) = listed.last()
             {
-                match self.read_seal(last) {
-                    Ok(seal) if seal.head.blocks <= ancestor.shared_blocks => break,
+                match self.read_epoch_marker(last) {
+                    Ok(marker) if marker.head.blocks <= ancestor.shared_blocks => break,
                     Err(MetadataError::Unavailable(outage)) => return Err(outage),
                     _ => listed.pop(),
                 };
             }
-            seals.extend(listed);
+            epoch_markers.extend(listed);
         }
-        seals.sort_by_key(|seal| seal.segments);
-        Ok(seals)
+        epoch_markers.sort_by_key(|marker| marker.segments);
+        Ok(epoch_markers)
     }
 
-    /// The seals under one incarnation's `prefix` that cover at least `from` segments, with their
-    /// readers.
-    fn listed_seals(&self, prefix: Prefix, from: u32) -> Result<Vec<SealedEpoch>, Outage> {
-        let mut seals: Vec<SealedEpoch> = Vec::new();
+    /// The epoch markers under one incarnation's `prefix` that cover at least `from` segments, with
+    /// their readers.
+    fn listed_epoch_markers(
+        &self,
+        prefix: Prefix,
+        from: u32,
+    ) -> Result<Vec<ListedEpochMarker>, Outage> {
+        let mut epoch_markers: Vec<ListedEpochMarker> = Vec::new();
         let keys = list_all(self.bucket(), &prefix.epochs(), &prefix.epochs_from(from))?;
         for EpochKey {
             count: segments,
@@ -606,17 +617,17 @@ impl Archive {
             reader,
         } in keys.iter().filter_map(|key| EpochKey::parse(key))
         {
-            // A seal's key sorts just before the keys of its read-back statements, so a statement
-            // belongs to the last seal seen.
-            let seal = seals
+            // An epoch marker's key sorts just before the keys of its read-back statements, so a
+            // statement belongs to the last epoch marker seen.
+            let marker = epoch_markers
                 .last_mut()
-                .filter(|seal| (seal.segments, seal.root) == (segments, root));
-            match (reader, seal) {
-                (Some(reader), Some(seal)) => seal.readers = seal.readers.with(reader),
+                .filter(|marker| (marker.segments, marker.root) == (segments, root));
+            match (reader, marker) {
+                (Some(reader), Some(marker)) => marker.readers = marker.readers.with(reader),
                 (Some(_), None) => {}
                 (None, _) => {
                     let incarnation = prefix.incarnation;
-                    seals.push(SealedEpoch {
+                    epoch_markers.push(ListedEpochMarker {
                         incarnation,
                         segments,
                         root,
@@ -625,12 +636,15 @@ impl Archive {
                 }
             }
         }
-        Ok(seals)
+        Ok(epoch_markers)
     }
 
-    /// Reads a listed seal. Each read-back statement holds a copy of the seal, which is used if the
-    /// seal itself is damaged.
-    pub fn read_seal(&self, listed: &SealedEpoch) -> Result<Seal, MetadataError> {
+    /// Reads a listed epoch marker. Each read-back statement holds a copy of the epoch marker,
+    /// which is used if the epoch marker itself is damaged.
+    pub fn read_epoch_marker(
+        &self,
+        listed: &ListedEpochMarker,
+    ) -> Result<EpochMarker, MetadataError> {
         let prefix = Prefix {
             incarnation: listed.incarnation,
             ..self.prefix
@@ -641,12 +655,12 @@ impl Archive {
                 root: listed.root,
                 reader,
             });
-            match metadata::read::<Seal>(self.bucket(), &key) {
-                Ok(seal)
-                    if (seal.manifest.name.end, seal.manifest.root)
+            match metadata::read::<EpochMarker>(self.bucket(), &key) {
+                Ok(marker)
+                    if (marker.manifest.name.end, marker.manifest.root)
                         == (listed.segments, listed.root) =>
                 {
-                    return Ok(seal);
+                    return Ok(marker);
                 }
                 Err(MetadataError::Unavailable(outage)) => return Err(outage.into()),
                 _ => {}

@@ -7,7 +7,7 @@
 //! incarnations/L-I-plan                        the plan of the restore that made it
 //! L-I/log/GROUP/PART/FIRST-END-HASH            log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
-//! L-I/epochs/COUNT-ROOT                        the seal of a base checkpoint
+//! L-I/epochs/COUNT-ROOT                        the epoch marker of a base checkpoint
 //! L-I/epochs/COUNT-ROOT-read-by-R              replica R has read that epoch back
 //! ```
 //!
@@ -111,23 +111,23 @@ impl Prefix {
         }
     }
 
-    /// The key prefix of this incarnation's seals and read-back statements.
+    /// The key prefix of this incarnation's epoch markers and read-back statements.
     pub fn epochs(self) -> String {
         format!("{}/epochs/", self.name())
     }
 
-    /// A key to start a listing after, to get the seals that cover `count` or more segments. It
-    /// sorts before those seals, and after all others.
+    /// A key to start a listing after, to get the epoch markers that cover `count` or more
+    /// segments. It sorts before those epoch markers, and after all others.
     pub fn epochs_from(self, count: u32) -> String {
         format!("{}{count:010}", self.epochs())
     }
 
-    /// The key of a seal, or of a replica's statement that it has read that epoch back.
+    /// The key of an epoch marker, or of a replica's statement that it has read that epoch back.
     pub fn epoch(self, name: EpochKey) -> String {
-        let seal = format!("{}-{}", self.epochs_from(name.count), name.root);
+        let marker = format!("{}-{}", self.epochs_from(name.count), name.root);
         match name.reader {
-            Some(reader) => format!("{seal}{READ_BY}{}", reader.0),
-            None => seal,
+            Some(reader) => format!("{marker}{READ_BY}{}", reader.0),
+            None => marker,
         }
     }
 }
@@ -139,22 +139,22 @@ pub(crate) struct EpochKey {
     pub count: u32,
     /// The root hash of the checkpoint's manifest.
     pub root: Hash,
-    /// For a read-back statement, the replica that wrote it. `None` for the seal itself.
+    /// For a read-back statement, the replica that wrote it. `None` for the epoch marker itself.
     pub reader: Option<ReplicaId>,
 }
 
 impl EpochKey {
-    /// Parses the key of a seal or read-back statement. Returns `None` for any other key.
+    /// Parses the key of an epoch marker or read-back statement. Returns `None` for any other key.
     pub fn parse(key: &str) -> Option<Self> {
         let name = key.rsplit('/').next()?;
-        let (seal, reader) = match name.split_once(READ_BY) {
-            Some((seal, reader)) => (
-                seal,
+        let (marker, reader) = match name.split_once(READ_BY) {
+            Some((marker, reader)) => (
+                marker,
                 Some(reader.parse().ok().filter(|&it| it < ReplicaId::LIMIT)?),
             ),
             None => (name, None),
         };
-        let (count, root) = seal.split_once('-')?;
+        let (count, root) = marker.split_once('-')?;
         Some(Self {
             count: count.parse().ok()?,
             root: parse_hash(root)?,

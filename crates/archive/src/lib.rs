@@ -7,7 +7,7 @@
 //! |---|---|
 //! | `bucket` | The [`Bucket`] trait and its errors |
 //! | `key` | The name of every object |
-//! | `metadata` | The small objects: [`Identity`], [`Origin`] and [`Seal`] |
+//! | `metadata` | The small objects: [`Identity`], [`Origin`] and [`EpochMarker`] |
 //! | `archive` | [`Archive`], which reads and writes one incarnation's objects in one bucket |
 //! | `reader` | [`Reader`], which fetches a block from whichever bucket has it |
 //!
@@ -22,11 +22,11 @@ mod memory;
 mod metadata;
 mod reader;
 
-pub use archive::{Archive, Miss, SealedEpoch};
+pub use archive::{Archive, ListedEpochMarker, Miss};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 pub use key::{Object, part_blocks};
 pub use memory::MemoryBucket;
 pub use metadata::{
-    BucketId, Fork, Identity, Incarnation, MetadataError, Origin, Seal, incarnations,
+    BucketId, EpochMarker, Fork, Identity, Incarnation, MetadataError, Origin, incarnations,
 };
 pub use reader::Reader;

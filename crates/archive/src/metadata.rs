@@ -117,10 +117,11 @@ pub struct Fork {
 /// An object which says that a base checkpoint (the checkpoint at the end of an epoch) and all the
 /// history before it have been uploaded to this bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Seal {
+pub struct EpochMarker {
     /// The end of the log that the checkpoint covers.
     pub head: Head,
-    /// The checkpoint's manifest, whose root hash verifies everything else that the seal covers.
+    /// The checkpoint's manifest, whose root hash verifies everything else that the epoch marker
+    /// covers.
     pub manifest: Table,
 }
 

@@ -225,7 +225,7 @@ impl Client {
         let may_be_older = |transfer: &&Transfer| {
             window_start > 0
                 && date(transfer) <= window_start
-                && recent.judged(transfer.id).is_none()
+                && recent.first_decided_at(transfer.id).is_none()
         };
         let doubtful = transfers.iter().filter(may_be_older);
         let Some(earliest) = doubtful.clone().map(date).min() else {

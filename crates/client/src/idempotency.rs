@@ -53,7 +53,7 @@ impl Owners {
 
     /// The position of the first earlier transfer with `id` whose outcome was not `TooOld`. A
     /// `TooOld` outcome is skipped because it does not show whether the ID had been used before.
-    pub fn judged(&self, id: Uuid) -> Option<u64> {
+    pub fn first_decided_at(&self, id: Uuid) -> Option<u64> {
         let mut receipts = self.0.get(&id)?.iter().map(|(_, receipt)| receipt);
         receipts
             .find(|receipt| receipt.outcome != Outcome::TooOld)
@@ -96,8 +96,10 @@ impl Owners {
     /// give if it still remembered that ID: `DuplicateId` for the reused IDs, and `ChainFailed` for
     /// the rest of the chain.
     pub fn conflict(&self, chain: &[Transfer]) -> Option<Vec<Receipt>> {
-        let owner = chain.iter().find_map(|transfer| self.judged(transfer.id))?;
-        let receipt = |transfer: &Transfer| match self.judged(transfer.id) {
+        let owner = chain
+            .iter()
+            .find_map(|transfer| self.first_decided_at(transfer.id))?;
+        let receipt = |transfer: &Transfer| match self.first_decided_at(transfer.id) {
             Some(position) => Receipt {
                 position,
                 outcome: Outcome::DuplicateId,

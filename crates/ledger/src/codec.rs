@@ -292,7 +292,7 @@ impl Original {
         out.extend_from_slice(&self.position.0.to_le_bytes());
         out.extend_from_slice(&self.time.0.to_le_bytes());
         varint::put(out, self.amount);
-        out.extend_from_slice(&self.seal.to_le_bytes());
+        out.extend_from_slice(&self.mac.to_le_bytes());
     }
 
     fn take(bytes: &mut &[u8]) -> Option<Self> {
@@ -301,7 +301,7 @@ impl Original {
             position: Position(u64::from_le_bytes(take_array(bytes)?)),
             time: Timestamp(u64::from_le_bytes(take_array(bytes)?)),
             amount: varint::take(bytes)?,
-            seal: u64::from_le_bytes(take_array(bytes)?),
+            mac: u64::from_le_bytes(take_array(bytes)?),
         })
     }
 }

@@ -73,7 +73,7 @@ pub struct Original {
     pub amount: u64,
     /// A message authentication code over the other fields and the payment's two accounts. It
     /// proves that the ledger accepted this payment.
-    pub seal: u64,
+    pub mac: u64,
 }
 
 /// Why a hold was voided or a payment returned: up to four capital letters or digits, padded with
@@ -306,7 +306,7 @@ pub enum Outcome {
     CounterpartyUnavailable = 19,
     /// The payment is too old to return.
     ReturnTooLate = 20,
-    /// The return does not describe a real payment: its authentication code, [`Original::seal`],
+    /// The return does not describe a real payment: its authentication code, [`Original::mac`],
     /// does not match the quoted details and the two accounts.
     OriginalNotFound = 21,
     /// The returns of the payment would come to more than its amount.

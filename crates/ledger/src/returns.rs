@@ -2,7 +2,7 @@
 //! its amount.
 //!
 //! Applying an entry must not read history, which a replica may have pruned. So a return quotes the
-//! payment's details (its [`Original`]) with a *seal*: a message authentication code that the
+//! payment's details (its [`Original`]) with a message authentication code (MAC) that the
 //! ledger gives to whoever may read that payment. Ordinary payments therefore cost nothing more to
 //! store or to apply.
 //!
@@ -36,12 +36,12 @@ impl Original {
     }
 }
 
-/// The secret key for seals: the message authentication codes by which a return proves that the
+/// The secret key for the message authentication codes (MACs) by which a return proves that the
 /// payment it quotes is real. The key is replicated state that no bank can read.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct SealKey(pub(crate) [u8; 32]);
+pub struct MacKey(pub(crate) [u8; 32]);
 
-impl SealKey {
+impl MacKey {
     /// Derives the key from the operator's first request. The key is secret because that request's
     /// client ID is random and is never shown to a bank.
     pub fn derive(first: RequestId, time: Timestamp) -> Self {
@@ -52,10 +52,10 @@ impl SealKey {
         Self(hasher.finalize().into())
     }
 
-    /// Computes the seal of a payment from `payer` to `payee`, ignoring any seal already in
+    /// Computes the MAC of a payment from `payer` to `payee`, ignoring any MAC already in
     /// `original`. `incarnation` is the log incarnation in which the payment was logged. Including
-    /// it makes the seal invalid if a restore later discards the payment.
-    pub fn seal(
+    /// it makes the MAC invalid if a restore later discards the payment.
+    pub fn mac(
         &self,
         original: &Original,
         payer: AccountId,
@@ -116,7 +116,7 @@ impl Refund {
 pub(crate) struct Returns {
     /// The key that authenticates the payments that returns quote. `None` until the operator's
     /// first request.
-    pub key: Option<SealKey>,
+    pub key: Option<MacKey>,
     pub totals: ChunkedMap<PaymentKey, Returned>,
     counts: BTreeMap<Caller, u64>,
 }

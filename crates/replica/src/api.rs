@@ -280,8 +280,8 @@ pub enum Event {
     },
     /// This replica has caught up in this view after a restart. It is no longer suspect, so it
     /// counts in quorums again.
-    #[error("confirmed in view {0}: this replica now counts in quorums")]
-    Confirmed(View),
+    #[error("caught up in view {0}: this replica now counts in quorums")]
+    Rejoined(View),
     /// A view change is ignoring a replica's log, because no intact copy of it could be fetched.
     #[error(
         "ignored the DoViewChange of replica {0}, as no intact copy of its log could be fetched"
@@ -359,7 +359,7 @@ pub enum Event {
     Diverged(Position),
     /// A state transfer has finished. The value is how long it took.
     #[error("all history has been fetched, after {0:.1?}")]
-    CaughtUp(Duration),
+    HistoryFetched(Duration),
     /// A write to the disk failed with this error, and will be retried.
     #[error("a write failed, and will be tried again: {0}")]
     WriteFailed(String),
@@ -443,13 +443,13 @@ pub enum Event {
     },
     /// A bucket now holds a base checkpoint and all history before it.
     #[error("the first {epochs} epochs have been uploaded to {bucket}")]
-    EpochSealed {
+    EpochUploaded {
         /// The bucket's name.
         bucket: String,
         /// How many epochs the bucket now holds completely, counted from the start of the log.
         epochs: u32,
     },
-    /// This replica has read sealed history back from a bucket, and verified it.
+    /// This replica has read uploaded history back from a bucket, and verified it.
     #[error("the first {epochs} epochs have been read back from {bucket}")]
     EpochReadBack {
         /// The bucket's name.
@@ -556,17 +556,17 @@ impl Event {
             self,
             Leading { .. }
                 | Following { .. }
-                | Confirmed(_)
+                | Rejoined(_)
                 | Checkpointed(_)
                 | HorizonMoved(_)
                 | Pruned { .. }
-                | CaughtUp(_)
+                | HistoryFetched(_)
                 | Steady
                 | DiskHasRoom
                 | Founded(_)
                 | Joined(_)
                 | BucketRecovered(_)
-                | EpochSealed { .. }
+                | EpochUploaded { .. }
                 | EpochReadBack { .. }
         )
     }

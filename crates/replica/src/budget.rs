@@ -79,7 +79,7 @@ pub(crate) struct Budget {
     /// The rate limit for writing segment indexes, account tables and client tables.
     pub segments: RateLimit,
     /// The rate limit for each compaction. If several compactions run at once, each gets this rate.
-    pub merges: RateLimit,
+    pub compactions: RateLimit,
     /// The rate limit for writing checkpoints.
     pub snapshots: RateLimit,
     /// The upload rate for each of the archive's buckets, in bytes a second. `None` for no limit.
@@ -125,7 +125,7 @@ impl Budget {
         Self {
             sweeps: RateLimit::default(),
             segments: RateLimit::default(),
-            merges: RateLimit::default(),
+            compactions: RateLimit::default(),
             snapshots: RateLimit::default(),
             archive_rate: None,
             aimd: Aimd::new(SHARE),
@@ -175,7 +175,8 @@ impl Budget {
             .share
             .map(|share| MIN_SWEEP_RATE.max(share * MAX_SWEEP_RATE));
         self.segments.bytes_per_second = limited.then_some(maintenance(SEGMENT_BYTES_PER_ENTRY));
-        self.merges.bytes_per_second = limited.then_some(maintenance(COMPACTION_BYTES_PER_ENTRY));
+        self.compactions.bytes_per_second =
+            limited.then_some(maintenance(COMPACTION_BYTES_PER_ENTRY));
         self.snapshots.bytes_per_second = limited.then_some(MIN_SNAPSHOT_RATE.max(snapshots));
         self.archive_rate =
             limited.then_some(MIN_ARCHIVE_RATE.max(ARCHIVE_BYTES_PER_ENTRY * entries));

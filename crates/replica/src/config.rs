@@ -429,7 +429,7 @@ impl Tuning {
 /// Timeouts for the archive. See `docs/design/archive.md`.
 impl Tuning {
     /// How long a replica waits, for each replica ahead of it in the turn order, before it starts
-    /// sealing or reading back an epoch. A replica that is ahead needs this time to hear of the
+    /// uploading or reading back an epoch. A replica that is ahead needs this time to hear of the
     /// work, list the bucket and announce that it has begun.
     pub(crate) fn pass_takeover(&self) -> Duration {
         self.gossip_period() * 8
@@ -478,7 +478,7 @@ impl Tuning {
     /// The period that sizes the admission limit: a replica may have as many transfers in flight to
     /// the primary as were answered in this period. The period must be longer than a commit takes
     /// in any working cluster, or the limit would reduce throughput.
-    pub(crate) fn admission_horizon(&self) -> Duration {
+    pub(crate) fn admission_period(&self) -> Duration {
         self.timeout * 2
     }
 
@@ -794,13 +794,13 @@ pub(crate) const CONCLUSIVE_TRIES: u32 = 6;
 /// If an archive pass completes no step for this long, other replicas may take over its work.
 pub(crate) const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The most steps in flight for a sealing pass, and separately for a read-back pass. A scrub pass
+/// The most steps in flight for an upload pass, and separately for a read-back pass. A scrub pass
 /// runs one at a time.
 pub(crate) const MAX_PASS_STEPS: usize = 3;
 
 /// Every base checkpoint is uploaded to a bucket while the bucket is at most this many epochs
 /// behind. If it is further behind, some base checkpoints are skipped so that it can catch up.
-pub(crate) const SEAL_ALL_WITHIN: u32 = 4;
+pub(crate) const UPLOAD_ALL_EPOCHS_WITHIN: u32 = 4;
 
 /// How fast the whole cluster may read from each bucket to scrub it, in bytes a second. The value
 /// comes to 2 TB a day.
@@ -810,9 +810,9 @@ pub(crate) const ARCHIVE_SCRUB_RATE: f64 = 24e6;
 /// restore has replaced it, so this period bounds how long the old cluster keeps running.
 pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 
-/// How often a probe also lists the log objects since the last seal, to notice any that have been
-/// deleted. Each replica has its own timer, so the cluster as a whole lists them several times per
-/// period.
+/// How often a probe also lists the log objects since the last epoch marker, to notice any that
+/// have been deleted. Each replica has its own timer, so the cluster as a whole lists them several
+/// times per period.
 pub(crate) const LOG_RELIST_PERIOD: Duration = Duration::from_secs(60);
 
 /// A bucket is reported as hanging if a probe takes longer than this, which is long before the call
@@ -830,9 +830,9 @@ pub(crate) const MAX_BUCKET_RETRY_WAIT: Duration = Duration::from_secs(1);
 /// an object store.
 pub(crate) const BUCKET_FAILURES_TO_REPORT: u32 = 2;
 
-/// A bucket's seal (its record of a completely uploaded epoch) is considered deleted once this many
-/// listings in a row have left it out. Fewer omissions could just be stale listings.
-pub(crate) const SEAL_OMISSIONS_TO_RESET: u32 = 4;
+/// A bucket's epoch marker (its record of a completely uploaded epoch) is considered deleted once
+/// this many listings in a row have left it out. Fewer omissions could just be stale listings.
+pub(crate) const EPOCH_MARKER_OMISSIONS_TO_RESET: u32 = 4;
 
 /// The most blocks that one repair job fetches from a bucket.
 pub(crate) const MAX_ARCHIVE_FETCH_BLOCKS: usize = 256;

@@ -34,7 +34,7 @@
 //! - *Damage* is a block that this replica should have, and that is not intact. A *gap* is what it
 //!   has yet to fetch after a state transfer. A block is *lost* if no reachable replica has it.
 //! - A replica is *suspect* after every restart, since its disk may have been rolled back. It is
-//!   *confirmed*, and counts in quorums again, once it has caught up. That is unrelated to
+//!   *caught up*, and counts in quorums again, once it has caught up. That is unrelated to
 //!   `ConfirmViewChange`, the second round of a view change.
 //! - A *founding* is the random identity that a cluster gets when it first starts. An *incarnation*
 //!   distinguishes recovered and restored copies of the same ledger.

@@ -25,7 +25,7 @@ replica_events! {
     Following => "BecameBackup", "This replica has joined a view as a backup";
     Resigned => "Resigned", "This replica is no longer the primary; `reason` says why";
     Withdrew => "ViewChangeAbandoned", "This replica gave up becoming the primary; `reason` says why";
-    Confirmed => "Confirmed", "This replica has recovered, and counts in quorums";
+    Rejoined => "Confirmed", "This replica has recovered, and counts in quorums";
     SetAside => "DoViewChangeIgnored", "A view change ignored a peer's log, of which no intact copy was found";
     Truncated => "Truncated", "Uncommitted entries were dropped from the end of the log";
     Damaged => "Damaged", "A block failed verification";
@@ -44,7 +44,7 @@ replica_events! {
     Recomputing => "Replaying", "The state is being rebuilt by replaying the log";
     Rewriting => "Rewriting", "A damaged account table is being rewritten from memory";
     Diverged => "Diverged", "A checkpoint differs from those of the other replicas, and is being rebuilt";
-    CaughtUp => "CaughtUp", "All missing history has been fetched";
+    HistoryFetched => "CaughtUp", "All missing history has been fetched";
     WriteFailed => "WriteFailed", "A write to the disk failed, and will be retried";
     TimeInDoubt => "ClocksDisagree", "The reachable replicas' clocks disagree, so new holds are refused";
     Unsteady => "TimeoutRaised", "Machines or links keep stalling, so a silent primary is given longer";
@@ -60,7 +60,7 @@ replica_events! {
     BucketRecovered => "ArchiveStoreRecovered", "A store that was failing can be used again";
     BucketEmptied => "ArchiveStoreEmptied", "A store has lost its contents, and will be filled again";
     BucketRepaired => "ArchiveStoreRepaired", "Blocks that were missing or damaged in a store were uploaded again";
-    EpochSealed => "EpochSealed", "An epoch of history has been uploaded in full to a store";
+    EpochUploaded => "EpochSealed", "An epoch of history has been uploaded in full to a store";
     EpochReadBack => "EpochReadBack", "An uploaded epoch has been read back from a store and verified";
     AwaitingArchive => "AwaitingArchive", "Only the archive may have an intact copy of a block, and it is not answering";
     ArchivedEntriesLost => "ArchivedEntriesLost", "Neither a reachable replica nor a store has an intact copy of some entries";

@@ -191,7 +191,7 @@ pub enum Mark {
     ResumedAfterLoss,
     /// A view started, other than in a cold start.
     ViewStarted,
-    /// A cold start: a view started when too few replicas were confirmed as having up-to-date
+    /// A cold start: a view started when too few replicas had caught up, and so had up-to-date
     /// disks, as after a cluster-wide power cut.
     ColdStart,
     /// A cold start happened while some running replica's disk had been rolled back.
@@ -364,7 +364,7 @@ impl Mark {
             Event::Checkpointed(_) => Self::CheckpointMade,
             Event::StateTransferStarted(_) => Self::CheckpointAdopted,
             Event::Recomputing(_) => Self::StateMachineRecomputed,
-            Event::CaughtUp(_) => Self::HistoryFetched,
+            Event::HistoryFetched(_) => Self::HistoryFetched,
             Event::WriteFailed(_) => Self::WriteFailureSeen,
             Event::BucketRepaired { .. } => Self::BucketRepaired,
             Event::Pruned { .. } => Self::HistoryPruned,

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 pub use check::{GroundTruth, Guarantee, History, Loss, Response};
 pub use clock::Clock;
-pub use cluster::{Cluster, Corruption, FollowerSpec, Paid};
+pub use cluster::{Cluster, Corruption, Paid, SubscriberSpec};
 pub use coverage::{Coverage, Fault, Mark};
 pub use disk::{
     ArmedFault, BlockLocation, Drive, Files, Medium, Outage, SECTOR_SIZE, SimulatedDisk,

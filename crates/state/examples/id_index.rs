@@ -176,7 +176,7 @@ impl Index {
                 let run = self
                     .costs
                     .merge
-                    .finish(Run::merge(&self.store, inputs.clone()))?;
+                    .finish(Run::compact(&self.store, inputs.clone()))?;
                 self.costs.blocks_written += run.table().blocks();
                 self.runs.insert(nth, run);
                 inputs

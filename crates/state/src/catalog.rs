@@ -19,7 +19,7 @@ use crate::{Epoch, SegmentIndex};
 pub(crate) struct Catalog {
     pub geometry: Geometry,
     /// How many epochs have left the ID window.
-    pub horizon: u32,
+    pub horizon_epochs: u32,
     pub clients: ClientTables,
     /// The epochs that have ended and whose final (base) checkpoints have been written, in order
     /// from epoch 0.
@@ -71,7 +71,7 @@ impl Catalog {
 
     /// Sets [`Epoch::run`] for each epoch whose index runs have now been compacted into a single
     /// run.
-    pub fn note_merged_epochs(&mut self) {
+    pub fn note_compacted_epochs(&mut self) {
         for run in self.runs.iter().rev() {
             let number = self
                 .epochs
@@ -91,7 +91,7 @@ impl Catalog {
     pub fn drop_forgotten_runs(&mut self) {
         let is_forgotten = |run: &&Run| {
             let number = run.segments().start / self.geometry.epoch_segments();
-            number < self.horizon && self.epoch_run(number) == Some(run.table())
+            number < self.horizon_epochs && self.epoch_run(number) == Some(run.table())
         };
         let count = self.runs.iter().take_while(is_forgotten).count();
         self.runs.drain(..count);
@@ -157,7 +157,7 @@ impl Catalog {
     /// The part of the ID index that covers the ID window. All of its runs have their filters in
     /// memory.
     pub fn window(&self) -> IndexPart<'_> {
-        self.index_of(self.horizon..u32::MAX)
+        self.index_of(self.horizon_epochs..u32::MAX)
     }
 
     /// Returns the segment that is being appended to.

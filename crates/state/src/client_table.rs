@@ -196,7 +196,7 @@ impl ClientTables {
             rows: VecDeque::new(),
             unread: Some(input),
         };
-        Some(Box::new(Merge {
+        Some(Box::new(Compaction {
             store: store.clone(),
             writer: TableWriter::new(store, name),
             sources: inputs.into_iter().map(source).collect(),
@@ -256,7 +256,7 @@ fn find(
 
 /// A compaction that merges one flush and some client tables into a new table. Each step does all
 /// its I/O before it consumes any row, so a failed step can be retried.
-struct Merge {
+struct Compaction {
     store: Store,
     writer: TableWriter,
     sources: Vec<Source>,
@@ -315,7 +315,7 @@ impl Source {
     }
 }
 
-impl Work for Merge {
+impl Work for Compaction {
     type Output = Table;
 
     fn step(&mut self) -> Result<Option<Table>, Fault> {
@@ -335,7 +335,7 @@ impl Work for Merge {
     }
 }
 
-impl Merge {
+impl Compaction {
     /// Merges the buffered rows in order, until an input needs more rows to be read or all inputs
     /// have ended.
     fn merge_what_is_read(&mut self) {

@@ -150,7 +150,7 @@ impl Manifest {
     }
 
     /// How many epochs had left the ID window at this checkpoint.
-    pub fn horizon(&self, geometry: Geometry) -> u32 {
+    pub fn horizon_epochs(&self, geometry: Geometry) -> u32 {
         self.runs
             .first()
             .map_or(0, |run| run.name.first / geometry.epoch_segments())
@@ -165,7 +165,7 @@ impl Manifest {
                 (table.name.first == end && table.name.end > end).then_some(table.name.end)
             })
         };
-        let horizon = self.horizon(geometry);
+        let horizon = self.horizon_epochs(geometry);
         let forgotten = self.epochs.get(..horizon as usize);
         let segments = self.checkpoint.manifest.name.end;
         let covered = end_of(&self.runs, horizon * geometry.epoch_segments());

@@ -126,7 +126,7 @@ impl<'a> LogReader<'a> {
     /// Looks keys up in the ID window, and returns the log position of each. Positions after the
     /// reader's own are treated as not found.
     pub fn look_up(&self, keys: &[Key]) -> Result<Vec<Option<Position>>, Damage> {
-        self.look_up_in(self.catalog.horizon..u32::MAX, keys)
+        self.look_up_in(self.catalog.horizon_epochs..u32::MAX, keys)
     }
 
     /// Looks keys up in a range of epochs, and returns the first log position of each. Positions

@@ -269,7 +269,7 @@ impl Walk<'_> {
     fn is_forgotten(&self, position: Position) -> bool {
         let catalog = self.reader.catalog;
         catalog
-            .end_of_epochs(catalog.horizon)
+            .end_of_epochs(catalog.horizon_epochs)
             .is_some_and(|end| position <= end.position)
     }
 
@@ -277,7 +277,7 @@ impl Walk<'_> {
     fn first_skip_key_from(&self, newest: Line, bound: Position) -> Result<Option<Line>, Damage> {
         let mut candidates = 1..newest.ordinal / self.gap + 1;
         // The epochs before the ID window that may still hold one of the candidate skip keys.
-        let mut forgotten = 0..self.reader.catalog.horizon;
+        let mut forgotten = 0..self.reader.catalog.horizon_epochs;
         let mut best = None;
         while !candidates.is_empty() {
             let middle = candidates.start.midpoint(candidates.end);

@@ -76,8 +76,8 @@ impl Geometry {
     const MAX_EPOCH_SEGMENTS: u32 = 4096;
 
     /// How many segments an epoch has. An epoch is the unit of archiving and of local deletion. No
-    /// index run covers more than one epoch, which bounds the spare disk and memory that a merge
-    /// needs.
+    /// index run covers more than one epoch, which bounds the spare disk and memory that a
+    /// compaction needs.
     pub fn epoch_segments(&self) -> u32 {
         u32::from(self.merge_width).saturating_pow(self.epoch_tiers.into())
     }

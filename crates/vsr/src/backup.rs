@@ -1,4 +1,4 @@
-//! The backup's role: installing a view's log, acking it, and becoming *confirmed* (counted in
+//! The backup's role: installing a view's log, acking it, and becoming *caught up* (counted in
 //! quorums again) after a restart.
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
@@ -23,14 +23,14 @@ pub(crate) struct Backup {
     backup_commit: Box<BackupCommit>,
 }
 
-/// How a backup that has restarted becomes confirmed, so that its acks count again. Until then it
+/// How a backup that has restarted becomes caught up, so that its acks count again. Until then it
 /// is *suspect*, because its disk may have been rolled back.
 enum PathToConfirmation {
     /// This process took part in the view change, so the log that the view started from has every
     /// entry that the replica may have forgotten (rule 10).
     Counted,
     /// This process did not take part in the view change, so it sends `Recovery` to its peers (rule
-    /// 11). Enough confirmed peers must answer that they know of no later view, and the primary
+    /// 11). Enough caught-up peers must answer that they know of no later view, and the primary
     /// must say where its log ends. The primary's log up to that point has every entry that this
     /// replica may have forgotten.
     Recovering {
@@ -82,7 +82,7 @@ impl Backup {
             .on_ack(common, common.quorums.owner(self.view), from, head);
     }
 
-    /// Records a confirmed peer's answer to `Recovery`. An answer from a peer in a later view is
+    /// Records a caught-up peer's answer to `Recovery`. An answer from a peer in a later view is
     /// ignored.
     pub fn on_recovery_response(&mut self, from: ReplicaId, view: View, leading: Option<Head>) {
         if let PathToConfirmation::Recovering {
@@ -97,17 +97,17 @@ impl Backup {
         }
     }
 
-    /// Installs the view, and becomes confirmed, as soon as enough of the view's log is on the
+    /// Installs the view, and becomes caught up, as soon as enough of the view's log is on the
     /// disk. Reports any progress to the primary.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) {
         common.install(self.view, self.start, log_state);
-        if !common.confirmed
+        if !common.caught_up
             && let Some(proof) = self.proof(common)
         {
-            common.confirm(self.view, proof, log_state);
+            common.mark_caught_up(self.view, proof, log_state);
         }
-        let progress = if common.confirmed {
-            Progress::Confirmed {
+        let progress = if common.caught_up {
+            Progress::CaughtUp {
                 round: self.round,
                 ack: log_state.held_in(self.view),
             }
@@ -131,7 +131,7 @@ impl Backup {
                 },
             );
         }
-        if let Progress::Confirmed { ack, .. } = progress {
+        if let Progress::CaughtUp { ack, .. } = progress {
             self.backup_commit.poll(common, self.view, ack);
         }
     }
@@ -143,9 +143,9 @@ impl Backup {
             self.view, common.hard_state.view,
             "a backup is in another view"
         );
-        if let Some(Progress::Confirmed { ack: Some(ack), .. }) = self.last_sent {
+        if let Some(Progress::CaughtUp { ack: Some(ack), .. }) = self.last_sent {
             let durable = log_state.durable;
-            assert!(common.confirmed, "a suspect replica has acked");
+            assert!(common.caught_up, "a suspect replica has acked");
             assert_eq!(
                 durable.hard_state.log_view, self.view,
                 "an ack came before the view was installed"
@@ -157,7 +157,7 @@ impl Backup {
         }
     }
 
-    /// How much of the view's log this replica must hold to be confirmed after a restart. While
+    /// How much of the view's log this replica must hold to be caught up after a restart. While
     /// that is unknown, this returns `None` and keeps sending `Recovery`.
     fn proof(&mut self, common: &mut Common) -> Option<Head> {
         let PathToConfirmation::Recovering {

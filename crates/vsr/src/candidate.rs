@@ -8,10 +8,6 @@
 //!    still true (rule 7).
 //!
 //! The candidate writes only its own promise to its disk, so it can give up at any point.
-//!
-//! "Confirm" has two unrelated meanings here. In `ConfirmViewChange` and `Stage::Confirming` it
-//! names the second round. A *confirmed replica*, as in [`TrustLevel`](crate::TrustLevel), is one
-//! that has caught up since its last restart and is no longer suspect.
 
 use std::collections::BTreeMap;
 

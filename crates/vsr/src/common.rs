@@ -58,7 +58,7 @@ pub enum Effect {
     },
     /// This replica has caught up in this view after a restart. It is no longer suspect, so its
     /// acks now count.
-    Confirmed(View),
+    CaughtUp(View),
     /// The candidate is ignoring the given voter's report, because no intact copy of the log that
     /// it reported could be fetched (rule 8).
     SetAside(ReplicaId),
@@ -76,7 +76,7 @@ pub(crate) struct Common {
     pub hard_state: HardState,
     /// Whether this replica has caught up since it started, so that it counts in quorums. It is
     /// false after every restart (rule 1).
-    pub confirmed: bool,
+    pub caught_up: bool,
     /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
     /// How many view changes in a row have failed. The timeouts grow with this count.
@@ -128,12 +128,14 @@ impl Common {
 
     /// How far this replica's account of its own log can be trusted.
     pub fn trust_level(&self) -> TrustLevel {
-        match (self.confirmed, self.hard_state.empty) {
-            (true, _) => TrustLevel::Confirmed,
+        match (self.caught_up, self.hard_state.lost_state) {
+            (true, _) => TrustLevel::CaughtUp,
             (false, true) => self
                 .hard_state
-                .ceiling
-                .map_or(TrustLevel::Empty, |ceiling| TrustLevel::Unsure { ceiling }),
+                .max_acked_blocks
+                .map_or(TrustLevel::Empty, |max_acked_blocks| TrustLevel::Unsure {
+                    max_acked_blocks,
+                }),
             (false, false) => TrustLevel::Suspect,
         }
     }
@@ -178,8 +180,8 @@ impl Common {
     /// Ends this replica's suspect state once it durably holds the view's log up to `proof` (rules
     /// 10 and 11). If the superblock marks the replica as empty, this clears the mark, and the
     /// replica stays suspect until the cleared mark is flushed.
-    pub fn confirm(&mut self, view: View, proof: Head, log_state: &LogState) {
-        if self.confirmed
+    pub fn mark_caught_up(&mut self, view: View, proof: Head, log_state: &LogState) {
+        if self.caught_up
             || !log_state.checked
             || log_state
                 .held_in(view)
@@ -187,11 +189,11 @@ impl Common {
         {
             return;
         }
-        self.hard_state.empty = false;
-        self.hard_state.ceiling = None;
-        if !log_state.durable.hard_state.empty {
-            self.confirmed = true;
-            self.effects.push(Effect::Confirmed(view));
+        self.hard_state.lost_state = false;
+        self.hard_state.max_acked_blocks = None;
+        if !log_state.durable.hard_state.lost_state {
+            self.caught_up = true;
+            self.effects.push(Effect::CaughtUp(view));
         }
     }
 }

@@ -14,11 +14,11 @@ pub struct HardState {
     pub log_view: View,
     /// Whether the disk was blank or had lost its superblock, and the replica has not caught up
     /// since (rule 2).
-    pub empty: bool,
-    /// An upper bound on how many blocks the replica may have acked (rule 14). It is set if `empty`
-    /// is true only because the newest superblock, which recorded the exact head of the log, was
-    /// lost.
-    pub ceiling: Option<u64>,
+    pub lost_state: bool,
+    /// An upper bound on how many blocks the replica may have acked (rule 14). It is set if
+    /// `lost_state` is true only because the newest superblock, which recorded the exact head of
+    /// the log, was lost.
+    pub max_acked_blocks: Option<u64>,
 }
 
 /// What the last flushed superblock says. Promises, reports and acks are based only on this state

@@ -27,14 +27,13 @@ pub enum TrustLevel {
     /// head that it reports (rule 14).
     Unsure {
         /// The most blocks that the replica can have acknowledged.
-        ceiling: u64,
+        max_acked_blocks: u64,
     },
     /// The replica has restarted, and its disk may have been rolled back to an earlier state.
     Suspect,
     /// The replica has caught up since it last started. It holds every entry that it ever
     /// acknowledged, and any promise that it has forgotten is for a view that is now out of date.
-    /// The name is unrelated to the `ConfirmViewChange` message.
-    Confirmed,
+    CaughtUp,
 }
 
 /// What a voter tells a candidate about its log.
@@ -64,7 +63,9 @@ impl Report {
     /// not outrank `best` (rule 14).
     pub(crate) fn trust_level_beside(&self, best: &Self) -> TrustLevel {
         match self.trust_level {
-            TrustLevel::Unsure { ceiling } if (self.log_view, ceiling) <= best.rank() => {
+            TrustLevel::Unsure { max_acked_blocks }
+                if (self.log_view, max_acked_blocks) <= best.rank() =>
+            {
                 TrustLevel::Suspect
             }
             other => other,
@@ -84,7 +85,7 @@ pub enum Progress {
     },
     /// The backup has caught up since its last restart, and was still in this view when heartbeat
     /// `round` arrived.
-    Confirmed {
+    CaughtUp {
         /// The round number of the latest heartbeat that the backup has received.
         round: u64,
         /// How much of the view's log the backup has flushed. It is `None` until the backup has
@@ -209,7 +210,7 @@ pub enum Message {
     },
 
     /// From a backup that is suspect after a restart: asks for the receiver's view, in order to
-    /// become confirmed (rule 11).
+    /// become caught up (rule 11).
     Recovery {
         /// The sender's boot ID.
         asker: BootId,
@@ -296,7 +297,7 @@ impl Message {
     pub fn ack(&self) -> Option<Head> {
         match *self {
             Self::PrepareOk {
-                progress: Progress::Confirmed { ack, .. },
+                progress: Progress::CaughtUp { ack, .. },
                 ..
             } => ack,
             Self::Ack { head, .. } => Some(head),

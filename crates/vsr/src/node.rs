@@ -91,7 +91,7 @@ impl Node {
             timing,
             now,
             hard_state,
-            confirmed: false,
+            caught_up: false,
             seen,
             failed_view_changes: 0,
             extra_timeout: Duration::ZERO,
@@ -120,7 +120,7 @@ impl Node {
     /// the replica was one of those that created the cluster. The replica's wait for its turn to
     /// campaign starts now.
     pub fn join(&mut self, empty: bool) {
-        self.common.hard_state.empty |= empty;
+        self.common.hard_state.lost_state |= empty;
         self.election_timer = ElectionTimer::expired(&self.common);
     }
 
@@ -131,8 +131,8 @@ impl Node {
 
     /// Whether this replica has caught up since it started, so that it is no longer suspect and its
     /// acks count.
-    pub fn is_confirmed(&self) -> bool {
-        self.common.confirmed
+    pub fn is_caught_up(&self) -> bool {
+        self.common.caught_up
     }
 
     /// The current role.
@@ -148,7 +148,7 @@ impl Node {
             Role::Primary(primary) => RoleInfo::Primary {
                 view: primary.view,
                 start: primary.start,
-                established: primary.established && self.common.confirmed,
+                established: primary.established && self.common.caught_up,
             },
         }
     }
@@ -334,9 +334,9 @@ impl Node {
             (Message::Resign { view }, _) if view == common.hard_state.view => {
                 self.election_timer.expire(common)
             }
-            // Only a confirmed replica answers, since a suspect one may have forgotten a later view
+            // Only a caught-up replica answers, since a suspect one may have forgotten a later view
             // (rule 1).
-            (Message::Recovery { asker }, role) if common.confirmed => {
+            (Message::Recovery { asker }, role) if common.caught_up => {
                 let leading = if let Role::Primary(primary) = role {
                     Some(primary.head(log_state))
                 } else {
@@ -524,10 +524,10 @@ impl Node {
             durable.log_view <= state.log_view,
             "an installed view was forgotten"
         );
-        if common.confirmed {
+        if common.caught_up {
             assert!(
-                !state.empty && !durable.empty,
-                "an empty replica is confirmed"
+                !state.lost_state && !durable.lost_state,
+                "an empty replica is caught up"
             );
         }
         match &self.role {

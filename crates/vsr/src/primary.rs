@@ -143,7 +143,7 @@ impl Primary {
                 peer.answered = peer.answered.max(round);
                 self.ack_tracker.forget(from);
             }
-            Progress::Confirmed { round, ack } => {
+            Progress::CaughtUp { round, ack } => {
                 peer.counts = true;
                 peer.answered = peer.answered.max(round);
                 peer.confirmed_round = peer.confirmed_round.max(round);
@@ -173,17 +173,17 @@ impl Primary {
     /// reason to resign.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) -> Result<(), Reason> {
         common.install(self.view, self.start, log_state);
-        common.confirm(self.view, self.start, log_state);
+        common.mark_caught_up(self.view, self.start, log_state);
         self.count_acks(common, log_state);
         let head = self.head(log_state);
         // An idle view counts as making progress only if enough of its replicas have caught up
         // since their last restart to grant a read.
-        let confirmed = self
+        let caught_up = self
             .reachable(common)
             .filter(|&(id, _)| self.ack_tracker.of(id).is_some())
             .count()
             + 1;
-        let is_idle = self.established && common.confirmed && head == self.commit;
+        let is_idle = self.established && common.caught_up && head == self.commit;
         let blocks_a_read = self
             .reads
             .front()
@@ -192,7 +192,7 @@ impl Primary {
         // established or a read is waiting for a commit. In those cases reads are blocked too, and
         // another primary might do better.
         if log_state.halted && self.established && !blocks_a_read
-            || is_idle && confirmed >= common.quorums.witnesses()
+            || is_idle && caught_up >= common.quorums.witnesses()
         {
             self.progressed_at = common.now;
         }
@@ -243,7 +243,7 @@ impl Primary {
             "a view is established before its starting log is committed"
         );
         assert!(
-            common.confirmed || self.ack_tracker.of(common.me).is_none(),
+            common.caught_up || self.ack_tracker.of(common.me).is_none(),
             "a suspect primary counts its own ack"
         );
         assert!(
@@ -286,7 +286,7 @@ impl Primary {
     /// Commits what a majority has acked (rule 12). A replica acks only once it has installed this
     /// view and has caught up since its last restart.
     fn count_acks(&mut self, common: &mut Common, log_state: &LogState) {
-        if let Some(own) = log_state.held_in(self.view).filter(|_| common.confirmed) {
+        if let Some(own) = log_state.held_in(self.view).filter(|_| common.caught_up) {
             self.ack_tracker.record(common.me, own);
         }
         let Some(head) = self.ack_tracker.majority_ack(common) else {
@@ -349,7 +349,7 @@ impl Primary {
             blocks,
         }) = self.reads.front()
         {
-            if !self.established || !common.confirmed || !self.has_read_quorum(common, round) {
+            if !self.established || !common.caught_up || !self.has_read_quorum(common, round) {
                 return;
             }
             if self.commit.blocks < blocks && self.backup_may_be_ahead(common, round) {
@@ -374,17 +374,17 @@ impl Primary {
     /// Whether enough replicas have answered heartbeat `round` to show that no later view had
     /// started before that round.
     ///
-    /// In a cluster of six, answers from three confirmed replicas would be enough if each replica
+    /// In a cluster of six, answers from three caught-up replicas would be enough if each replica
     /// were only one process. But those three may have only one replica in common with a later
     /// view's majority. If that replica had been cloned, one copy could answer here while the other
     /// joined the later view. So a majority must also answer.
     fn has_read_quorum(&self, common: &Common, round: u64) -> bool {
         let backups = || common.peers().iter().map(|peer| &self.peers[peer.index()]);
-        let confirmed = 1 + backups()
+        let caught_up = 1 + backups()
             .filter(|peer| peer.confirmed_round >= round)
             .count();
         let answered = 1 + backups().filter(|peer| peer.answered >= round).count();
-        confirmed >= common.quorums.witnesses() && answered >= common.quorums.majority()
+        caught_up >= common.quorums.witnesses() && answered >= common.quorums.majority()
     }
 
     /// Whether a backup that counts acks itself may have committed more than the primary, by the
@@ -410,7 +410,7 @@ impl Primary {
             + 1
             < common.quorums.witnesses()
         {
-            Err(Reason::TooFewConfirmed)
+            Err(Reason::TooFewCaughtUp)
         } else if common.now - self.progressed_at > common.timeout_for_steps(NO_PROGRESS_STEPS) {
             Err(Reason::NoProgress)
         } else {

@@ -35,7 +35,7 @@ impl Quorums {
 
     /// Whether at least one of these replicas is sure to report every acknowledged entry (rule 3).
     ///
-    /// A confirmed replica has forgotten nothing, so a witness set of confirmed replicas is enough.
+    /// A caught-up replica has forgotten nothing, so a witness set of caught-up replicas is enough.
     /// A suspect replica may have an old disk, so relying on suspect replicas takes a majority, and
     /// is allowed only after a grace period in which more replicas can answer. An empty replica
     /// does not count.
@@ -44,15 +44,15 @@ impl Quorums {
         trust_levels: impl Iterator<Item = TrustLevel> + Clone,
         grace_over: bool,
     ) -> bool {
-        let confirmed = trust_levels
+        let caught_up = trust_levels
             .clone()
-            .filter(|&trust_level| trust_level == TrustLevel::Confirmed)
+            .filter(|&trust_level| trust_level == TrustLevel::CaughtUp)
             .count();
-        let non_empty = confirmed
+        let non_empty = caught_up
             + trust_levels
                 .filter(|&trust_level| trust_level == TrustLevel::Suspect)
                 .count();
-        confirmed >= self.witnesses() || grace_over && non_empty >= self.majority()
+        caught_up >= self.witnesses() || grace_over && non_empty >= self.majority()
     }
 
     /// A view's *owner*: the only replica that can be its candidate and its primary.
@@ -78,7 +78,7 @@ impl Quorums {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use TrustLevel::{Confirmed, Empty, Suspect};
+    use TrustLevel::{CaughtUp, Empty, Suspect};
 
     #[test]
     fn every_set_of_witnesses_meets_every_majority() {
@@ -89,18 +89,18 @@ mod tests {
     }
 
     #[test]
-    fn a_trusted_set_is_three_confirmed_or_after_the_grace_four_that_are_not_empty() {
+    fn a_trusted_set_is_three_caught_up_or_after_the_grace_four_that_are_not_empty() {
         let trust = |trust_levels: &[TrustLevel], grace_over| {
             Quorums::of(6).trust(trust_levels.iter().copied(), grace_over)
         };
-        assert!(trust(&[Confirmed, Confirmed, Confirmed], false));
+        assert!(trust(&[CaughtUp, CaughtUp, CaughtUp], false));
         assert!(!trust(
-            &[Confirmed, Confirmed, Suspect, Suspect, Suspect],
+            &[CaughtUp, CaughtUp, Suspect, Suspect, Suspect],
             false
         ));
-        assert!(trust(&[Suspect, Suspect, Suspect, Confirmed], true));
+        assert!(trust(&[Suspect, Suspect, Suspect, CaughtUp], true));
         assert!(!trust(
-            &[Suspect, Confirmed, Confirmed, Empty, Empty, Empty],
+            &[Suspect, CaughtUp, CaughtUp, Empty, Empty, Empty],
             true
         ));
     }

@@ -10,7 +10,7 @@ pub enum Reason {
     QuorumLost,
     /// So many replicas have restarted that too few others are left to confirm that they have
     /// caught up. Only a view change can make the restarted replicas count in quorums again.
-    TooFewConfirmed,
+    TooFewCaughtUp,
     /// The primary hears its backups, but nothing commits.
     NoProgress,
     /// This replica or another has joined a later view.
@@ -45,7 +45,7 @@ impl Reason {
     /// Every reason, in the order of their declaration.
     pub const ALL: [Self; 16] = [
         Self::QuorumLost,
-        Self::TooFewConfirmed,
+        Self::TooFewCaughtUp,
         Self::NoProgress,
         Self::LaterView,
         Self::Shutdown,
@@ -70,9 +70,9 @@ impl Reason {
     fn label_and_text(self) -> (&'static str, &'static str) {
         match self {
             Self::QuorumLost => ("quorum_lost", "too few replicas are in touch"),
-            Self::TooFewConfirmed => (
+            Self::TooFewCaughtUp => (
                 "too_few_confirmed",
-                "too few confirmed replicas are left to confirm the rest",
+                "too few caught-up replicas are left for the rest to rejoin",
             ),
             Self::NoProgress => ("no_progress", "nothing is being committed"),
             Self::LaterView => ("later_view", "a later view has begun"),

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use mendlog_archive::{
-    Archive, Bucket, BucketId, Fork, Identity, MemoryBucket, Miss, Origin, OutageCause, PutMode,
-    Reader, Seal,
+    Archive, Bucket, BucketId, EpochMarker, Fork, Identity, MemoryBucket, Miss, Origin,
+    OutageCause, PutMode, Reader,
 };
 use mendlog_base::{Hash, Head, ReplicaId};
 use mendlog_store::{Address, Block, BlockRef, Geometry, LedgerId, Table, TableKind, TableName};
@@ -70,13 +70,13 @@ fn read(archive: &Archive, blocks: &[Block]) -> Result<Vec<BlockRef>, Miss> {
         .collect()
 }
 
-fn seal(blocks: u64, segments: u32) -> Seal {
+fn marker(blocks: u64, segments: u32) -> EpochMarker {
     let name = TableName {
         kind: TableKind::Manifest,
         first: 0,
         end: segments,
     };
-    Seal {
+    EpochMarker {
         head: Head {
             blocks,
             ..Head::GENESIS
@@ -113,8 +113,8 @@ fn the_keys_are_as_documented() {
 
     archive.put_blocks(&blocks[5..]).unwrap();
     archive.put_blocks(std::slice::from_ref(&leaf)).unwrap();
-    archive.put_seal(seal(4, 512)).unwrap();
-    archive.put_read_back(seal(4, 512), ReplicaId(2)).unwrap();
+    archive.put_epoch_marker(marker(4, 512)).unwrap();
+    archive.put_read_back(marker(4, 512), ReplicaId(2)).unwrap();
     archive.supersede(6).unwrap();
 
     let prefix = "0000000000000abc-0000000000000005";
@@ -186,14 +186,14 @@ fn the_log_ends_at_the_first_hole_however_many_pages_it_takes_to_list() {
 }
 
 #[test]
-fn an_incarnation_inherits_its_parents_log_and_seals_only_up_to_the_fork() {
+fn an_incarnation_inherits_its_parents_log_and_epoch_markers_only_up_to_the_fork() {
     let bucket = claimed_bucket();
     let parent = open(&bucket, 0, None);
     let old = log(&[], 12, b"a");
     old.chunks(4)
         .for_each(|part| parent.put_blocks(part).unwrap());
-    parent.put_seal(seal(4, 512)).unwrap();
-    parent.put_seal(seal(8, 1024)).unwrap();
+    parent.put_epoch_marker(marker(4, 512)).unwrap();
+    parent.put_epoch_marker(marker(8, 1024)).unwrap();
 
     let child = open(
         &bucket,
@@ -214,7 +214,7 @@ fn an_incarnation_inherits_its_parents_log_and_seals_only_up_to_the_fork() {
     assert_eq!(names(&child.log_part(1).unwrap()), names(&new[4..]));
     assert_eq!(
         child
-            .seals(0)
+            .epoch_markers(0)
             .unwrap()
             .iter()
             .map(|it| it.segments)

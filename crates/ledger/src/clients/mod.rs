@@ -248,9 +248,9 @@ impl Clients {
     /// Returns the request numbers that each client has used since the last flush, and drops the
     /// clients that no longer need to be in memory.
     ///
-    /// All requests since the last flush must be in `epoch`. `horizon` is the number of epochs that
-    /// have left the ID window.
-    pub fn flush(&mut self, epoch: u32, horizon: u32) -> Vec<Activity> {
+    /// All requests since the last flush must be in `epoch`. `horizon_epochs` is the number of
+    /// epochs that have left the ID window.
+    pub fn flush(&mut self, epoch: u32, horizon_epochs: u32) -> Vec<Activity> {
         let groups = std::mem::take(&mut self.groups);
         self.index = Index::new(Pages::Small);
         self.count = 0;
@@ -258,14 +258,14 @@ impl Clients {
         self.extra_ranges = 0;
         let mut activity = Vec::new();
         for mut client in groups.into_iter().flat_map(Arc::unwrap_or_clone) {
-            if let Some(Span { first, last }) = client.numbers.flush(epoch, horizon) {
+            if let Some(Span { first, last }) = client.numbers.flush(epoch, horizon_epochs) {
                 activity.push(Activity {
                     caller: client.caller,
                     client: client.id,
                     numbers: first..=last,
                 });
             }
-            if client.numbers.is_visitor() || client.numbers.last_epoch < horizon {
+            if client.numbers.is_visitor() || client.numbers.last_epoch < horizon_epochs {
                 self.any_left = true;
             } else {
                 self.add(client);

@@ -122,7 +122,7 @@ impl Numbers {
 
     /// Returns the span of request numbers that this client has used since the last flush. See
     /// [`Clients::flush`](super::Clients::flush).
-    pub fn flush(&mut self, epoch: u32, horizon: u32) -> Option<Span> {
+    pub fn flush(&mut self, epoch: u32, horizon_epochs: u32) -> Option<Span> {
         let recent = self.recent.take();
         if let Some(recent) = recent {
             self.flushed = self.flushed.max(recent.last);
@@ -130,7 +130,7 @@ impl Numbers {
         }
         // Every spilled number is now at or below `flushed`.
         self.spilled = None;
-        let has_lapsed = self.next_request_floor.epoch < horizon;
+        let has_lapsed = self.next_request_floor.epoch < horizon_epochs;
         if has_lapsed && !self.is_visitor() {
             self.close_gaps_through(self.next_request_floor.number);
         }

@@ -10,7 +10,7 @@ use crate::accounts::{Amendment, Balances, Record};
 use crate::banks::Standing;
 use crate::{
     Account, AccountId, BankId, BankState, BankStatus, Caller, Cycle, CycleStart, Ledger, Limit,
-    Original, Outcome, RequestId, SealKey, Transfer,
+    MacKey, Original, Outcome, RequestId, Transfer,
 };
 
 impl Ledger {
@@ -35,16 +35,16 @@ impl Ledger {
         std::mem::take(&mut self.banks.closed)
     }
 
-    /// Derives the secret key that authenticates returnable payments (see [`Original::seal`]), if
+    /// Derives the secret key that authenticates returnable payments (see [`Original::mac`]), if
     /// this is the operator's first request. Call this before applying each request.
     #[inline]
     pub fn note_request(&mut self, id: RequestId, time: Timestamp) {
         if self.returns.key.is_none() && id.caller == Caller::Operator {
-            self.returns.key = Some(SealKey::derive(id, time));
+            self.returns.key = Some(MacKey::derive(id, time));
         }
     }
 
-    /// Returns the [`Original`], with its seal, that a return of `payment` must carry. The caller
+    /// Returns the [`Original`], with its MAC, that a return of `payment` must carry. The caller
     /// must have verified that `payment` was accepted at this position and time.
     pub fn original(&self, payment: &Transfer, position: Position, time: Timestamp) -> Original {
         let mut original = Original {
@@ -52,9 +52,9 @@ impl Ledger {
             position,
             time,
             amount: payment.amount,
-            seal: 0,
+            mac: 0,
         };
-        original.seal = self.seal(&original, payment.debit, payment.credit);
+        original.mac = self.mac(&original, payment.debit, payment.credit);
         original
     }
 
@@ -65,10 +65,10 @@ impl Ledger {
     }
 
     /// Computes the message authentication code that proves that the ledger accepted this payment.
-    fn seal(&self, original: &Original, payer: AccountId, payee: AccountId) -> u64 {
+    fn mac(&self, original: &Original, payer: AccountId, payee: AccountId) -> u64 {
         let incarnation = self.restores.incarnation_at(original.position);
         let key = self.returns.key.unwrap_or_default();
-        key.seal(original, payer, payee, incarnation)
+        key.mac(original, payer, payee, incarnation)
     }
 
     /// Opens an account.
@@ -189,7 +189,7 @@ impl Ledger {
     }
 
     /// Refuses a return unless it describes a real payment, and its amount is at most the part of
-    /// the payment that has not been returned yet. The seal (the payment's authentication code) is
+    /// the payment that has not been returned yet. The MAC is
     /// checked before the amount, so that a bank learns nothing about other banks' payments.
     pub(super) fn check_return(
         &self,
@@ -198,7 +198,7 @@ impl Ledger {
         original: &Original,
     ) -> Result<(), Outcome> {
         refuse_if(original.is_too_old(time), Outcome::ReturnTooLate)?;
-        let is_genuine = original.seal == self.seal(original, transfer.credit, transfer.debit);
+        let is_genuine = original.mac == self.mac(original, transfer.credit, transfer.debit);
         refuse_if(!is_genuine, Outcome::OriginalNotFound)?;
         let remaining = original.amount.saturating_sub(self.returned(original));
         refuse_if(transfer.amount > remaining, Outcome::ReturnExceedsOriginal)

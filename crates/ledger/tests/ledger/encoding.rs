@@ -28,7 +28,7 @@ fn one_of_each() -> Vec<Operation> {
         position: mendlog_base::Position(7),
         time: mendlog_base::Timestamp(8),
         amount: MAX_AMOUNT,
-        seal: 9,
+        mac: 9,
     };
     let longest = Transfer {
         reference,

@@ -173,7 +173,7 @@ impl Model {
         refusals
     }
 
-    /// The refusals that only a return can get. Its seal is taken to be the one that the ledger
+    /// The refusals that only a return can get. Its MAC is taken to be the one that the ledger
     /// gave.
     fn refusals_of_return(
         &self,

@@ -175,7 +175,7 @@ fn a_return_cannot_misstate_its_payment() {
             ..real
         },
         Original {
-            seal: !real.seal,
+            mac: !real.mac,
             ..real
         },
     ] {

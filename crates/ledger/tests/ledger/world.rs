@@ -10,7 +10,7 @@ use mendlog_ledger::*;
 /// of the log, and no transfer dated ahead.
 pub const UNTOUCHED_WINDOW: [u8; 12] = [0x80, 0xa3, 5, 0x80, 0xd0, 0xac, 0xf3, 14, 0, 0, 0, 0];
 
-/// A new ledger's payment scheme state, as a snapshot encodes it: cycle 1, no seal key, and no bank
+/// A new ledger's payment scheme state, as a snapshot encodes it: cycle 1, no MAC key, and no bank
 /// standings, positions, amendments or returns.
 pub const UNTOUCHED_SCHEME: [u8; 8] = [1, 1, 0, 0, 0, 0, 0, 0];
 

@@ -27,13 +27,13 @@ const LOG_FILES_PER_JOB: usize = 16;
 pub(super) struct FileGc {
     /// How many segments the current checkpoint covered when files were last deleted. A different
     /// count now means that there is a new checkpoint to clean up after.
-    after: u32,
+    cleaned_up_to_segments: u32,
     /// The prune floor up to which history has been deleted.
     removed: PruneFloor,
     /// The history of the ID window, which shows what index runs an older checkpoint needs. Each
     /// key is a number of epochs that have left the window. Its value is the segment count of the
     /// first checkpoint seen at which that many had left.
-    horizons: BTreeMap<u32, u32>,
+    first_checkpoint_by_horizon: BTreeMap<u32, u32>,
     listing: bool,
     /// When the files may be listed again, after a listing that failed or left work undone.
     not_before: Instant,
@@ -57,7 +57,7 @@ impl FileGc {
         removable: PruneFloor,
     ) {
         self.removed = self.removed.min(checkpoints.floor);
-        if (self.after != checkpoints.segments() || self.removed < removable)
+        if (self.cleaned_up_to_segments != checkpoints.segments() || self.removed < removable)
             && !self.listing
             && !self.removing
             && is_safe(checkpoints, recorded)
@@ -91,7 +91,9 @@ impl FileGc {
         };
         let geometry = cx.store.geometry();
         if let Some(manifest) = checkpoints.manifest() {
-            let first_seen = self.horizons.entry(manifest.horizon(geometry));
+            let first_seen = self
+                .first_checkpoint_by_horizon
+                .entry(manifest.horizon_epochs(geometry));
             first_seen.or_insert(checkpoints.segments());
         }
         let client_tables: Vec<TableName> = files.iter().filter_map(as_client_table).collect();
@@ -105,13 +107,17 @@ impl FileGc {
             .iter()
             .copied()
             .chain(unread.map(|it| it.manifest.name.end));
-        let wanted: Vec<(u32, u32)> = wanted.map(|it| (it, self.horizon_by(it))).collect();
+        let wanted: Vec<(u32, u32)> = wanted.map(|it| (it, self.horizon_epochs_at(it))).collect();
         let is_wanted = |name: TableName| {
-            wanted.iter().any(|&(segments, horizon)| match name.kind {
-                TableKind::Run if name.first / geometry.epoch_segments() < horizon => false,
-                TableKind::Clients => is_unmerged(name, segments, &client_tables),
-                _ => is_part(name, segments, geometry),
-            })
+            wanted
+                .iter()
+                .any(|&(segments, horizon_epochs)| match name.kind {
+                    TableKind::Run if name.first / geometry.epoch_segments() < horizon_epochs => {
+                        false
+                    }
+                    TableKind::Clients => is_uncompacted(name, segments, &client_tables),
+                    _ => is_part(name, segments, geometry),
+                })
         };
         files.retain(|&file| {
             removable.covers_file(file, geometry)
@@ -127,7 +133,7 @@ impl FileGc {
         } else {
             self.not_before = cx.now + cx.tuning.timeout;
         }
-        self.after = checkpoints.segments();
+        self.cleaned_up_to_segments = checkpoints.segments();
         self.removing = true;
         cx.run(Lane::Background, "remove files", move |store| {
             // A file that cannot be deleted is tried again after the next checkpoint.
@@ -140,9 +146,12 @@ impl FileGc {
 
     /// A lower bound on how many epochs had left the ID window at the checkpoint that covers
     /// `segments` segments.
-    fn horizon_by(&self, segments: u32) -> u32 {
-        let reached = self.horizons.iter().rfind(|&(_, &first)| first <= segments);
-        reached.map_or(0, |(&horizon, _)| horizon)
+    fn horizon_epochs_at(&self, segments: u32) -> u32 {
+        let reached = self
+            .first_checkpoint_by_horizon
+            .iter()
+            .rfind(|&(_, &first)| first <= segments);
+        reached.map_or(0, |(&horizon_epochs, _)| horizon_epochs)
     }
 }
 
@@ -155,7 +164,7 @@ fn as_client_table(file: &FileName) -> Option<TableName> {
 
 /// Whether the client table `name` was live at the checkpoint that covers `segments` segments:
 /// already written, and not yet merged into another table in `all`.
-fn is_unmerged(name: TableName, segments: u32, all: &[TableName]) -> bool {
+fn is_uncompacted(name: TableName, segments: u32, all: &[TableName]) -> bool {
     let replaces = |other: &TableName| {
         other.first <= name.first && (name.end + 1..=segments).contains(&other.end)
     };
@@ -183,8 +192,10 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
         TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
         TableKind::Run => {
             let geometry = cx.store.geometry();
-            let horizon = checkpoints.manifest().map_or(0, |it| it.horizon(geometry));
-            name.first / geometry.epoch_segments() >= horizon
+            let horizon_epochs = checkpoints
+                .manifest()
+                .map_or(0, |it| it.horizon_epochs(geometry));
+            name.first / geometry.epoch_segments() >= horizon_epochs
                 && schedule::is_needed(&(name.first..name.end), checkpoints.segments(), geometry)
         }
         TableKind::Snapshot | TableKind::Manifest | TableKind::Clients => {

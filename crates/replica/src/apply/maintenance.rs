@@ -61,10 +61,10 @@ impl MaintenanceRunner {
         }
         let step_bytes = MAINTENANCE_STEP_BLOCKS.min(cx.store.geometry().segment_blocks.into())
             * BLOCK_SIZE as u64;
-        let merges = self
+        let compactions = self
             .running
             .values()
-            .filter(|(kind, _)| *kind == MaintenanceKind::Merge)
+            .filter(|(kind, _)| *kind == MaintenanceKind::Compaction)
             .count() as u64;
         let numbers = self
             .running
@@ -79,7 +79,7 @@ impl MaintenanceRunner {
                 MaintenanceKind::SegmentIndex
                 | MaintenanceKind::AccountTable
                 | MaintenanceKind::ClientTable => (&mut budget.segments, step_bytes),
-                MaintenanceKind::Merge => (&mut budget.merges, step_bytes / merges),
+                MaintenanceKind::Compaction => (&mut budget.compactions, step_bytes / compactions),
                 MaintenanceKind::Checkpoint => (&mut budget.snapshots, step_bytes),
             };
             let backlog = state_machine.backlog();
@@ -91,7 +91,7 @@ impl MaintenanceRunner {
             if stepper.is_ready(cx, repairer) && (blocks_apply || pacer.spend(cx, cost)) {
                 let name = match kind {
                     MaintenanceKind::SegmentIndex => "write segment index",
-                    MaintenanceKind::Merge => "merge",
+                    MaintenanceKind::Compaction => "compaction",
                     MaintenanceKind::AccountTable => "write account table",
                     MaintenanceKind::ClientTable => "write client table",
                     MaintenanceKind::Checkpoint => "checkpoint",

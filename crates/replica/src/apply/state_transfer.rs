@@ -103,13 +103,14 @@ impl StateTransfer {
         self.sweep = None;
         cx.wake = cx.now;
         if gap.lacks_checkpoint_tables {
-            self.whole.extend(self.tables.drain(self.unplanned()..));
+            self.whole
+                .extend(self.tables.drain(self.tables_for_later_sweeps()..));
             checkpoints.gap = Some(Gap {
                 lacks_checkpoint_tables: !self.tables.is_empty(),
                 ..gap
             });
         } else {
-            cx.event(Event::CaughtUp(cx.now - began));
+            cx.event(Event::HistoryFetched(cx.now - began));
             checkpoints.gap = None;
             *self = Self::default();
         }
@@ -150,7 +151,7 @@ impl StateTransfer {
             self.tables = tables_of(manifest).filter(is_wanted).collect();
             self.tables.reverse();
         }
-        let (later, now) = self.tables.split_at(self.unplanned());
+        let (later, now) = self.tables.split_at(self.tables_for_later_sweeps());
         self.unswept = history.blocks_left() + later.iter().map(Table::blocks).sum::<u64>();
         self.sweep = Some(
             Sweep::over(now.iter().rev().copied().map(ScanRange::Table)).waiting_for_lost_blocks(),
@@ -160,7 +161,7 @@ impl StateTransfer {
     /// How many of `self.tables` are left out of the current sweep. Account and epoch tables are
     /// swept together, since one alone is too small to keep the peers busy. So are other small
     /// tables, of which there may be one for every epoch.
-    fn unplanned(&self) -> usize {
+    fn tables_for_later_sweeps(&self) -> usize {
         let is_last_sweep = self.tables.last().is_none_or(|next| {
             matches!(next.name.kind, TableKind::AccountTable | TableKind::Epoch)
         });

@@ -6,11 +6,11 @@
 //! memory, and delays nothing else.
 //!
 //! - An *epoch* is a fixed number of segments, and ends with a *base checkpoint*.
-//! - A *seal* is an object which says that a base checkpoint and all history before it are in the
-//!   bucket. It is identified by its number of epochs.
+//! - An *epoch marker* is an object which says that a base checkpoint and all history before it are
+//!   in the bucket. It is identified by its number of epochs.
 //! - A *read-back statement* is an object which says that one replica has downloaded and verified
-//!   all that a seal covers. Seals and statements are both called *markers*.
-//! - A *pass* goes through the blocks of some epochs, to seal them, read them back or scrub them.
+//!   all that an epoch marker covers.
+//! - A *pass* goes through the blocks of some epochs, to upload them, read them back or scrub them.
 //! - A *part* is an aligned range of blocks. No object spans two parts.
 //!
 //! | Module | Purpose |
@@ -18,7 +18,7 @@
 //! | `target` | Tracks one bucket's health, and drives the modules below for it |
 //! | `probe` | Checks which ledger a bucket belongs to, and lists what is new in it |
 //! | `log_upload` | Uploads the committed log, a few times a second |
-//! | `seals` | Tracks a bucket's seals, and which replicas have read them back |
+//! | `epoch_markers` | Tracks a bucket's epoch markers, and which replicas have read them back |
 //! | `passes` | Decides when this replica makes a pass |
 //! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
@@ -30,12 +30,12 @@
 //! `docs/design/archive.md`.
 
 mod backlog;
+mod epoch_markers;
 mod log_upload;
 mod pass;
 mod passes;
 mod probe;
 mod prune;
-mod seals;
 mod target;
 mod task;
 mod turns;
@@ -177,7 +177,7 @@ impl Archiver {
             .map(|target| (target.archive(), !target.is_failing()))
     }
 
-    /// How many epochs are sealed and read back in every bucket, according to this replica's own
+    /// How many epochs are uploaded and read back in every bucket, according to this replica's own
     /// listings. The count is zero while any bucket is failing. Only these epochs may be deleted
     /// from the local disk.
     pub fn verified_epochs(&self) -> u32 {

@@ -17,11 +17,12 @@ pub(super) struct Pass {
     /// How many epochs are covered by the base checkpoint at which this pass ends.
     pub epochs: u32,
     /// If set, the pass checks only the part (aligned range of blocks) that contains this address,
-    /// and writes no seal or read-back statement.
+    /// and writes no epoch marker or read-back statement.
     pub only: Option<Address>,
-    /// Whether the pass covers only log blocks that are newer than the last seal. If so, `epochs`
-    /// is the epoch count of the next seal, and the pass is dropped once that seal exists.
-    pub is_for_unsealed_log: bool,
+    /// Whether the pass covers only log blocks that are newer than the last epoch marker. If so,
+    /// `epochs` is the epoch count of the next epoch marker, and the pass is dropped once that
+    /// epoch marker exists.
+    pub is_for_log_tail: bool,
     tasks: VecDeque<Task>,
     running: usize,
     /// The steps that have failed. They are retried one at a time, and no other step starts until
@@ -73,23 +74,24 @@ impl Pass {
         });
         let tasks = [list_base].into_iter().chain(history).collect();
         Self {
-            is_for_unsealed_log: false,
+            is_for_log_tail: false,
             finish: Some(Task {
                 epoch: None,
                 work: Work::Finish(base, me),
             }),
-            ..Self::over_unsealed_log(id, now, epochs.len() as u32, tasks)
+            ..Self::over_log_tail(id, now, epochs.len() as u32, tasks)
         }
     }
 
-    /// Creates a pass over log blocks that are newer than the last seal. `epochs` is the epoch
-    /// count of the next seal, which will cover those blocks. This pass writes no seal itself.
-    pub fn over_unsealed_log(id: u64, now: Instant, epochs: u32, tasks: Vec<Task>) -> Self {
+    /// Creates a pass over log blocks that are newer than the last epoch marker. `epochs` is the
+    /// epoch count of the next epoch marker, which will cover those blocks. This pass writes no
+    /// epoch marker itself.
+    pub fn over_log_tail(id: u64, now: Instant, epochs: u32, tasks: Vec<Task>) -> Self {
         Self {
             id,
             epochs,
             only: None,
-            is_for_unsealed_log: true,
+            is_for_log_tail: true,
             tasks: tasks.into(),
             running: 0,
             failed: VecDeque::new(),

@@ -1,33 +1,33 @@
-//! Decides which passes this replica makes over one bucket: to seal an epoch (upload all of it), to
+//! Decides which passes this replica makes over one bucket: to upload an epoch, to
 //! read an epoch back, and to scrub.
 //!
-//! Each base checkpoint is sealed by one replica and read back by two. A replica starts a pass when
-//! its turn comes, unless enough other replicas gossip that they are already making that pass. So a
-//! replica that dies or stalls is replaced without any explicit handover.
+//! Each base checkpoint is uploaded by one replica and read back by two. A replica starts a pass
+//! when its turn comes, unless enough other replicas gossip that they are already making that pass.
+//! So a replica that dies or stalls is replaced without any explicit handover.
 
 use std::ops::Range;
 
 use mendlog_base::{Instant, ReplicaSet};
 use mendlog_store::{Address, Damage, Flaw};
 
+use super::epoch_markers::EpochMarkers;
 use super::pass::{Obstacle, Pass};
-use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Task, list_log};
 use super::turns::BucketPeers;
 use super::{Pacer, ReplicaContext, draw};
-use crate::config::{ARCHIVE_SCRUB_RATE, MAX_PASS_STEPS, SEAL_ALL_WITHIN};
+use crate::config::{ARCHIVE_SCRUB_RATE, MAX_PASS_STEPS, UPLOAD_ALL_EPOCHS_WITHIN};
 use crate::context::Context;
 use crate::{ArchiveLoss, Event};
 
-const GOALS: [Goal; 3] = [Goal::Seal, Goal::ReadBack, Goal::Scrub];
+const GOALS: [Goal; 3] = [Goal::Upload, Goal::ReadBack, Goal::Scrub];
 
 /// This replica's passes over one bucket.
 pub(super) struct Passes {
     /// The state of this replica's pass for each [`Goal`], indexed by goal.
     slots: [Slot; 3],
     numbered: u64,
-    /// The epoch count of the seal that was scrubbed last. The scrub continues with the next seal.
-    /// It is `None` until a random starting point has been chosen.
+    /// The epoch count of the epoch marker that was scrubbed last. The scrub continues with the
+    /// next epoch marker. It is `None` until a random starting point has been chosen.
     scrubbed: Option<u32>,
     scrub_at: Instant,
     /// Whether an operator has requested a scrub, which starts at the first epoch and runs without
@@ -69,12 +69,12 @@ pub(super) struct Step {
 /// What is known of one bucket, for deciding on passes.
 #[derive(Clone, Copy)]
 pub(super) struct BucketState<'a> {
-    pub seals: &'a Seals,
+    pub epoch_markers: &'a EpochMarkers,
     pub bucket_peers: &'a BucketPeers,
     /// How many blocks the bucket's log has.
     pub log_blocks: u64,
-    /// Whether a peer has announced a seal or a read-back statement that `seals` may not include
-    /// yet.
+    /// Whether a peer has announced an epoch marker or a read-back statement that `epoch_markers`
+    /// may not include yet.
     pub is_stale: bool,
 }
 
@@ -129,8 +129,8 @@ impl Passes {
         self.to_patch = Some(blocks);
     }
 
-    /// The epoch count of the seal that this replica's pass for `goal` is working on, if that pass
-    /// is making progress.
+    /// The epoch count of the epoch marker that this replica's pass for `goal` is working on, if
+    /// that pass is making progress.
     pub fn working_on(&self, now: Instant, goal: Goal) -> Option<u32> {
         self.slots[goal as usize]
             .pass
@@ -165,22 +165,22 @@ impl Passes {
 
     /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
     pub fn plan(&mut self, cx: &mut Context, replica: ReplicaContext, bucket_state: BucketState) {
-        self.retire(cx, replica, bucket_state.seals);
+        self.retire(cx, replica, bucket_state.epoch_markers);
         // A replica in state transfer makes no passes. It lacks some history, so it would read
         // those blocks from the archive, and merely compare the archive with itself.
         if bucket_state.is_stale
             || replica.checkpoints.gap.is_some()
-            || replica.epochs().len() < bucket_state.seals.sealed() as usize
+            || replica.epochs().len() < bucket_state.epoch_markers.uploaded() as usize
         {
             return;
         }
-        if self.slots[Goal::Seal as usize].pass.is_none()
+        if self.slots[Goal::Upload as usize].pass.is_none()
             && let Some(blocks) = self.to_patch.take()
         {
-            self.slots[Goal::Seal as usize].pass = Some(self.log_pass(cx, replica, blocks));
+            self.slots[Goal::Upload as usize].pass = Some(self.log_pass(cx, replica, blocks));
         }
-        let seal = self.seal_wanted(replica, bucket_state);
-        self.begin_in_turn(cx, replica, Goal::Seal, seal);
+        let upload = self.upload_wanted(replica, bucket_state);
+        self.begin_in_turn(cx, replica, Goal::Upload, upload);
         let read_back = self.read_back_wanted(cx, bucket_state);
         self.begin_in_turn(cx, replica, Goal::ReadBack, read_back);
         self.plan_scrub(cx, replica, bucket_state);
@@ -188,14 +188,14 @@ impl Passes {
 
     /// Ends the passes that are finished, overtaken or hopeless, and skips the blocks whose loss is
     /// tolerated.
-    fn retire(&mut self, cx: &mut Context, replica: ReplicaContext, seals: &Seals) {
+    fn retire(&mut self, cx: &mut Context, replica: ReplicaContext, epoch_markers: &EpochMarkers) {
         self.missing = None;
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
             let Some(pass) = &mut slot.pass else { continue };
             let (reached, newest) = match goal {
-                Goal::Seal => (seals.sealed(), replica.epochs().len() as u32),
-                Goal::ReadBack => (seals.verified(), seals.sealed()),
-                Goal::Scrub if pass.is_for_unsealed_log => (seals.verified(), 0),
+                Goal::Upload => (epoch_markers.uploaded(), replica.epochs().len() as u32),
+                Goal::ReadBack => (epoch_markers.verified(), epoch_markers.uploaded()),
+                Goal::Scrub if pass.is_for_log_tail => (epoch_markers.verified(), 0),
                 Goal::Scrub => (0, 0),
             };
             if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(replica, it)) {
@@ -219,58 +219,60 @@ impl Passes {
         }
     }
 
-    /// The pass that would write the next seal, if one is due and no other replica is working on
-    /// it.
-    fn seal_wanted(&self, replica: ReplicaContext, bucket_state: BucketState) -> Option<Wanted> {
+    /// The pass that would write the next epoch marker, if one is due and no other replica is
+    /// working on it.
+    fn upload_wanted(&self, replica: ReplicaContext, bucket_state: BucketState) -> Option<Wanted> {
         let BucketState {
-            seals,
+            epoch_markers,
             bucket_peers,
             ..
         } = bucket_state;
-        if seals.has_later()
+        if epoch_markers.has_later()
             || bucket_peers
                 .peers
                 .iter()
-                .any(|(_, peer)| peer.sealing.is_some())
+                .any(|(_, peer)| peer.uploading_epoch.is_some())
         {
             return None;
         }
-        let after = seals.sealed().max(self.slots[Goal::Seal as usize].given_up);
+        let after = epoch_markers
+            .uploaded()
+            .max(self.slots[Goal::Upload as usize].given_up);
         let behind = (replica.epochs().len() as u32)
             .checked_sub(after)
             .filter(|&behind| behind > 0)?;
         let epochs = after
-            + if behind > SEAL_ALL_WITHIN {
-                behind - SEAL_ALL_WITHIN / 2
+            + if behind > UPLOAD_ALL_EPOCHS_WITHIN {
+                behind - UPLOAD_ALL_EPOCHS_WITHIN / 2
             } else {
                 1
             };
-        // Wait until the log upload has passed the end of the last epoch to seal. Otherwise this
+        // Wait until the log upload has passed the end of the last epoch to upload. Otherwise this
         // pass and the log upload would both send the same blocks.
         if replica.epochs()[epochs as usize - 1].end.blocks > bucket_state.log_blocks {
             return None;
         }
         Some(Wanted {
-            from: seals.sealed(),
+            from: epoch_markers.uploaded(),
             epochs,
             waits: bucket_peers.rank(epochs.into(), ReplicaSet::NONE),
         })
     }
 
-    /// The pass that would read back a seal, if a seal still needs a reader. A seal that another
-    /// replica has read or is reading is preferred, since a seal counts as verified only when two
-    /// replicas have read that same seal.
+    /// The pass that would read back an epoch marker, if an epoch marker still needs a reader. An
+    /// epoch marker that another replica has read or is reading is preferred, since an epoch marker
+    /// counts as verified only when two replicas have read that same epoch marker.
     fn read_back_wanted(&self, cx: &Context, bucket_state: BucketState) -> Option<Wanted> {
         let BucketState {
-            seals,
+            epoch_markers,
             bucket_peers,
             ..
         } = bucket_state;
-        let ours = seals
-            .after(seals.verified())
+        let ours = epoch_markers
+            .after(epoch_markers.verified())
             .rfind(|(_, readers)| readers.contains(cx.me));
-        let from = ours.map_or(seals.verified(), |(epochs, _)| epochs);
-        let mut open = seals
+        let from = ours.map_or(epoch_markers.verified(), |(epochs, _)| epochs);
+        let mut open = epoch_markers
             .after(from.max(self.slots[Goal::ReadBack as usize].given_up))
             .map(|(epochs, readers)| {
                 let reading = bucket_peers
@@ -289,11 +291,11 @@ impl Passes {
             .clone()
             .rfind(|(_, readers)| !readers.is_empty())
             .or(open.next_back())?;
-        let needed = Seals::readers_needed(cx)
+        let needed = EpochMarkers::readers_needed(cx)
             .checked_sub(readers.len())
             .filter(|&needed| needed > 0)?;
-        // Use turn `epochs + 1`, whereas sealing used turn `epochs`. That way the replica that
-        // wrote the seal is not the first to read it back.
+        // Use turn `epochs + 1`, whereas uploading used turn `epochs`. That way the replica that
+        // wrote the epoch marker is not the first to read it back.
         let rank = bucket_peers.rank(u64::from(epochs) + 1, readers);
         Some(Wanted {
             from,
@@ -324,21 +326,22 @@ impl Passes {
     }
 
     /// Starts the next pass of the archive scrub, if one is due. Each replica cycles through all
-    /// the verified seals and then the log that follows them, starting at a random seal. So no
-    /// progress has to be saved across restarts, and every replica eventually scrubs every epoch.
+    /// the verified epoch markers and then the log that follows them, starting at a random epoch
+    /// marker. So no progress has to be saved across restarts, and every replica eventually scrubs
+    /// every epoch.
     fn plan_scrub(&mut self, cx: &Context, replica: ReplicaContext, bucket_state: BucketState) {
-        let seals = bucket_state.seals;
+        let epoch_markers = bucket_state.epoch_markers;
         let current = self.slots[Goal::Scrub as usize].pass.as_ref();
         let may_be_interrupted =
             current.is_none_or(|pass| pass.only.is_none() && pass.obstacle().is_none());
         if let Some((epoch, address)) = self
             .to_inspect
             .take()
-            .filter(|&(epoch, _)| epoch < seals.sealed())
+            .filter(|&(epoch, _)| epoch < epoch_markers.uploaded())
             && may_be_interrupted
         {
             if let Some(interrupted) = current {
-                self.scrubbed = Some(seals.before(interrupted.epochs));
+                self.scrubbed = Some(epoch_markers.before(interrupted.epochs));
                 self.scrub_at = cx.now;
             }
             let pass = self
@@ -351,16 +354,16 @@ impl Passes {
         if current.is_some() || !is_due {
             return;
         }
-        let verified = seals.verified();
+        let verified = epoch_markers.verified();
         let after = self
             .scrubbed
             .unwrap_or_else(|| (draw(cx, 0) % (u64::from(verified) + 1)) as u32);
-        let next = seals
+        let next = epoch_markers
             .after(after)
             .next()
             .filter(|&(epochs, _)| epochs <= verified);
         let (pass, epochs_covered) = if let Some((epochs, _)) = next {
-            let from = seals.before(epochs);
+            let from = epoch_markers.before(epochs);
             self.scrubbed = Some(epochs);
             (self.pass(cx, replica, from, epochs), epochs - from)
         } else {
@@ -388,7 +391,7 @@ impl Passes {
             mendlog_archive::part_blocks(cx.store.geometry()),
             blocks,
         );
-        Pass::over_unsealed_log(
+        Pass::over_log_tail(
             self.numbered,
             cx.now,
             replica.epochs().len() as u32 + 1,
@@ -474,7 +477,7 @@ impl Passes {
 struct Wanted {
     /// The number of the first epoch to cover. Earlier epochs are already done.
     from: u32,
-    /// The epoch count of the seal to write or read back.
+    /// The epoch count of the epoch marker to write or read back.
     epochs: u32,
     /// How many takeover timeouts to wait before starting, so that replicas earlier in the turn
     /// order can start first.

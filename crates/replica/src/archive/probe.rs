@@ -1,12 +1,12 @@
 //! The job that probes a bucket. A probe checks which ledger the bucket belongs to, claims the
-//! bucket if it is unused, and lists any new seals.
+//! bucket if it is unused, and lists any new epoch markers.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use mendlog_archive::{
-    Archive, BucketId, Fork, Identity, Incarnation, MetadataError, Origin, Outage, SealedEpoch,
-    incarnations,
+    Archive, BucketId, Fork, Identity, Incarnation, ListedEpochMarker, MetadataError, Origin,
+    Outage, incarnations,
 };
 use mendlog_base::{Hash, Head};
 use mendlog_state::Checkpoint;
@@ -21,9 +21,10 @@ pub(super) enum Probed {
     Superseded(u64),
     Ours {
         id: BucketId,
-        /// The listing in `seals` includes only the seals that cover at least this many epochs.
+        /// The listing in `epoch_markers` includes only the epoch markers that cover at least this
+        /// many epochs.
         from: u32,
-        seals: Vec<SealedEpoch>,
+        epoch_markers: Vec<ListedEpochMarker>,
         /// How far the bucket's log goes. It is looked up only if the bucket's ID has changed since
         /// the last probe.
         log_end: Option<LogEnd>,
@@ -41,7 +42,7 @@ pub(super) struct ProbeRequest {
     pub may_write: bool,
     /// The bucket's ID at the last probe.
     pub known: Option<BucketId>,
-    /// The epoch count of the newest verified seal at the last probe.
+    /// The epoch count of the newest verified epoch marker at the last probe.
     pub verified: u32,
     /// Log blocks that were uploaded earlier. The probe checks that the bucket still lists them.
     pub relist: Option<Range<u64>>,
@@ -86,9 +87,10 @@ impl ProbeRequest {
             _ => {}
         }
         let from = if is_new { 0 } else { self.verified };
-        let seals = archive.seals(from.saturating_mul(found.geometry.epoch_segments()))?;
+        let epoch_markers =
+            archive.epoch_markers(from.saturating_mul(found.geometry.epoch_segments()))?;
         let log_end = if is_new {
-            Some(find_log_end(store, archive, &seals)?)
+            Some(find_log_end(store, archive, &epoch_markers)?)
         } else {
             None
         };
@@ -101,14 +103,14 @@ impl ProbeRequest {
         Ok(Probed::Ours {
             id: found.bucket,
             from,
-            seals,
+            epoch_markers,
             log_end,
             unlisted,
         })
     }
 
-    /// Finds where this incarnation forked from an earlier one: the newest seal of any earlier
-    /// incarnation that matches one of this replica's base checkpoints.
+    /// Finds where this incarnation forked from an earlier one: the newest epoch marker of any
+    /// earlier incarnation that matches one of this replica's base checkpoints.
     ///
     /// `mendlog recover` starts a new incarnation without touching the archive. Recording the
     /// parent lets the new incarnation inherit the archived history. Otherwise all of that history
@@ -123,8 +125,8 @@ impl ProbeRequest {
             .iter()
             .filter(|it| it.ledger == self.identity.ledger && it.incarnation < self.incarnation);
         for &Incarnation { incarnation, .. } in earlier {
-            let seals = archive.for_incarnation(incarnation).seals(0)?;
-            let roots: BTreeSet<Hash> = seals.iter().map(|seal| seal.root).collect();
+            let epoch_markers = archive.for_incarnation(incarnation).epoch_markers(0)?;
+            let roots: BTreeSet<Hash> = epoch_markers.iter().map(|marker| marker.root).collect();
             let shared = self
                 .bases
                 .iter()
@@ -142,15 +144,22 @@ impl ProbeRequest {
     }
 }
 
-/// Finds where the bucket's log ends, by listing it from the newest seal on, or from this replica's
-/// prune floor if that is later.
-fn find_log_end(store: &Store, archive: &Archive, seals: &[SealedEpoch]) -> Result<LogEnd, Outage> {
-    let sealed = match seals.last().map(|seal| archive.read_seal(seal)) {
-        Some(Ok(seal)) => seal.head,
+/// Finds where the bucket's log ends, by listing it from the newest epoch marker on, or from this
+/// replica's prune floor if that is later.
+fn find_log_end(
+    store: &Store,
+    archive: &Archive,
+    epoch_markers: &[ListedEpochMarker],
+) -> Result<LogEnd, Outage> {
+    let uploaded = match epoch_markers
+        .last()
+        .map(|marker| archive.read_epoch_marker(marker))
+    {
+        Some(Ok(marker)) => marker.head,
         Some(Err(MetadataError::Unavailable(outage))) => return Err(outage),
         _ => Head::GENESIS,
     };
-    let blocks = archive.log_end(sealed.blocks.max(store.floor().blocks))?;
+    let blocks = archive.log_end(uploaded.blocks.max(store.floor().blocks))?;
     // Read these local blocks without verifying their hashes. They supply only the position and
     // time that the status reports.
     let own = |index| {
@@ -163,7 +172,7 @@ fn find_log_end(store: &Store, archive: &Archive, seals: &[SealedEpoch]) -> Resu
     let last = blocks
         .checked_sub(1)
         .and_then(own)
-        .map_or(sealed, |block| block.head());
+        .map_or(uploaded, |block| block.head());
     let time = own(blocks).map_or(last.time, |block| block.stamp().time);
     Ok(LogEnd {
         blocks,

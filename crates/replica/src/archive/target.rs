@@ -1,10 +1,10 @@
 //! This replica's state for one bucket: the bucket's health, the log upload to it, and the passes
 //! over it.
 //!
-//! A periodic *probe* reads the bucket's identity object and lists its seals. Nothing is written
-//! until a probe has shown that the bucket belongs to this ledger. If a bucket has been emptied,
-//! the next probe writes an identity object with a new bucket ID. Each replica that sees the new ID
-//! forgets what it knew of the old contents, and so fills the bucket again.
+//! A periodic *probe* reads the bucket's identity object and lists its epoch markers. Nothing is
+//! written until a probe has shown that the bucket belongs to this ledger. If a bucket has been
+//! emptied, the next probe writes an identity object with a new bucket ID. Each replica that sees
+//! the new ID forgets what it knew of the old contents, and so fills the bucket again.
 
 use std::time::Duration;
 
@@ -13,16 +13,16 @@ use mendlog_base::{Instant, ReplicaSet};
 use mendlog_store::{Damage, Flaw, Store, Table};
 
 use super::backlog::Backlog;
+use super::epoch_markers::EpochMarkers;
 use super::log_upload::LogUpload;
 use super::passes::{BucketState, Passes, Step};
 use super::probe::{ProbeRequest, Probed};
-use super::seals::Seals;
 use super::task::{Failure, Goal, Progress, Tools, Work};
 use super::turns::BucketPeers;
 use super::{ArchiveJob, Discovery, Pacer, ReplicaContext, Sources, draw, pruned_epochs};
 use crate::config::{
     BUCKET_FAILURES_TO_REPORT, BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP,
-    LOG_RELIST_PERIOD, MAX_BUCKET_RETRY_WAIT, SEAL_OMISSIONS_TO_RESET,
+    EPOCH_MARKER_OMISSIONS_TO_RESET, LOG_RELIST_PERIOD, MAX_BUCKET_RETRY_WAIT,
 };
 use crate::context::Context;
 use crate::job::{Finished, Payload};
@@ -48,18 +48,18 @@ pub(super) struct Target {
     log: LogUpload,
     /// How many log uploads are in flight, including any that began before the bucket's ID changed.
     log_jobs: usize,
-    /// Set while the bucket's seals do not cover all the history that this replica has pruned. The
-    /// value is the end of the log that the seals do cover, and the time when the shortfall was
-    /// noticed.
+    /// Set while the bucket's epoch markers do not cover all the history that this replica has
+    /// pruned. The value is the end of the log that the epoch markers do cover, and the time when
+    /// the shortfall was noticed.
     hole: Option<(LogEnd, Instant)>,
-    seals: Seals,
+    epoch_markers: EpochMarkers,
     pub passes: Passes,
     pacer: Pacer,
-    /// How many markers (seals and read-back statements) this replica has written.
-    markers: u32,
-    /// The total number of markers that the peers report having written. A change in the total
-    /// triggers a probe.
-    peers_markers: u64,
+    /// How many epoch markers and read-back statements this replica has written.
+    marker_writes: u32,
+    /// The total number of epoch markers and read-back statements that the peers report having
+    /// written. A change in the total triggers a probe.
+    peers_marker_writes: u64,
     counters: BucketCounters,
 }
 
@@ -67,10 +67,11 @@ pub(super) struct Target {
 struct Probing {
     due_at: Instant,
     started_at: Option<Instant>,
-    /// Whether a peer has announced a new seal or read-back statement since the last probe began.
+    /// Whether a peer has announced a new epoch marker or read-back statement since the last probe
+    /// began.
     has_news: bool,
-    /// Whether the probe in flight was started because a peer announced a new seal or read-back
-    /// statement.
+    /// Whether the probe in flight was started because a peer announced a new epoch marker or
+    /// read-back statement.
     is_for_news: bool,
 }
 
@@ -131,11 +132,11 @@ impl Target {
             log: LogUpload::default(),
             log_jobs: 0,
             hole: None,
-            seals: Seals::default(),
+            epoch_markers: EpochMarkers::default(),
             passes: Passes::new(cx),
             pacer: Pacer::default(),
-            markers: 0,
-            peers_markers: 0,
+            marker_writes: 0,
+            peers_marker_writes: 0,
             counters: BucketCounters::default(),
         }
     }
@@ -156,10 +157,15 @@ impl Target {
     }
 
     /// How many epochs are verified in this bucket. It is 0 unless the bucket is healthy and its
-    /// last listing still showed the newest verified seal.
+    /// last listing still showed the newest verified epoch marker.
     pub fn verified_epochs(&self) -> u32 {
-        let is_current = self.health == BucketHealth::Healthy && self.seals.omissions() == 0;
-        if is_current { self.seals.verified() } else { 0 }
+        let is_current =
+            self.health == BucketHealth::Healthy && self.epoch_markers.omissions() == 0;
+        if is_current {
+            self.epoch_markers.verified()
+        } else {
+            0
+        }
     }
 
     /// What to tell peers about this bucket, or `None` until it is known to belong to this ledger.
@@ -168,9 +174,9 @@ impl Target {
             id: self.id?,
             log_end: self.log.end(),
             is_fit: self.is_fit,
-            sealing: self.passes.working_on(cx.now, Goal::Seal),
+            uploading_epoch: self.passes.working_on(cx.now, Goal::Upload),
             reading: self.passes.working_on(cx.now, Goal::ReadBack),
-            markers: self.markers,
+            marker_writes: self.marker_writes,
         })
     }
 
@@ -189,8 +195,8 @@ impl Target {
                 waited + backlog.waited_before_start(end)
             }),
             uploaded: end.position,
-            sealed_epochs: self.seals.sealed(),
-            verified_epochs: self.seals.verified(),
+            uploaded_epochs: self.epoch_markers.uploaded(),
+            verified_epochs: self.epoch_markers.verified(),
             counters: self.counters,
         }
     }
@@ -208,7 +214,7 @@ impl Target {
         sources: &Sources,
     ) {
         self.update_health(cx);
-        self.seals.match_with(cx, replica.epochs());
+        self.epoch_markers.match_with(cx, replica.epochs());
         let may_write = replica.is_trusted && self.probes.outage().is_none();
         self.is_fit = may_write
             && replica.checkpoints.gap.is_none()
@@ -275,15 +281,16 @@ impl Target {
         for (_, peer) in &bucket_peers.peers {
             self.log.advance(cx.now, peer.log_end);
         }
-        let markers = bucket_peers
+        let marker_writes = bucket_peers
             .peers
             .iter()
-            .map(|(_, peer)| u64::from(peer.markers))
+            .map(|(_, peer)| u64::from(peer.marker_writes))
             .sum();
-        self.probe.has_news |= std::mem::replace(&mut self.peers_markers, markers) != markers;
+        self.probe.has_news |=
+            std::mem::replace(&mut self.peers_marker_writes, marker_writes) != marker_writes;
 
         // Move the log upload past the history that this replica has pruned, since it reads only
-        // the local disk. If this bucket lacks that history, a sealing pass copies it from the
+        // the local disk. If this bucket lacks that history, an upload pass copies it from the
         // other bucket.
         let end_of = |epochs: u32| {
             replica
@@ -296,15 +303,16 @@ impl Target {
             self.log.advance(cx.now, floor);
         }
         let since = self.hole.map_or(cx.now, |(_, since)| since);
-        let sealed = self.seals.sealed();
-        self.hole = (sealed < pruned).then(|| (end_of(sealed).unwrap_or_default(), since));
+        let uploaded = self.epoch_markers.uploaded();
+        self.hole = (uploaded < pruned).then(|| (end_of(uploaded).unwrap_or_default(), since));
     }
 
-    /// Starts a probe if one is due, or if a peer has announced a new seal or read-back statement.
+    /// Starts a probe if one is due, or if a peer has announced a new epoch marker or read-back
+    /// statement.
     fn poll_probe(&mut self, cx: &mut Context, replica: ReplicaContext) {
         // Do not let a probe write until this replica has read its manifest. The first write
         // records the parent incarnation, which is found by comparing the manifest's base
-        // checkpoints with the bucket's seals.
+        // checkpoints with the bucket's epoch markers.
         let knows_epochs =
             replica.checkpoints.current.is_none() || replica.checkpoints.manifest().is_some();
         let may_write = replica.is_trusted && knows_epochs;
@@ -317,12 +325,12 @@ impl Target {
         self.probe.is_for_news = std::mem::take(&mut self.probe.has_news);
         let relist = (may_write && self.id.is_some() && cx.now >= self.relist_at).then(|| {
             self.relist_at = cx.now + LOG_RELIST_PERIOD;
-            let sealed = replica
+            let uploaded = replica
                 .epochs()
                 .iter()
-                .take(self.seals.sealed() as usize)
+                .take(self.epoch_markers.uploaded() as usize)
                 .next_back();
-            let start = sealed.map_or(0, |epoch| epoch.end.blocks);
+            let start = uploaded.map_or(0, |epoch| epoch.end.blocks);
             start.max(cx.store.floor().blocks)..self.log.end().blocks
         });
         let request = ProbeRequest {
@@ -339,7 +347,7 @@ impl Target {
             incarnation: cx.founding.map_or(0, |founding| founding.incarnation),
             may_write,
             known: self.id,
-            verified: self.seals.verified(),
+            verified: self.epoch_markers.verified(),
         };
         self.spawn(cx, "probe bucket", move |store, archive| {
             Outcome::Probed(request.run(store, archive))
@@ -387,7 +395,7 @@ impl Target {
     ) {
         let is_stale = self.probe.has_news || self.probe.is_for_news;
         let bucket_state = BucketState {
-            seals: &self.seals,
+            epoch_markers: &self.epoch_markers,
             bucket_peers,
             log_blocks: self.log.end().blocks,
             is_stale,
@@ -400,7 +408,7 @@ impl Target {
                 archive: self.archive.clone(),
             };
             let name = match step.goal {
-                Goal::Seal => "seal epoch",
+                Goal::Upload => "upload epoch",
                 Goal::ReadBack => "read epoch back",
                 Goal::Scrub => "scrub archive",
             };
@@ -464,7 +472,7 @@ impl Target {
             Probed::Ours {
                 id,
                 from,
-                seals,
+                epoch_markers,
                 log_end,
                 unlisted,
             } => {
@@ -482,11 +490,11 @@ impl Target {
                 if let Some(blocks) = unlisted {
                     self.passes.patch(blocks);
                 }
-                self.seals.on_listed(cx, from, &seals);
-                if self.seals.omissions() >= SEAL_OMISSIONS_TO_RESET {
+                self.epoch_markers.on_listed(cx, from, &epoch_markers);
+                if self.epoch_markers.omissions() >= EPOCH_MARKER_OMISSIONS_TO_RESET {
                     cx.event(Event::BucketEmptied(self.name()));
                     self.forget();
-                } else if self.seals.omissions() > 0 {
+                } else if self.epoch_markers.omissions() > 0 {
                     self.probe.due_at = cx.now + MAX_BUCKET_RETRY_WAIT;
                 }
             }
@@ -498,7 +506,7 @@ impl Target {
     fn forget(&mut self) {
         self.id = None;
         self.log = LogUpload::default();
-        self.seals = Seals::default();
+        self.epoch_markers = EpochMarkers::default();
         self.passes.reset();
     }
 
@@ -546,7 +554,7 @@ impl Target {
         self.counters.uploaded_blocks += progress.uploaded;
         if let Some(first) = progress.first_uploaded {
             self.writes = Streak::default();
-            if goal != Goal::Seal {
+            if goal != Goal::Upload {
                 self.counters.repaired_blocks += progress.uploaded;
                 cx.event(Event::BucketRepaired {
                     bucket: self.name(),
@@ -582,16 +590,18 @@ impl Target {
         }
     }
 
-    /// Records and reports the seal or read-back statement that this replica has just written.
+    /// Records and reports the epoch marker or read-back statement that this replica has just
+    /// written.
     fn on_marker_written(&mut self, cx: &mut Context, goal: Goal, manifest: Table) {
         let epochs = manifest.name.end / cx.store.geometry().epoch_segments();
         let bucket = self.name();
-        self.markers = self.markers.wrapping_add(1);
-        if goal == Goal::Seal {
-            self.seals.add(epochs, manifest.root, ReplicaSet::NONE);
-            cx.event(Event::EpochSealed { bucket, epochs });
+        self.marker_writes = self.marker_writes.wrapping_add(1);
+        if goal == Goal::Upload {
+            self.epoch_markers
+                .add(epochs, manifest.root, ReplicaSet::NONE);
+            cx.event(Event::EpochUploaded { bucket, epochs });
         } else {
-            self.seals
+            self.epoch_markers
                 .add(epochs, manifest.root, ReplicaSet::NONE.with(cx.me));
             cx.event(Event::EpochReadBack { bucket, epochs });
         }

@@ -1,16 +1,16 @@
 //! The steps of a [pass](super::pass). Each step is one job, and handles at most one part (an
 //! aligned range of blocks).
 //!
-//! Sealing, reading back and scrubbing use the same steps. A step takes the expected hashes of its
-//! blocks from this replica's own checkpoint, finds which blocks the bucket lacks, and uploads
-//! those from the local disk or the other bucket. To find the lacking blocks, sealing relies on the
-//! bucket's listing, whereas reading back and scrubbing download and verify every block.
+//! Uploading, reading back and scrubbing use the same steps. A step takes the expected hashes of
+//! its blocks from this replica's own checkpoint, finds which blocks the bucket lacks, and uploads
+//! those from the local disk or the other bucket. To find the lacking blocks, uploading relies on
+//! the bucket's listing, whereas reading back and scrubbing download and verify every block.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_archive::{Archive, Outage, Reader, Seal};
+use mendlog_archive::{Archive, EpochMarker, Outage, Reader};
 use mendlog_base::ReplicaId;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
@@ -20,12 +20,12 @@ use super::ReplicaContext;
 /// What a pass is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Goal {
-    /// Upload all that a base checkpoint refers to, and then write its seal.
-    Seal,
-    /// Download and verify all that a seal covers, and then write a read-back statement to the
-    /// bucket.
+    /// Upload all that a base checkpoint refers to, and then write its epoch marker.
+    Upload,
+    /// Download and verify all that an epoch marker covers, and then write a read-back statement to
+    /// the bucket.
     ReadBack,
-    /// Verify again what a seal covers, to find damage that has appeared since.
+    /// Verify again what an epoch marker covers, to find damage that has appeared since.
     Scrub,
 }
 
@@ -33,7 +33,7 @@ pub(super) enum Goal {
 #[derive(Clone, Debug)]
 pub(super) struct Task {
     /// The epoch that this step's blocks belong to. It is `None` for a base checkpoint's own
-    /// tables, and for log blocks that are newer than the last seal.
+    /// tables, and for log blocks that are newer than the last epoch marker.
     pub epoch: Option<Epoch>,
     pub work: Work,
 }
@@ -55,7 +55,7 @@ pub(super) enum Work {
     Log(SegmentIndex, Range<u64>),
     /// Checks some blocks of the log after the newest checkpoint.
     Tail(Vec<BlockRef>),
-    /// Writes the seal or the read-back statement, once every other step has succeeded.
+    /// Writes the epoch marker or the read-back statement, once every other step has succeeded.
     Finish(Checkpoint, ReplicaId),
 }
 
@@ -119,7 +119,7 @@ impl Task {
     }
 
     /// Whether this step handles a base checkpoint's own tables. If those tables are lost, the pass
-    /// may be abandoned and a later checkpoint sealed instead.
+    /// may be abandoned and a later checkpoint uploaded instead.
     pub fn is_for_base(&self) -> bool {
         self.epoch.is_none() && matches!(self.work, Work::ListBase { .. } | Work::Table(..))
     }
@@ -162,11 +162,11 @@ impl Task {
             )?,
             Work::Tail(names) => fill(goal, tools, names, progress)?,
             &Work::Finish(Checkpoint { head, manifest }, me) => {
-                // Write the seal for every goal. After a read-back or a scrub, doing so repairs a
-                // seal that has been damaged.
-                archive.put_seal(Seal { head, manifest })?;
+                // Write the epoch marker for every goal. After a read-back or a scrub, doing so
+                // repairs an epoch marker that has been damaged.
+                archive.put_epoch_marker(EpochMarker { head, manifest })?;
                 if goal == Goal::ReadBack {
-                    archive.put_read_back(Seal { head, manifest }, me)?;
+                    archive.put_read_back(EpochMarker { head, manifest }, me)?;
                 }
             }
         }
@@ -228,11 +228,11 @@ fn list_base(
 /// epoch's merged index run is included, paired with its epoch. Such a run is written long after
 /// its epoch ends, so it is archived with the first base checkpoint that lists it.
 fn tables(manifest: &Manifest) -> Vec<(Table, Option<Epoch>)> {
-    let merged_runs = manifest
+    let compacted_runs = manifest
         .epochs
         .iter()
         .filter_map(|epoch| Some((epoch.run?, Some(*epoch))));
-    let is_merged_run = |table: &Table| {
+    let is_compacted_run = |table: &Table| {
         let epoch = manifest
             .epochs
             .partition_point(|epoch| epoch.span().end <= table.name.first);
@@ -241,8 +241,10 @@ fn tables(manifest: &Manifest) -> Vec<(Table, Option<Epoch>)> {
             .get(epoch)
             .is_some_and(|epoch| epoch.run == Some(*table))
     };
-    let own = manifest.tables().filter(|table| !is_merged_run(table));
-    own.map(|table| (table, None)).chain(merged_runs).collect()
+    let own = manifest.tables().filter(|table| !is_compacted_run(table));
+    own.map(|table| (table, None))
+        .chain(compacted_runs)
+        .collect()
 }
 
 /// The steps that check an epoch's table, its segment indexes and its log.
@@ -306,7 +308,7 @@ fn fill(
     progress: &mut Progress,
 ) -> Result<(), Failure> {
     let archive = &tools.archive;
-    let present = if goal == Goal::Seal {
+    let present = if goal == Goal::Upload {
         archive.listed(names)?
     } else {
         progress.checked += names.len() as u64;
@@ -327,7 +329,7 @@ fn fill(
         }
     }
     for run in blocks.chunk_by(|a, b| a.address().index() + 1 == b.address().index()) {
-        if goal == Goal::Seal {
+        if goal == Goal::Upload {
             archive.put_blocks(run)?
         } else {
             archive.put_and_verify(run)?

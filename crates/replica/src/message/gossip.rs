@@ -131,14 +131,14 @@ pub(crate) struct BucketGossip {
     /// Whether the sender can take its turn to upload: it has the data, and its calls to the bucket
     /// succeed promptly.
     pub is_fit: bool,
-    /// The epoch count of the base checkpoint that the sender is uploading in order to seal it. It
-    /// is `None` if there is no such upload, or the upload has stalled.
-    pub sealing: Option<u32>,
+    /// The epoch count of the base checkpoint that the sender is uploading in order to write its
+    /// epoch marker. It is `None` if there is no such upload, or the upload has stalled.
+    pub uploading_epoch: Option<u32>,
     /// The epoch count of the base checkpoint that the sender is reading back to verify it, if any.
     pub reading: Option<u32>,
-    /// How many seals and read-back statements the sender has written. A change tells its peers to
-    /// list the bucket's seals again.
-    pub markers: u32,
+    /// How many epoch markers and read-back statements the sender has written. A change tells its
+    /// peers to list the bucket's epoch markers again.
+    pub marker_writes: u32,
 }
 
 /// The end of the log in a bucket, counting only the blocks before the first missing one.

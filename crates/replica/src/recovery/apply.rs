@@ -203,13 +203,13 @@ impl Plan {
         // Mark a disk that has only part of the kept log as unsure of its head. It then counts in a
         // view change only together with a disk that has the whole kept log. Otherwise a majority
         // of partial disks could start a view that lacks the end of the log.
-        let ceiling = (step.head != report.kept).then_some(report.kept.blocks);
+        let max_acked_blocks = (step.head != report.kept).then_some(report.kept.blocks);
         let view = log_view.max(current.critical.hard_state.view);
         state.critical.hard_state = HardState {
             view,
             log_view,
-            empty: ceiling.is_some(),
-            ceiling,
+            lost_state: max_acked_blocks.is_some(),
+            max_acked_blocks,
         };
         state.critical.membership = Membership::Member(report.founding);
         state.critical.truncations = state.critical.truncations.wrapping_add(1);

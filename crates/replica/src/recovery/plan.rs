@@ -311,7 +311,11 @@ fn is_covered(disk: &Evidence, best: Candidate, committed: Head) -> bool {
     let state = &disk.metadata.state;
     let most_blocks = match disk.metadata.superblock_status() {
         SuperblockStatus::Intact => state.head.blocks,
-        SuperblockStatus::HeadLost => state.critical.hard_state.ceiling.unwrap_or(u64::MAX),
+        SuperblockStatus::HeadLost => state
+            .critical
+            .hard_state
+            .max_acked_blocks
+            .unwrap_or(u64::MAX),
         SuperblockStatus::Empty | SuperblockStatus::Unused | SuperblockStatus::Missing => {
             return false;
         }

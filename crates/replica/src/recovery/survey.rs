@@ -262,7 +262,7 @@ impl Metadata {
             return Err(io::Error::other(cause).into());
         }
         metadata.state = found.state;
-        if metadata.state.critical.hard_state.empty || metadata.founding().is_none() {
+        if metadata.state.critical.hard_state.lost_state || metadata.founding().is_none() {
             let known = metadata.commit();
             metadata.found_checkpoint = checkpoints_on_disk(&store, files)
                 .next()
@@ -325,8 +325,10 @@ impl Metadata {
         let hard_state = self.state.critical.hard_state;
         match self.state.critical.membership {
             _ if !self.has_superblock => SuperblockStatus::Missing,
-            _ if hard_state.empty && hard_state.ceiling.is_none() => SuperblockStatus::Empty,
-            Membership::Member(_) if hard_state.log_view > View(0) && hard_state.empty => {
+            _ if hard_state.lost_state && hard_state.max_acked_blocks.is_none() => {
+                SuperblockStatus::Empty
+            }
+            Membership::Member(_) if hard_state.log_view > View(0) && hard_state.lost_state => {
                 SuperblockStatus::HeadLost
             }
             Membership::Member(_) if hard_state.log_view > View(0) => SuperblockStatus::Intact,

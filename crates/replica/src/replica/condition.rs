@@ -396,7 +396,7 @@ impl Replica {
     fn role(&self) -> Role {
         match self.node.active_view() {
             _ if self.stopped.is_some() => Role::Recovering,
-            _ if !self.node.is_confirmed() || self.applier.applied().is_none() => Role::Recovering,
+            _ if !self.node.is_caught_up() || self.applier.applied().is_none() => Role::Recovering,
             Some(_) if self.sequencer.is_some() => Role::Primary,
             Some(_) => Role::Backup,
             None => Role::ChangingView,

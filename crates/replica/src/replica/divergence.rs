@@ -53,7 +53,7 @@ enum Source {
     /// the disk, so only hashes in memory are compared.
     Protocol,
     /// The commit point in the peer's `DoViewChange` to this replica.
-    Promise,
+    DoViewChange,
     /// The commit point in the peer's gossip. `needs_reply` is set if the peer believes that this
     /// replica has forked. Only a reply with a matching hash can correct that belief.
     Gossip { needs_reply: bool },
@@ -164,7 +164,7 @@ impl Divergence {
     ) -> bool {
         let theirs = last_block(commit);
         self.peers[peer.index()].looked_up == Some(theirs)
-            || self.compare(cx, Comparison::new(peer, theirs, Source::Promise), own)
+            || self.compare(cx, Comparison::new(peer, theirs, Source::DoViewChange), own)
     }
 
     /// Takes the result of a job that read history. `ours` is `None` if the hash could not be read.
@@ -180,7 +180,7 @@ impl Divergence {
         } else {
             &mut peer.looking_up
         } = false;
-        if comparison.source == Source::Promise {
+        if comparison.source == Source::DoViewChange {
             self.peers[comparison.peer.index()].looked_up = Some(comparison.theirs);
         }
         if let Some(ours) = ours {

@@ -43,7 +43,7 @@ impl Replica {
                     .applier
                     .checkpoints
                     .state_machine()
-                    .filter(|_| self.node.is_confirmed());
+                    .filter(|_| self.node.is_caught_up());
                 if let Some(retry) = self.frontend.write(cx, token, request, state_machine) {
                     self.queries.submit(cx, retry);
                 }
@@ -170,7 +170,7 @@ impl Replica {
             Finished::StateMachine(generation, _) if generation != applier.generation() => {}
             Finished::StateMachine(_, finished) => {
                 let applied = applier.on_finished(cx, finished.unpack(), &mut self.log, repairer);
-                if self.node.is_confirmed() {
+                if self.node.is_caught_up() {
                     self.frontend.on_applied(cx, &applied);
                 }
                 if let Some(sequencer) = &mut self.sequencer {
@@ -328,7 +328,7 @@ impl Replica {
             .applier
             .checkpoints
             .state_machine()
-            .filter(|_| self.node.is_confirmed());
+            .filter(|_| self.node.is_caught_up());
         for lookup in sequencer.admit(&mut self.cx, from, frontend, requests, state_machine) {
             self.queries.submit(&self.cx, lookup);
         }

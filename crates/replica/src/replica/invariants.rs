@@ -56,8 +56,8 @@ impl Replica {
             "the log and the superblock are being written at once"
         );
         assert!(
-            writer.has_booted() || !self.node.is_confirmed(),
-            "a replica is confirmed before it has flushed a superblock"
+            writer.has_flushed() || !self.node.is_caught_up(),
+            "a replica is caught up before it has flushed a superblock"
         );
         let durable = writer.state();
         if durable.critical.truncations == self.log.truncations() {

@@ -181,7 +181,7 @@ impl Replica {
         if has_superblock {
             superblock_writer.note_damage(&mut cx, &reading);
         }
-        if state.critical.hard_state.empty {
+        if state.critical.hard_state.lost_state {
             cx.event(Event::Empty);
         } else if reading.doubt == Doubt::Growth {
             cx.event(Event::SuperblockRebuilt);
@@ -342,7 +342,7 @@ impl Replica {
                 .node
                 .active_view()
                 .map(|view| self.cx.quorums.owner(view)),
-            is_trusted: self.node.is_confirmed() && self.log.is_proven_unforked(),
+            is_trusted: self.node.is_caught_up() && self.log.is_proven_unforked(),
             rate: self.budget.archive_rate,
         };
         self.archiver.poll(&mut self.cx, replica_context);
@@ -470,10 +470,10 @@ impl Replica {
     /// What the protocol needs to know about the local log and superblock.
     fn log_state(&self) -> LogState {
         let recorded = self.superblock_writer.state();
-        let booted = self.superblock_writer.has_booted();
+        let has_flushed = self.superblock_writer.has_flushed();
         LogState {
             durable: self.superblock_writer.durable(),
-            quiet: booted
+            quiet: has_flushed
                 && self.log.is_idle()
                 && (recorded.head, recorded.critical.truncations)
                     == (self.log.head(), self.log.truncations()),
@@ -481,10 +481,10 @@ impl Replica {
             matched: self
                 .log
                 .matched()
-                .filter(|_| booted && self.log.is_anchored()),
+                .filter(|_| has_flushed && self.log.is_anchored()),
             checked: self
                 .applier
-                .may_count(&self.cx, self.node.hard_state().empty),
+                .may_count(&self.cx, self.node.hard_state().lost_state),
             unfit_to_lead: self.fitness.should_delay_campaign(
                 &self.cx,
                 &self.peers,
@@ -541,7 +541,7 @@ impl Replica {
                     cx.counters.abandoned_candidacies.add(reason);
                     cx.event(Event::Withdrew { view, reason });
                 }
-                vsr::Effect::Confirmed(view) => cx.event(Event::Confirmed(view)),
+                vsr::Effect::CaughtUp(view) => cx.event(Event::Rejoined(view)),
                 vsr::Effect::SetAside(replica) => cx.event(Event::SetAside(replica)),
             }
         }
@@ -602,7 +602,7 @@ impl Replica {
         let applied = self
             .applier
             .applied()
-            .filter(|_| self.node.is_confirmed() && self.log.is_anchored());
+            .filter(|_| self.node.is_caught_up() && self.log.is_anchored());
         self.tail_reader.poll(
             &mut self.cx,
             self.applier.checkpoints.state_machine().zip(applied),
@@ -641,7 +641,7 @@ impl Replica {
         // Report `CutOff`, which sends callers to another replica, only if the replicas that this
         // one cannot hear are a majority. Do not report it until this replica has caught up after a
         // restart, since it may not have had time to hear any peer.
-        if self.node.is_confirmed() && self.peers.detector.is_cut_off(&self.cx) {
+        if self.node.is_caught_up() && self.peers.detector.is_cut_off(&self.cx) {
             Unavailability::CutOff
         } else {
             Unavailability::NoPrimary

@@ -130,13 +130,13 @@ impl Replica {
             // Treat a proposed founding that was read at startup as unrecorded until this process
             // has written a superblock. The proposal may never have been flushed, and peers that
             // hear it announced rely on its being durable.
-            Membership::Proposed(_) if !self.superblock_writer.has_booted() => Membership::None,
+            Membership::Proposed(_) if !self.superblock_writer.has_flushed() => Membership::None,
             recorded => recorded,
         };
         self.cx.founding = recorded.founding();
         match self
             .founder
-            .poll(&mut self.cx, recorded, self.node.hard_state().empty)
+            .poll(&mut self.cx, recorded, self.node.hard_state().lost_state)
         {
             Some(Decision::Join { founding, empty }) => self.join(founding, empty),
             Some(Decision::Stop(reason)) => return self.stop(reason),
@@ -151,7 +151,7 @@ impl Replica {
     }
 
     fn join(&mut self, founding: Founding, empty: bool) {
-        if empty && !self.node.hard_state().empty {
+        if empty && !self.node.hard_state().lost_state {
             self.cx.event(Event::FormattedTooLate);
         }
         self.cx.event(if empty {

@@ -110,7 +110,7 @@ impl Replica {
         if self.active.is_some() || cx.now - self.active_since < cx.tuning.normal_view_change() {
             return None;
         }
-        if let Some(why) = self.founder.obstacle(cx, self.node.hard_state().empty) {
+        if let Some(why) = self.founder.obstacle(cx, self.node.hard_state().lost_state) {
             return Some(why);
         }
         let diverged = self.divergence.peers(cx);

@@ -130,13 +130,13 @@ impl Unreadable {
             .iter()
             .flatten()
             .filter(|peer| is_recent(cx, peer.heard_at));
-        let is_covered = |ceiling| {
+        let is_covered = |max_acked_blocks| {
             reachable
                 .clone()
-                .any(|peer| peer.rank >= (hard_state.log_view, ceiling))
+                .any(|peer| peer.rank >= (hard_state.log_view, max_acked_blocks))
         };
-        !hard_state.empty
-            || hard_state.ceiling.is_some_and(is_covered)
+        !hard_state.lost_state
+            || hard_state.max_acked_blocks.is_some_and(is_covered)
             || cx
                 .quorums
                 .trust(reachable.map(|peer| peer.trust_level), true)

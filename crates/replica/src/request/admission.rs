@@ -161,10 +161,10 @@ impl Admission {
 
 impl Pool {
     /// The most transfers that may be in flight: a fixed minimum, plus those answered in the last
-    /// `admission_horizon`. Each answer both frees room and raises the limit. So under load the
-    /// limit doubles with each round trip, until answers take a whole `admission_horizon`.
+    /// `admission_period`. Each answer both frees room and raises the limit. So under load the
+    /// limit doubles with each round trip, until answers take a whole `admission_period`.
     fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
-        tuning.min_window_transfers + self.answered.get(now, tuning.admission_horizon())
+        tuning.min_window_transfers + self.answered.get(now, tuning.admission_period())
     }
 
     fn offer(&mut self, now: Instant, tuning: &Tuning, write: Admitted) -> Option<Admitted> {
@@ -199,7 +199,7 @@ impl Pool {
         self.has_freed = true;
         if served {
             self.answered
-                .add(now, tuning.admission_horizon(), write.transfers);
+                .add(now, tuning.admission_period(), write.transfers);
         }
     }
 
@@ -265,7 +265,7 @@ impl Flow {
     }
 }
 
-/// An estimate of the sum of the amounts added during the last `horizon`. It keeps totals for the
+/// An estimate of the sum of the amounts added during the last `span`. It keeps totals for the
 /// current and previous fixed periods of that length, and weights the previous total by its overlap
 /// with the sliding window.
 #[derive(Default)]
@@ -276,15 +276,15 @@ struct RecentTotal {
 }
 
 impl RecentTotal {
-    fn add(&mut self, now: Instant, horizon: Duration, amount: usize) {
-        let period = now.0 / horizon.as_nanos() as u64;
+    fn add(&mut self, now: Instant, span: Duration, amount: usize) {
+        let period = now.0 / span.as_nanos() as u64;
         (self.current, self.previous) = self.as_of(period);
         self.period = period;
         self.current += amount;
     }
 
-    fn get(&self, now: Instant, horizon: Duration) -> usize {
-        let length = horizon.as_nanos() as u64;
+    fn get(&self, now: Instant, span: Duration) -> usize {
+        let length = span.as_nanos() as u64;
         let (current, previous) = self.as_of(now.0 / length);
         let overlap = length - now.0 % length;
         current + (previous as u64 * overlap / length) as usize
@@ -320,10 +320,10 @@ mod tests {
     fn a_light_bank_is_admitted_although_the_limit_has_fallen_below_what_is_in_flight() {
         let (mut pool, tuning) = (Pool::default(), Tuning::default());
         pool.answered
-            .add(Instant(0), tuning.admission_horizon(), 10_000);
+            .add(Instant(0), tuning.admission_period(), 10_000);
         fill(&mut pool, Instant(0), 1);
 
-        let later = Instant(0) + tuning.admission_horizon() * 2;
+        let later = Instant(0) + tuning.admission_period() * 2;
         assert!(pool.in_flight > pool.limit(later, &tuning));
         assert!(!fill(&mut pool, later, 2).is_empty());
     }

@@ -285,8 +285,8 @@ impl Plan {
         state.critical.hard_state = HardState {
             view,
             log_view: view,
-            empty: false,
-            ceiling: None,
+            lost_state: false,
+            max_acked_blocks: None,
         };
         state.critical.membership = Membership::Member(self.founding);
         state.critical.checkpoint = self.base;

@@ -243,16 +243,21 @@ impl Source {
 
     /// All the epochs that the newest readable base checkpoint in the archive lists.
     pub fn epochs(&self) -> Result<Vec<Epoch>, RestoreError> {
-        let mut seals = Vec::new();
+        let mut epoch_markers = Vec::new();
         for archive in self.archives() {
-            seals.extend(archive.seals(0)?.into_iter().map(|seal| (seal, archive)));
+            epoch_markers.extend(
+                archive
+                    .epoch_markers(0)?
+                    .into_iter()
+                    .map(|marker| (marker, archive)),
+            );
         }
-        seals.sort_by_key(|(seal, _)| seal.segments);
-        for (listed, archive) in seals.into_iter().rev() {
-            let checkpoint = match archive.read_seal(&listed) {
-                Ok(seal) => Checkpoint {
-                    head: seal.head,
-                    manifest: seal.manifest,
+        epoch_markers.sort_by_key(|(marker, _)| marker.segments);
+        for (listed, archive) in epoch_markers.into_iter().rev() {
+            let checkpoint = match archive.read_epoch_marker(&listed) {
+                Ok(marker) => Checkpoint {
+                    head: marker.head,
+                    manifest: marker.manifest,
                 },
                 Err(MetadataError::Unavailable(outage)) => return Err(outage.into()),
                 Err(_) => continue,

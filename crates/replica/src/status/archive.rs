@@ -41,8 +41,9 @@ pub struct BucketStatus {
     /// later entries too.
     pub uploaded: Position,
     /// How many epochs the bucket's newest base checkpoint covers.
-    pub sealed_epochs: u32,
-    /// How many of the epochs in `sealed_epochs` have been read back from the bucket and verified.
+    pub uploaded_epochs: u32,
+    /// How many of the epochs in `uploaded_epochs` have been read back from the bucket and
+    /// verified.
     pub verified_epochs: u32,
     /// This replica's totals for the bucket since the process started.
     pub counters: BucketCounters,

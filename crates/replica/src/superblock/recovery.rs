@@ -59,7 +59,7 @@ impl Recovered {
     /// anything on the basis of this placeholder.
     pub fn unknown() -> Self {
         let mut state = State::default();
-        state.critical.hard_state.empty = true;
+        state.critical.hard_state.lost_state = true;
         let reading = Reading::default();
         Self {
             has_superblock: false,
@@ -76,7 +76,8 @@ impl Recovered {
     /// This is false for a replica that has lost only the exact end of its log, and knows an upper
     /// bound for it.
     pub fn is_empty(&self) -> bool {
-        self.state.critical.hard_state.empty && self.state.critical.hard_state.ceiling.is_none()
+        self.state.critical.hard_state.lost_state
+            && self.state.critical.hard_state.max_acked_blocks.is_none()
     }
 }
 
@@ -296,7 +297,7 @@ pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::
     // current view. A replica acks only in a view that it has installed, and stops acking once it
     // has promised a later view.
     let may_have_acked_more =
-        reading.doubt == Doubt::Growth && is_installed(hard_state) && !hard_state.empty;
+        reading.doubt == Doubt::Growth && is_installed(hard_state) && !hard_state.lost_state;
 
     let tail = Tail::scan(store, state.head, hard_state, may_have_acked_more)?;
     let is_cut_short = may_have_acked_more && tail.may_be_cut_short(store, &state, &reading);
@@ -310,12 +311,12 @@ pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::
 
     let mut obstacle = None;
     if reading.doubt == Doubt::Anything || is_cut_short {
-        state.critical.hard_state.empty = true;
-        state.critical.hard_state.ceiling = None;
+        state.critical.hard_state.lost_state = true;
+        state.critical.hard_state.max_acked_blocks = None;
         obstacle = first_error(&reading);
     } else if may_have_acked_more && tail.damage_end > tail.head.blocks {
-        state.critical.hard_state.empty = true;
-        state.critical.hard_state.ceiling = Some(tail.damage_end);
+        state.critical.hard_state.lost_state = true;
+        state.critical.hard_state.max_acked_blocks = Some(tail.damage_end);
         let unreadable = tail
             .last_unreadable
             .filter(|&index| index >= tail.head.blocks);
@@ -421,12 +422,12 @@ fn log_end(store: &Store, from: u64) -> io::Result<u64> {
 /// superblock's head. `view` is the view in which the batch was written.
 fn may_adopt(hard_state: HardState, view: View) -> bool {
     // A batch of a later view would raise the log view, which is forbidden in two cases. If the
-    // replica is marked empty, its upper bound on what it acked (`ceiling`) is valid only for its
-    // current log view. And a view from after a recovery belongs to another incarnation.
+    // replica is marked empty, its upper bound on what it acked (`max_acked_blocks`) is valid only
+    // for its current log view. And a view from after a recovery belongs to another incarnation.
     let is_same_incarnation =
         Founding::generation_of(view) == Founding::generation_of(hard_state.log_view);
     view == hard_state.log_view && is_installed(hard_state)
-        || view > hard_state.log_view && !hard_state.empty && is_same_incarnation
+        || view > hard_state.log_view && !hard_state.lost_state && is_same_incarnation
 }
 
 /// What the log's files hold beyond the recorded head.

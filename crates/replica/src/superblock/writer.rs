@@ -40,10 +40,10 @@ pub(crate) struct SuperblockWriter {
     hints_at: Instant,
     /// How many more writes to make even if nothing changes, in order to refresh damaged or stale
     /// slots. Two writes in a row rewrite every slot.
-    renewals: u8,
+    forced_writes: u8,
     /// Whether this process has flushed a superblock. The superblock that was read at startup may
     /// never have been flushed, so the replica makes no promise until this is true.
-    booted: bool,
+    has_flushed: bool,
     check_at: Instant,
     checking: bool,
     /// The totals from all finished checks of the superblock. A check counts as finished once any
@@ -64,8 +64,8 @@ impl SuperblockWriter {
             writing_since: now,
             not_before: now,
             hints_at: now,
-            renewals: 2,
-            booted: false,
+            forced_writes: 2,
+            has_flushed: false,
             check_at: now + SUPERBLOCK_CHECK_PERIOD,
             checking: false,
             checked: ScrubReport::default(),
@@ -74,8 +74,8 @@ impl SuperblockWriter {
     }
 
     /// Whether this process has flushed a superblock.
-    pub fn has_booted(&self) -> bool {
-        self.booted
+    pub fn has_flushed(&self) -> bool {
+        self.has_flushed
     }
 
     /// The state in the last superblock that was flushed, or that was read at startup.
@@ -86,7 +86,7 @@ impl SuperblockWriter {
     /// The critical fields that are durable on the disk, or `None` until this process has flushed a
     /// superblock.
     pub fn critical(&self) -> Option<&Critical> {
-        self.booted.then_some(&self.state().critical)
+        self.has_flushed.then_some(&self.state().critical)
     }
 
     /// Whether a check has been requested, is running, or has found damage that is not repaired
@@ -126,7 +126,7 @@ impl SuperblockWriter {
             return;
         }
         let mut writer = self.writer;
-        if self.attempt.is_none() && self.renewals == 0 && cx.due(self.check_at) {
+        if self.attempt.is_none() && self.forced_writes == 0 && cx.due(self.check_at) {
             self.busy = true;
             self.checking = true;
             self.check_at = cx.now + SUPERBLOCK_CHECK_PERIOD;
@@ -177,10 +177,10 @@ impl SuperblockWriter {
     /// The kind of write that is needed to record `wanted`, or `None` if no write is due.
     fn change(&self, cx: &mut Context, wanted: &State) -> Option<Change> {
         let have = self.state();
-        if wanted.critical != have.critical || self.renewals == 2 {
+        if wanted.critical != have.critical || self.forced_writes == 2 {
             Some(Change::Critical)
         } else if wanted.head != have.head
-            || self.renewals > 0
+            || self.forced_writes > 0
             || wanted.hints != have.hints && cx.due(self.hints_at)
         {
             Some(Change::AppendOnly)
@@ -205,9 +205,9 @@ impl SuperblockWriter {
         self.spare = (change == Change::Critical)
             .then_some(writer.sequence())
             .or(self.spare);
-        self.booted = true;
+        self.has_flushed = true;
         self.hints_at = cx.now + cx.tuning.hint_write_period();
-        self.renewals = self.renewals.saturating_sub(1);
+        self.forced_writes = self.forced_writes.saturating_sub(1);
         self.conclude_check(cx);
     }
 
@@ -222,7 +222,7 @@ impl SuperblockWriter {
             .as_ref()
             .is_none_or(|copy| copy.sequence != writer.sequence())
             || reading.spare != self.spare;
-        self.renewals = if stale || reading.uneven || !reading.damaged.is_empty() {
+        self.forced_writes = if stale || reading.uneven || !reading.damaged.is_empty() {
             2
         } else {
             0
@@ -248,7 +248,7 @@ impl SuperblockWriter {
     /// Counts a finished check of the superblock, once any slots that it found damaged have been
     /// rewritten.
     fn conclude_check(&mut self, cx: &mut Context) {
-        if let Some(damaged) = self.found_damaged.take_if(|_| self.renewals == 0) {
+        if let Some(damaged) = self.found_damaged.take_if(|_| self.forced_writes == 0) {
             cx.counters.repaired_blocks += damaged;
             self.checked += ScrubReport {
                 checked: Reading::BLOCKS,

@@ -116,7 +116,7 @@ impl EventRecorder {
                 self.last_view = Some((view.0, primary.0));
                 return;
             }
-            Event::Confirmed(_) | Event::Checkpointed(_) | Event::EpochReadBack { .. } => return,
+            Event::Rejoined(_) | Event::Checkpointed(_) | Event::EpochReadBack { .. } => return,
             _ => {}
         }
         let mut recorded = self.event(event_names::name_of(event), self.describe(event));
@@ -178,7 +178,7 @@ impl EventRecorder {
                     store(bucket)
                 )
             }
-            Event::EpochSealed { bucket, epochs } => {
+            Event::EpochUploaded { bucket, epochs } => {
                 format!("{} has the first {epochs} epochs", store(bucket))
             }
             _ => event.to_string(),

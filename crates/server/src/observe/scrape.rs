@@ -427,7 +427,7 @@ fn archive(page: &mut Page, status: &Status) {
     gauge(
         "archive_sealed_epochs",
         "Epochs that a store's newest base checkpoint covers",
-        |it| it.sealed_epochs.into(),
+        |it| it.uploaded_epochs.into(),
     );
     gauge(
         "archive_verified_epochs",

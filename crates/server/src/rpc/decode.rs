@@ -241,6 +241,6 @@ fn original(original: &api::OriginalView) -> Option<Original> {
         position: Position(original.position),
         time: Timestamp(original.time),
         amount: original.amount,
-        seal: original.seal,
+        mac: original.seal,
     })
 }

@@ -190,7 +190,7 @@ pub fn original(original: Original) -> api::Original {
         position: original.position.0,
         time: original.time.0,
         amount: original.amount,
-        seal: original.seal,
+        seal: original.mac,
         ..Default::default()
     }
 }

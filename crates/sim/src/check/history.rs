@@ -87,8 +87,8 @@ impl History {
 
     /// Appends a page to what a feed subscriber has received, and checks that the feed has not
     /// moved backward.
-    pub(crate) fn receive_page(&mut self, follower: usize, page: Page) {
-        let (feed, received) = &mut self.feeds[follower];
+    pub(crate) fn receive_page(&mut self, subscriber: usize, page: Page) {
+        let (feed, received) = &mut self.feeds[subscriber];
         ensure!(
             page.through >= received.through,
             Guarantee::Ordered,
@@ -102,8 +102,8 @@ impl History {
     }
 
     /// Forgets what a feed subscriber has received after position `last`.
-    pub(crate) fn rewind_feed(&mut self, follower: usize, last: Position) {
-        let (_, received) = &mut self.feeds[follower];
+    pub(crate) fn rewind_feed(&mut self, subscriber: usize, last: Position) {
+        let (_, received) = &mut self.feeds[subscriber];
         received.entries.retain(|entry| entry.position <= last);
         received.through = received.through.min(last);
     }
@@ -246,7 +246,7 @@ impl History {
             ensure!(
                 due == *entries,
                 Guarantee::Ordered,
-                "a follower of {feed:?} got {:?} where {:?} was due",
+                "a subscriber of {feed:?} got {:?} where {:?} was due",
                 entries.get(same).map(|entry| entry.position),
                 due.get(same)
             );

@@ -97,8 +97,8 @@ impl WindowModel {
                 .or_default();
             *request_floor = id.number.max(*request_floor);
             let date = operation.as_transfer().and_then(|it| it.created_at);
-            let was_judged = !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
-            is_covered &= entry.time <= to.time && (!was_judged || date <= Some(to.time));
+            let was_decided = !matches!(outcome, Outcome::TooOld | Outcome::DuplicateId);
+            is_covered &= entry.time <= to.time && (!was_decided || date <= Some(to.time));
         }
         self.horizon = to;
         is_covered

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, AccountState, AccountStatus, BankId, BankPosition, BankState, BankStatus,
-    Caller, Control, Currency, Cycle, CycleStart, Limit, Operation, Original, Outcome, RequestId,
-    SealKey, SetLimit, Transfer, TransferId, TransferKind,
+    Caller, Control, Currency, Cycle, CycleStart, Limit, MacKey, Operation, Original, Outcome,
+    RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::{BankLimits, LimitValue, Returnable};
 
@@ -33,9 +33,9 @@ pub(crate) struct Model {
     /// Each accepted immediate transfer and post, by position, with the time and the log
     /// incarnation in which it was logged.
     payments: BTreeMap<Position, (Transfer, Timestamp, u64)>,
-    /// The key for the authentication codes (seals) by which a return proves its original payment.
-    /// These codes are the only thing that the model computes with the product's own code.
-    seal_key: Option<SealKey>,
+    /// The key for the message authentication codes (MACs) by which a return proves its original
+    /// payment. These codes are the only thing that the model computes with the product's own code.
+    mac_key: Option<MacKey>,
 }
 
 /// What identifies a hold to a post, void or expiry: its ID, debit account and credit account.
@@ -217,11 +217,11 @@ impl Model {
             position,
             time,
             amount: payment.amount,
-            seal: 0,
+            mac: 0,
         };
-        original.seal = self
-            .seal_key?
-            .seal(&original, payment.debit, payment.credit, incarnation);
+        original.mac = self
+            .mac_key?
+            .mac(&original, payment.debit, payment.credit, incarnation);
         let remaining = payment.amount - self.money.scheme.returned(original) as u64;
         let is_party = self.may_see(caller, payment.debit) || self.may_see(caller, payment.credit);
         is_party.then_some(Returnable {
@@ -253,8 +253,7 @@ impl Model {
     /// request. Call this before running each request.
     pub(crate) fn note_request(&mut self, id: RequestId, time: Timestamp) {
         if id.caller == Caller::Operator {
-            self.seal_key
-                .get_or_insert_with(|| SealKey::derive(id, time));
+            self.mac_key.get_or_insert_with(|| MacKey::derive(id, time));
         }
     }
 

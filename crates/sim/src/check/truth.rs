@@ -1,11 +1,11 @@
 //! The checker that watches the disks, and so knows what is really committed.
 //!
 //! The checker records every log block that becomes durable, and which replicas could have
-//! acknowledged the block. Only *confirmed* replicas count: replicas that have established, since
+//! acknowledged the block. Only *caught-up* replicas count: replicas that have established, since
 //! they last started, that their disks are up to date.
 //!
 //! When a replica treats a head as committed, that head must lie on the single committed chain. A
-//! quorum of confirmed replicas must also have flushed the log up to that head and, all in the same
+//! quorum of caught-up replicas must also have flushed the log up to that head and, all in the same
 //! view, a superblock that covers the head. The log blocks alone are not enough, because a restart
 //! may ignore blocks beyond the superblock's head. Every view must start with all the entries that
 //! earlier views committed.
@@ -27,15 +27,15 @@ use crate::{BlockLocation, Setup};
 pub struct GroundTruth {
     geometry: Geometry,
     quorum: usize,
-    /// Every block that has ever been durable, and the replicas that have held it while confirmed.
+    /// Every block that has ever been durable, and the replicas that have held it while caught up.
     blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
     /// For each replica, the blocks that it has flushed but that do not count toward a quorum yet,
-    /// because the replica has not been confirmed as up to date since it started.
+    /// because the replica has not caught up since it started.
     flushed_while_suspect: Vec<Vec<Hash>>,
     /// For each replica, the log state in its last flushed superblock. The superblock does not
-    /// count toward a quorum until the replica has been confirmed as up to date.
+    /// count toward a quorum until the replica has caught up.
     flushed_superblocks: Vec<Option<RecordedLog>>,
-    /// For each view, the highest head that each confirmed replica has flushed in a superblock of
+    /// For each view, the highest head that each caught-up replica has flushed in a superblock of
     /// that view.
     recorded: BTreeMap<View, BTreeMap<ReplicaId, Head>>,
     committed: Vec<LogBlock>,
@@ -138,8 +138,8 @@ impl GroundTruth {
     }
 
     /// Counts a replica's flushed blocks and superblock toward quorums, now that the replica has
-    /// been confirmed as up to date.
-    pub(crate) fn observe_confirmed(&mut self, replica: ReplicaId) {
+    /// caught up.
+    pub(crate) fn observe_caught_up(&mut self, replica: ReplicaId) {
         for hash in self.flushed_while_suspect[replica.index()].drain(..) {
             self.blocks
                 .entry(hash)
@@ -256,7 +256,7 @@ impl GroundTruth {
             ensure!(
                 holders.len() >= self.quorum,
                 Guarantee::Durable,
-                "replica {replica} has committed {head:?}, but only {holders:?} have flushed block {} while confirmed",
+                "replica {replica} has committed {head:?}, but only {holders:?} have flushed block {} while caught up",
                 blocks - 1
             );
             let block = &self.blocks[&hash].0;

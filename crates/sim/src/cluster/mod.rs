@@ -19,7 +19,7 @@ mod archive;
 mod assertions;
 mod calls;
 mod faults;
-mod followers;
+mod feed_subscribers;
 mod recovery;
 mod restore;
 mod scenarios;
@@ -28,8 +28,8 @@ use std::time::Duration;
 
 pub use calls::Paid;
 pub use faults::Corruption;
-pub use followers::FollowerSpec;
-use followers::Followers;
+use feed_subscribers::FeedSubscribers;
+pub use feed_subscribers::SubscriberSpec;
 use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_ledger::Operation;
 use mendlog_replica::{Event, Role, Status};
@@ -45,7 +45,7 @@ pub struct Cluster {
     pub world: World,
     /// In random runs, the clients that keep making calls in the background.
     pub(crate) clients: Option<Clients>,
-    followers: Followers,
+    subscribers: FeedSubscribers,
     /// How many requests the test has built, which is the last request number used.
     requests: u64,
 }
@@ -76,7 +76,7 @@ impl Cluster {
     /// Creates a cluster whose disks are formatted, and starts no replica.
     pub fn formatted(setup: Setup) -> Self {
         Self {
-            followers: Followers::new(setup.seed),
+            subscribers: FeedSubscribers::new(setup.seed),
             world: World::new(setup),
             clients: None,
             requests: 0,
@@ -191,11 +191,11 @@ impl Cluster {
             .as_ref()
             .map_or(Duration::MAX, Clients::next_due);
         self.world
-            .advance(limit.min(clients_due).min(self.followers.next_due()));
+            .advance(limit.min(clients_due).min(self.subscribers.next_due()));
         if let Some(clients) = &mut self.clients {
             clients.act(&mut self.world);
         }
-        self.followers.act(&mut self.world);
+        self.subscribers.act(&mut self.world);
     }
 
     /// Runs long enough for the messages and writes in progress to complete.

@@ -93,7 +93,7 @@ impl Cluster {
             .iter()
             .for_each(|member| self.world.end(member, CrashKind::PowerCut));
         let unchanged = self.world.accept_restore(plan, members, salvaged);
-        self.followers.rewind(&mut self.world, unchanged);
+        self.subscribers.rewind(&mut self.world, unchanged);
     }
 
     /// Restores to every replica's blank disk, from the buckets and these old disks.

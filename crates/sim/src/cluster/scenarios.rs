@@ -129,17 +129,17 @@ impl Cluster {
         entries.first().map(|entry| entry.position)
     }
 
-    /// Whether a replica has been confirmed since it last started: that is, it has established that
+    /// Whether a replica has caught up since it last started: that is, it has established that
     /// its disk is up to date, and so counts toward quorums.
-    pub fn is_confirmed(&self, replica: u8) -> bool {
-        self.world.machines[usize::from(replica)].is_confirmed()
+    pub fn is_caught_up(&self, replica: u8) -> bool {
+        self.world.machines[usize::from(replica)].is_caught_up()
     }
 
-    /// Runs until a replica [is confirmed](Self::is_confirmed).
+    /// Runs until a replica [is caught up](Self::is_caught_up).
     #[track_caller]
-    pub fn run_until_confirmed(&mut self, replica: u8) -> &mut Self {
-        self.run_until(&format!("{replica} is confirmed"), |cluster| {
-            cluster.is_confirmed(replica)
+    pub fn run_until_caught_up(&mut self, replica: u8) -> &mut Self {
+        self.run_until(&format!("{replica} is caught up"), |cluster| {
+            cluster.is_caught_up(replica)
         })
     }
 
@@ -186,7 +186,7 @@ impl Cluster {
         self
     }
 
-    /// Runs for `span`, and asserts that none of these replicas [is confirmed](Self::is_confirmed).
+    /// Runs for `span`, and asserts that none of these replicas [is caught up](Self::is_caught_up).
     #[track_caller]
     pub fn assert_stay_suspect(
         &mut self,
@@ -196,9 +196,9 @@ impl Cluster {
         self.run_for(span);
         for replica in whom {
             ensure!(
-                !self.is_confirmed(replica),
+                !self.is_caught_up(replica),
                 Guarantee::Wary,
-                "replica {replica} has been confirmed"
+                "replica {replica} has caught up"
             );
         }
         self

@@ -17,8 +17,8 @@ pub enum Outage {
         files: Files,
         /// How many more reads fail before the outage ends.
         failures: u32,
-        /// One in every `spared` reads, at random, succeeds despite the outage.
-        spared: u64,
+        /// One in every `succeeds_one_in` reads, at random, succeeds despite the outage.
+        succeeds_one_in: u64,
     },
     /// These files cannot be opened, so every operation on them fails.
     Open(Files),
@@ -56,11 +56,11 @@ impl Outage {
                 Self::Reads {
                     files,
                     failures: failures @ 1..,
-                    spared,
+                    succeeds_one_in,
                 },
                 Access::Read(file),
             ) => {
-                let fails = files.include(file) && !rng.one_in(*spared);
+                let fails = files.include(file) && !rng.one_in(*succeeds_one_in);
                 *failures -= u32::from(fails);
                 fails
             }

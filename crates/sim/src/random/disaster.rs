@@ -278,7 +278,7 @@ impl Nemesis {
             let refused = cluster.world.those(|machine| machine.foreign);
             cluster.wipe(numbers(refused)).start(everyone.clone());
             cluster.run_until("all replicas count", |cluster| {
-                everyone.iter().all(|&it| cluster.is_confirmed(it))
+                everyone.iter().all(|&it| cluster.is_caught_up(it))
             });
             cluster.clients.iter_mut().for_each(Clients::wind_down);
             cluster.run_until("the clients are done", |cluster| {

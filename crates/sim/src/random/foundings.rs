@@ -180,7 +180,7 @@ impl Nemesis {
                 "a second ledger was founded"
             );
             ensure!(
-                !cluster.is_confirmed(victim),
+                !cluster.is_caught_up(victim),
                 Guarantee::Wary,
                 "replica {victim} counts, though formatted"
             );

@@ -30,7 +30,7 @@ use nemesis::Nemesis;
 use crate::check::{Guarantee, ensure};
 use crate::clients::{Clients, LateTraffic};
 use crate::{
-    Cluster, Corruption, Coverage, FollowerSpec, Mark, Rng, Setup, Trace, World, millis, numbers,
+    Cluster, Corruption, Coverage, Mark, Rng, Setup, SubscriberSpec, Trace, World, millis, numbers,
     seconds,
 };
 
@@ -115,7 +115,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     }
     cluster.clients = Some(clients);
     cluster.start(cluster.all());
-    draw_followers(&mut cluster, Rng::new(seed.rotate_left(41)));
+    draw_subscribers(&mut cluster, Rng::new(seed.rotate_left(41)));
 
     let mut nemesis = Nemesis::draw(rng.fork(), replicas);
     nemesis.bucket_faults = Some(bucket_faults);
@@ -171,7 +171,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
 
 /// In a third of the runs, starts three feed subscribers, which read the whole log or a bank's feed
 /// until the run ends.
-fn draw_followers(cluster: &mut Cluster, mut rng: Rng) {
+fn draw_subscribers(cluster: &mut Cluster, mut rng: Rng) {
     if !rng.one_in(3) {
         return;
     }
@@ -181,7 +181,7 @@ fn draw_followers(cluster: &mut Cluster, mut rng: Rng) {
     for feed in rng.several(3, feeds) {
         let replica = rng.of(&cluster.all());
         let pause = millis(rng.of(&[50, 100, 500]));
-        cluster.follow(FollowerSpec {
+        cluster.follow(SubscriberSpec {
             feed,
             replica,
             pause,
@@ -286,7 +286,7 @@ impl Nemesis {
             "some clients were never served\n{}",
             cluster.describe()
         );
-        cluster.assert_followers_catch_up();
+        cluster.assert_subscribers_catch_up();
         // A scrub cannot check a table that is still being written, and an armed fault may just
         // have damaged one. So wait for maintenance to finish first.
         cluster.run_for(millis(500)).assert_converges().run_until(

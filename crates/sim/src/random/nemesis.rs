@@ -320,7 +320,7 @@ impl Nemesis {
             | Event::Empty
             | Event::SuperblockRebuilt
             | Event::Resigned { .. } => 4,
-            Event::Following { .. } | Event::Confirmed(_) | Event::Damaged(_) => 16,
+            Event::Following { .. } | Event::Rejoined(_) | Event::Damaged(_) => 16,
             Event::Checkpointed(_) => 60,
             _ => return,
         };

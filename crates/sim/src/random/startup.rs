@@ -38,7 +38,7 @@ impl Nemesis {
                 Fault::ReadOutage => Outage::Reads {
                     files,
                     failures: self.rng.scale(2..=MOST_FAILED_READS) as u32,
-                    spared: self.rng.of(&[u64::MAX, u64::MAX, 8, 3]),
+                    succeeds_one_in: self.rng.of(&[u64::MAX, u64::MAX, 8, 3]),
                 },
                 Fault::UnopenableFiles => Outage::Open(files),
                 _ => Outage::List,

@@ -70,11 +70,11 @@ impl Nemesis {
             return;
         };
         let world = &mut cluster.world;
-        let followers = self.rng.below(world.setup.quorum());
+        let subscribers = self.rng.below(world.setup.quorum());
         let backups = world.setup.everyone().without(primary);
         let side: ReplicaSet = self
             .rng
-            .several(followers.saturating_sub(1), backups.iter())
+            .several(subscribers.saturating_sub(1), backups.iter())
             .into_iter()
             .collect();
         let (side, rest) = (side.with(primary), backups.minus(side));

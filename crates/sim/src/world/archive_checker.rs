@@ -166,32 +166,32 @@ impl World {
     pub fn audit_epochs(&self, nth: usize, from: u32, epochs: u32) -> Result<(), String> {
         let archive = self.archive(nth).ok_or("there is no identity")?;
         let geometry = self.setup.geometry;
-        let seals = archive
-            .seals(epochs * geometry.epoch_segments())
+        let epoch_markers = archive
+            .epoch_markers(epochs * geometry.epoch_segments())
             .expect("the objects are in memory");
         let readers = usize::from(self.setup.replicas).min(2);
         // Count the replicas that verified a checkpoint by its root hash, across all incarnations
         // of the log. After a restore, one replica may have read the checkpoint back in the old
         // incarnation, and another in the new incarnation.
         let readers_of = |root| {
-            let same = seals.iter().filter(|seal| seal.root == root);
-            same.flat_map(|seal| seal.readers.iter())
+            let same = epoch_markers.iter().filter(|marker| marker.root == root);
+            same.flat_map(|marker| marker.readers.iter())
                 .collect::<BTreeSet<_>>()
         };
-        let listed = seals
+        let listed = epoch_markers
             .iter()
-            .rfind(|seal| readers_of(seal.root).len() >= readers)
+            .rfind(|marker| readers_of(marker.root).len() >= readers)
             .ok_or("they have not been read back")?;
-        let seal = archive
-            .read_seal(listed)
-            .map_err(|error| format!("the seal cannot be read: {error}"))?;
+        let marker = archive
+            .read_epoch_marker(listed)
+            .map_err(|error| format!("the epoch marker cannot be read: {error}"))?;
 
         let ledger = self.truth.committed()[0].block().ledger();
         let empty = Store::new(Arc::new(MemoryDisk::default()), ledger, geometry, 0);
         let store = empty.read_through(Arc::new(Reader::new(vec![archive])), 600);
         let base = Checkpoint {
-            head: seal.head,
-            manifest: seal.manifest,
+            head: marker.head,
+            manifest: marker.manifest,
         };
         self.read_history(&store, base, from)
             .map_err(|damage| damage.to_string())

@@ -78,9 +78,9 @@ pub(super) struct Process {
     /// What the replica's monotonic clock read when the process started.
     pub(super) origin: Instant,
     /// The cluster's commit position when the process started. The replica must hold the log up to
-    /// this position before it may be confirmed as up to date.
+    /// this position before it may count as caught up.
     pub(super) committed_at_start: Position,
-    pub(super) confirmed: bool,
+    pub(super) caught_up: bool,
     /// When the replica is next to be polled.
     pub(super) next_poll: Option<Duration>,
     /// Jobs that have been scheduled but have not run yet, by number.
@@ -142,12 +142,12 @@ impl Machine {
             .is_some_and(|process| process.pause.is_none())
     }
 
-    /// Whether the machine's replica is up, and has been confirmed since it started: that is, it
+    /// Whether the machine's replica is up, and has caught up since it started: that is, it
     /// has established that its disk is up to date, and so counts toward quorums.
-    pub fn is_confirmed(&self) -> bool {
+    pub fn is_caught_up(&self) -> bool {
         self.process
             .as_ref()
-            .is_some_and(|process| process.confirmed)
+            .is_some_and(|process| process.caught_up)
     }
 
     /// Its replica's status, if it is up.
@@ -181,7 +181,7 @@ impl Machine {
         }
     }
 
-    /// Clears the disk's [`DiskCondition`] once the replica is confirmed and its superblock is
+    /// Clears the disk's [`DiskCondition`] once the replica is caught up and its superblock is
     /// intact.
     pub(super) fn clear_condition_if_recovered(&mut self) {
         let Some(process) = self
@@ -193,7 +193,7 @@ impl Machine {
         };
         let drive = self.disk.drive();
         let at_rest = !process.busy.contains(&Lane::Superblock) && drive.armed_faults.is_empty();
-        if process.confirmed && at_rest && drive.medium.superblock_is_whole() {
+        if process.caught_up && at_rest && drive.medium.superblock_is_whole() {
             self.condition = DiskCondition::default();
         }
     }
@@ -255,7 +255,7 @@ impl World {
             started: self.now,
             origin,
             committed_at_start: self.truth.commit_position(),
-            confirmed: false,
+            caught_up: false,
             next_poll: None,
             jobs: BTreeMap::new(),
             busy: Vec::new(),

@@ -369,11 +369,11 @@ impl World {
                 token.0
             ));
         }
-        process.confirmed |= effects
+        process.caught_up |= effects
             .iter()
-            .any(|effect| matches!(effect, Effect::Event(Event::Confirmed(_))));
-        if process.confirmed {
-            self.truth.observe_confirmed(me);
+            .any(|effect| matches!(effect, Effect::Event(Event::Rejoined(_))));
+        if process.caught_up {
+            self.truth.observe_caught_up(me);
         }
         let committed = if machine.foreign {
             Head::GENESIS
@@ -473,7 +473,7 @@ impl World {
         }
         let machine = &mut self.machines[me.index()];
         match event {
-            Event::Confirmed(_) if machine.foreign => Guarantee::Wary.broken(format_args!(
+            Event::Rejoined(_) if machine.foreign => Guarantee::Wary.broken(format_args!(
                 "replica {me} counts, with another ledger on its disk"
             )),
             Event::Pruned { through, .. } => self.truth.observe_pruned(through),
@@ -507,7 +507,7 @@ impl World {
             Event::Joined(founding) => {
                 machine.foreign = self.recovered.is_some_and(|it| it != founding)
             }
-            Event::Confirmed(_) => {
+            Event::Rejoined(_) => {
                 let process = machine.process.as_ref().expect("it has just been polled");
                 let holds = process.replica.status().durable;
                 let owes = process.committed_at_start;

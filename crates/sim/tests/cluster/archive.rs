@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use mendlog_archive::{OutageCause, Seal};
+use mendlog_archive::{EpochMarker, OutageCause};
 use mendlog_base::{Hash, Head, Position, ReplicaId};
 use mendlog_ledger::{Caller, Control, Operation};
 use mendlog_replica::{Call, Event, Rejection, StopReason};
@@ -288,7 +288,7 @@ fn a_disk_of_another_ledger_does_not_claim_an_empty_bucket() {
 }
 
 #[test]
-fn epochs_are_sealed_read_back_by_two_replicas_and_logged_as_archived() {
+fn epochs_are_uploaded_read_back_by_two_replicas_and_logged_as_archived() {
     let mut cluster = with_epochs(2);
     for _ in 0..4 {
         cluster.commit_blocks(16).assert_archived();
@@ -339,7 +339,7 @@ fn the_replica_that_uploaded_an_epoch_cannot_verify_it_alone() {
         .run_for(seconds(15))
         .archive_status(B);
 
-    assert_eq!(status.buckets[0].sealed_epochs, status.ended_epochs);
+    assert_eq!(status.buckets[0].uploaded_epochs, status.ended_epochs);
     assert_eq!(status.archived_epochs, 0);
     // The primary need not be able to reach the bucket itself.
     cluster.bucket(0).service().hangs_for = replicas([A, D, E, F]);
@@ -349,7 +349,7 @@ fn the_replica_that_uploaded_an_epoch_cannot_verify_it_alone() {
 }
 
 #[test]
-fn a_seal_of_another_history_counts_for_nothing() {
+fn an_epoch_marker_of_another_history_counts_for_nothing() {
     let mut cluster = with_epochs(1);
     cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Full);
     let name = TableName {
@@ -357,7 +357,7 @@ fn a_seal_of_another_history_counts_for_nothing() {
         first: 0,
         end: cluster.world.setup.geometry.epoch_segments(),
     };
-    let seal = Seal {
+    let marker = EpochMarker {
         head: Head::GENESIS,
         manifest: Table {
             name,
@@ -366,11 +366,11 @@ fn a_seal_of_another_history_counts_for_nothing() {
         },
     };
 
-    // Write the seal and its read-back markers, as a copy of the cluster would have.
+    // Write the epoch marker and its read-back statements, as a copy of the cluster would have.
     let archive = cluster.world.archive(0).unwrap();
-    archive.put_seal(seal).unwrap();
+    archive.put_epoch_marker(marker).unwrap();
     for reader in [B, C] {
-        archive.put_read_back(seal, ReplicaId(reader)).unwrap();
+        archive.put_read_back(marker, ReplicaId(reader)).unwrap();
     }
 
     let status = cluster
@@ -390,7 +390,7 @@ fn the_read_back_repairs_what_was_damaged_after_it_was_uploaded() {
     let mut cluster = with_epochs(1);
     let bucket = cluster.bucket(0);
     cluster.commit_blocks(18);
-    cluster.run_until("an epoch is sealed", |_| {
+    cluster.run_until("an epoch is uploaded", |_| {
         !bucket.keys("/epochs/").is_empty()
     });
     assert_eq!(bucket.keys("read-by"), [""; 0]);
@@ -447,7 +447,7 @@ fn the_scrub_finds_and_repairs_damage_to_old_objects() {
 }
 
 #[test]
-fn a_hole_in_the_log_since_the_last_seal_is_filled_without_waiting_for_the_epoch_to_end() {
+fn a_hole_in_the_log_since_the_last_epoch_marker_is_filled_without_waiting_for_the_epoch_to_end() {
     let mut cluster = with_buckets(1);
     pay_for(&mut cluster, seconds(2));
     let keys = cluster

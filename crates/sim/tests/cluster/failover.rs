@@ -232,7 +232,7 @@ fn damage_that_a_restarted_replica_finds_after_it_counts_is_repaired() {
     cluster
         .lose(Messages::of("blocks"))
         .start([F])
-        .run_until_confirmed(F)
+        .run_until_caught_up(F)
         .run_for(millis(100));
     assert_eq!(cluster.status(F).damaged_blocks, 1);
     cluster.heal().assert_repairs().assert_holds(paid);

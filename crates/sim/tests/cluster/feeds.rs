@@ -1,4 +1,4 @@
-//! Feeds: followers get exactly their own entries, from the in-memory tail and from history,
+//! Feeds: subscribers get exactly their own entries, from the in-memory tail and from history,
 //! whatever happens to the replicas.
 
 use std::time::Duration;
@@ -7,7 +7,7 @@ use mendlog_base::Position;
 use mendlog_ledger::{Account, BankId, Caller, Operation};
 use mendlog_replica::{Call, Reply};
 use mendlog_sim::{
-    Cluster, Corruption, FollowerSpec, Mark, Setup, account, millis, seconds, transfer,
+    Cluster, Corruption, Mark, Setup, SubscriberSpec, account, millis, seconds, transfer,
 };
 use mendlog_state::{Found, Query};
 use mendlog_store::TableKind;
@@ -35,7 +35,7 @@ fn open(bank: u32) -> Operation {
 
 fn follow_all(cluster: &mut Cluster, pause: Duration, limit: Option<usize>) {
     for feed in [Caller::Operator, bank(1), bank(2), bank(3)] {
-        cluster.follow(FollowerSpec {
+        cluster.follow(SubscriberSpec {
             feed,
             replica: F,
             pause,
@@ -57,22 +57,26 @@ fn pay(cluster: &mut Cluster, requests: usize) {
 }
 
 #[test]
-fn followers_that_keep_up_get_their_entries_from_the_tail() {
+fn subscribers_that_keep_up_get_their_entries_from_the_tail() {
     let mut cluster = with_three_banks(Setup::of(6));
     follow_all(cluster.keep_in_tails(1000), millis(50), None);
     pay(&mut cluster, 40);
 
-    cluster.assert_followers_catch_up().assert_guarantees_hold();
+    cluster
+        .assert_subscribers_catch_up()
+        .assert_guarantees_hold();
     assert!(cluster.world.coverage.reached(Mark::FeedReadTail) > 20);
 }
 
 #[test]
-fn a_slow_follower_falls_back_to_history_and_rejoins_with_no_gap_or_repeat() {
+fn a_slow_subscriber_falls_back_to_history_and_rejoins_with_no_gap_or_repeat() {
     let mut cluster = with_three_banks(Setup::of(6));
     follow_all(cluster.keep_in_tails(40), millis(200), None);
     pay(&mut cluster, 100);
 
-    cluster.assert_followers_catch_up().assert_guarantees_hold();
+    cluster
+        .assert_subscribers_catch_up()
+        .assert_guarantees_hold();
     assert!(cluster.world.coverage.reached(Mark::FeedFellBack) > 0);
     assert!(cluster.world.coverage.reached(Mark::FeedReadTail) > 0);
 }
@@ -90,16 +94,20 @@ fn a_page_that_is_cut_short_by_a_limit_is_resumed_at_the_next_entry() {
         cluster.run_for(millis(200));
     }
 
-    cluster.assert_followers_catch_up().assert_guarantees_hold();
+    cluster
+        .assert_subscribers_catch_up()
+        .assert_guarantees_hold();
 }
 
 #[test]
-fn followers_that_start_far_behind_read_history_in_small_pages() {
+fn subscribers_that_start_far_behind_read_history_in_small_pages() {
     let mut cluster = with_three_banks(Setup::of(6).tiny());
     pay(&mut cluster, 40);
     follow_all(&mut cluster, millis(10), Some(7));
 
-    cluster.assert_followers_catch_up().assert_guarantees_hold();
+    cluster
+        .assert_subscribers_catch_up()
+        .assert_guarantees_hold();
 }
 
 #[test]
@@ -108,11 +116,13 @@ fn a_tail_that_was_overtaken_by_the_segments_starts_again_and_skips_nothing() {
     follow_all(cluster.keep_in_tails(1000), millis(100), None);
     pay(&mut cluster, 60);
 
-    cluster.assert_followers_catch_up().assert_guarantees_hold();
+    cluster
+        .assert_subscribers_catch_up()
+        .assert_guarantees_hold();
 }
 
 #[test]
-fn followers_go_on_through_crashes_and_a_rebuild() {
+fn subscribers_go_on_through_crashes_and_a_rebuild() {
     let mut cluster = with_three_banks(Setup::of(6).tiny());
     follow_all(&mut cluster, millis(50), None);
     for replica in [F, A, B] {
@@ -123,7 +133,7 @@ fn followers_go_on_through_crashes_and_a_rebuild() {
 
     cluster
         .run_for(seconds(1))
-        .assert_followers_catch_up()
+        .assert_subscribers_catch_up()
         .assert_guarantees_hold();
 }
 
@@ -176,7 +186,7 @@ fn first_page(cluster: &mut Cluster, replica: u8, feed: Caller) -> Vec<Position>
 }
 
 #[test]
-fn a_follower_gets_through_history_on_disks_too_slow_for_a_full_page() {
+fn a_subscriber_gets_through_history_on_disks_too_slow_for_a_full_page() {
     let mut setup = Setup::of(6);
     setup.tuning.call_timeout = seconds(1);
     let mut cluster = with_three_banks(setup);
@@ -192,12 +202,14 @@ fn a_follower_gets_through_history_on_disks_too_slow_for_a_full_page() {
         .iter_mut()
         .for_each(|machine| machine.slowness = 50);
 
-    cluster.keep_in_tails(2).follow(FollowerSpec {
+    cluster.keep_in_tails(2).follow(SubscriberSpec {
         feed: bank(2),
         replica: F,
         pause: millis(50),
         limit: None,
     });
 
-    cluster.assert_followers_catch_up().assert_guarantees_hold();
+    cluster
+        .assert_subscribers_catch_up()
+        .assert_guarantees_hold();
 }

@@ -184,7 +184,7 @@ fn a_call_that_cannot_be_answered_is_told_why() {
 fn a_lost_forward_is_sent_again_in_time_however_long_the_timeout_is() {
     let mut cluster = six();
     cluster.world.setup.tuning.timeout = seconds(1);
-    cluster.reboot([F]).run_until_confirmed(F);
+    cluster.reboot([F]).run_until_caught_up(F);
     let token = send(cluster.lose(Messages::of("forward")), F, 1, 1);
     assert!(
         cluster

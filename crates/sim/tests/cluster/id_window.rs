@@ -168,7 +168,7 @@ fn replicas_formatted_with_different_windows_agree_and_never_narrow_it() {
 }
 
 #[test]
-fn forgotten_runs_and_merged_client_tables_leave_the_disk() {
+fn forgotten_runs_and_compacted_client_tables_leave_the_disk() {
     let mut cluster = Cluster::led_by(A, with_window());
     let count = |cluster: &Cluster, kind| {
         let is_of_kind =

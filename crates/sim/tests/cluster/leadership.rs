@@ -34,7 +34,7 @@ fn longest_wait(cluster: &mut Cluster, frontend: u8) -> Duration {
 }
 
 #[test]
-fn a_new_primary_whose_disk_hangs_before_it_is_confirmed_resigns() {
+fn a_new_primary_whose_disk_hangs_before_it_has_caught_up_resigns() {
     let mut cluster = Cluster::of(6);
     let all = cluster.all();
     cluster

@@ -6,7 +6,7 @@ use mendlog_archive::OutageCause;
 use mendlog_base::Position;
 use mendlog_ledger::{AccountId, BankId, Caller, Operation, Outcome, Request};
 use mendlog_replica::{Call, Rejection, Reply, Unavailability};
-use mendlog_sim::{Cluster, FollowerSpec, Setup, hold, millis, replicas, seconds, transfer};
+use mendlog_sim::{Cluster, Setup, SubscriberSpec, hold, millis, replicas, seconds, transfer};
 use mendlog_state::{Found, Query, Receipt};
 
 use crate::fixtures::*;
@@ -62,14 +62,14 @@ fn every_kind_of_read_reaches_pruned_history_and_writes_none_of_it_back() {
     );
     assert_eq!(statement(&mut cluster, 1, None, 10), [receipt.first]);
     for feed in [Caller::Operator, Caller::Bank(BankId(1))] {
-        cluster.follow(FollowerSpec {
+        cluster.follow(SubscriberSpec {
             feed,
             replica: B,
             pause: millis(10),
             limit: None,
         });
     }
-    cluster.assert_followers_catch_up();
+    cluster.assert_subscribers_catch_up();
     cluster.assert_guarantees_hold();
 
     let status = cluster.status(B);

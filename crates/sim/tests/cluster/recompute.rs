@@ -174,7 +174,7 @@ fn nobody_chases_the_checkpoints_of_a_peer_that_gives_nothing() {
     cluster
         .nominate(A)
         .unstall(others.clone(), Lane::Background)
-        .run_until_confirmed(F);
+        .run_until_caught_up(F);
 
     for _ in 0..200 {
         cluster.run_for(millis(30)).submit(A, transfer(1, 2, 1));

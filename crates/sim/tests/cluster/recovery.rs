@@ -631,7 +631,7 @@ fn files_that_cannot_be_read_are_an_error_and_not_an_empty_disk() {
     let reads = |files| Outage::Reads {
         files,
         failures: u32::MAX,
-        spared: u64::MAX,
+        succeeds_one_in: u64::MAX,
     };
     let superblock = Files::Superblock;
     let log = Files::Log;

@@ -83,7 +83,7 @@ fn the_ancestors_that_came_with_a_block_are_written_again_with_it_if_the_flush_f
             matches!(event, Event::WriteFailed(_))
         });
     blocks(4..19).for_each(|location| _ = cluster.damage_block(0..5, location, Corruption::Zero));
-    cluster.run_until_confirmed(5).crash([5]).assert_verifies(5);
+    cluster.run_until_caught_up(5).crash([5]).assert_verifies(5);
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn a_silent_peer_costs_one_timeout_and_not_one_in_each_pass_for_each_block() {
     }
 
     let began = cluster.world.now();
-    cluster.start([F]).run_until_confirmed(F);
+    cluster.start([F]).run_until_caught_up(F);
     assert!(cluster.world.now() - began < cluster.world.setup.tuning.timeout * 4);
 }
 
@@ -218,7 +218,7 @@ fn a_long_run_of_damage_is_repaired_in_a_few_round_trips() {
         .tap(Messages::of("request-blocks"))
         .stall([F], Lane::Resolve)
         .start([F])
-        .run_until_confirmed(F);
+        .run_until_caught_up(F);
     assert_eq!(
         (
             cluster.held(&Messages::all()),

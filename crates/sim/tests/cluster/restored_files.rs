@@ -234,7 +234,7 @@ fn a_superblock_is_not_taken_for_a_stray_because_most_of_its_slots_failed_to_rea
         Some(Outage::Reads {
             files: Files::Superblock,
             failures: 8,
-            spared: u64::MAX,
+            succeeds_one_in: u64::MAX,
         }),
     );
     cluster.start([E]).assert_repairs().assert_holds(x);

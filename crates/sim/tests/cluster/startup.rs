@@ -28,7 +28,7 @@ fn failing_reads(files: Files) -> Option<Outage> {
     Some(Outage::Reads {
         files,
         failures: u32::MAX,
-        spared: u64::MAX,
+        succeeds_one_in: u64::MAX,
     })
 }
 
@@ -707,7 +707,7 @@ fn a_long_outage_of_the_log_after_a_power_cut_is_not_for_ever() {
     let outage = Outage::Reads {
         files: Files::Log,
         failures: u32::MAX,
-        spared: u64::MAX,
+        succeeds_one_in: u64::MAX,
     };
     cluster
         .outage([A, B, C], Some(outage))
@@ -724,7 +724,7 @@ fn outages_of_any_files_on_any_disks_cost_nothing_once_they_end() {
     let reads = |files| Outage::Reads {
         files,
         failures: u32::MAX,
-        spared: u64::MAX,
+        succeeds_one_in: u64::MAX,
     };
     let files = [Files::Any, Files::Log, Files::Superblock];
     let outages = files

@@ -23,7 +23,7 @@ fn six_with_one_rebuilding() -> (Cluster, mendlog_sim::Paid) {
     cluster
         .commit_blocks(100)
         .begin_rebuild(F)
-        .run_until_confirmed(F);
+        .run_until_caught_up(F);
     assert!(
         cluster
             .status(F)
@@ -129,7 +129,7 @@ fn a_request_for_history_that_a_partition_swallowed_is_not_waited_for_when_it_is
         let mut cluster = with_checkpoints();
         cluster
             .begin_rebuild(F)
-            .run_until_confirmed(F)
+            .run_until_caught_up(F)
             .lose(Messages::of("request-blocks"))
             .run_for(millis(outage) * 4);
         assert!(cluster.status(F).catch_up.is_some());
@@ -337,7 +337,7 @@ fn a_rebuild_asks_for_many_blocks_at_a_time_and_shows_its_progress() {
         .run_for(millis(200))
         .tap(Messages::of("request-blocks"))
         .begin_rebuild(F)
-        .run_until_confirmed(F);
+        .run_until_caught_up(F);
 
     let mut last = cluster.status(F);
     while let (status, true) = (
@@ -442,14 +442,14 @@ fn a_block_that_goes_bad_just_after_it_was_fetched_is_counted_as_damage_once_the
         .commit_blocks(130)
         .run_for(seconds(1))
         .begin_rebuild(F)
-        .run_until_confirmed(F);
+        .run_until_caught_up(F);
     cluster.run_until("F is past it", |it| {
         it.world.find_entry(ReplicaId(F), x.position + 20).is_some()
     });
 
     cluster.damage(ALL, x.position).look_up(F, x.transfer.id);
     cluster.run_until_event(F, "has caught up", |event| {
-        matches!(event, Event::CaughtUp(_))
+        matches!(event, Event::HistoryFetched(_))
     });
     assert_eq!(damage_counts(&cluster, F), [0, 0, 0]);
     cluster.call(F, Call::Scrub);
@@ -494,7 +494,7 @@ fn a_rebuild_goes_on_across_new_checkpoints_and_a_restart() {
     assert!(
         cluster
             .replica_events(F)
-            .any(|event| matches!(event, Event::CaughtUp(_)))
+            .any(|event| matches!(event, Event::HistoryFetched(_)))
     );
 }
 
@@ -530,7 +530,7 @@ fn a_long_manifest_and_many_small_runs_do_not_cost_a_round_trip_each() {
         cluster.status(F).missing_blocks > 1
     });
     let for_manifest = round_trips(&cluster);
-    let for_checkpoint = round_trips(cluster.run_until_confirmed(F));
+    let for_checkpoint = round_trips(cluster.run_until_caught_up(F));
     assert!(for_manifest < 12.0, "{for_manifest} round trips");
     assert!(for_checkpoint < 150.0, "{for_checkpoint} round trips");
 }

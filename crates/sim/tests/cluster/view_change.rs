@@ -191,11 +191,11 @@ fn a_primary_is_replaced_even_when_a_round_trip_takes_longer_than_the_timeout() 
 }
 
 #[test]
-fn reads_do_not_wait_for_a_write_to_end_a_view_that_has_too_few_confirmed_replicas() {
+fn reads_do_not_wait_for_a_write_to_end_a_view_that_has_too_few_caught_up_replicas() {
     let mut cluster = Cluster::of(6);
     let paid = cluster.commit(transfer(1, 2, 100));
     let all = cluster.all();
-    // Replica 5 is counted in the cold start, so the primary expects it to be confirmed. But it
+    // Replica 5 is counted in the cold start, so the primary expects it to be caught up. But it
     // never receives the log.
     cluster
         .crash(all.clone())

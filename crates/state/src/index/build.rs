@@ -43,12 +43,15 @@ impl Run {
 
     /// Compacts consecutive runs, given oldest first, into one run. A key that is in several runs
     /// keeps its earliest position.
-    pub fn merge(store: &Store, runs: Vec<Self>) -> BoxedWork<Self> {
+    pub fn compact(store: &Store, runs: Vec<Self>) -> BoxedWork<Self> {
         assert!(
             runs.is_sorted_by(|a, b| a.segments().end == b.segments().start),
             "{runs:?} leave a gap"
         );
-        let (first, last) = runs.first().zip(runs.last()).expect("a merge has inputs");
+        let (first, last) = runs
+            .first()
+            .zip(runs.last())
+            .expect("a compaction has inputs");
         let name = TableName {
             end: last.segments().end,
             ..first.table.name

@@ -1,14 +1,14 @@
 //! The compaction schedule: which runs exist, as a function of only the number of segments and the
-//! geometry. The code calls one compaction a *merge*.
+//! geometry.
 //!
 //! Compaction is size-tiered. Each segment produces a run of the lowest tier, and each aligned
 //! group of `merge_width` runs of one tier is merged into one run of the next, so a key is written
 //! once for each tier.
 //!
-//! A merge may *start* once its segments are complete. Its output becomes *due*, meaning that
+//! A compaction may *start* once its segments are complete. Its output becomes *due*, meaning that
 //! checkpoints list the output in place of the inputs, only after the log has grown by a further
 //! half of the output's length. So checkpoints are identical however fast each replica compacts,
-//! and seldom have to wait for a merge.
+//! and seldom have to wait for a compaction.
 
 use std::ops::Range;
 
@@ -17,15 +17,15 @@ use mendlog_store::Geometry;
 /// The range of segment numbers that a run covers, which identifies the run.
 pub type Span = Range<u32>;
 
-/// The largest output, in segments, of a merge (a compaction) that may start as soon as its inputs
-/// are complete. During a merge, the filters of both the inputs and the output are in memory. A
-/// larger merge is delayed until its output is a small part of the whole index, so that this extra
-/// memory is a small part too.
-const MAX_UNDELAYED_MERGE_SEGMENTS: u64 = 128;
+/// The largest output, in segments, of a compaction that may start as soon as its inputs are
+/// complete. During a compaction, the filters of both the inputs and the output are in memory. A
+/// larger compaction is delayed until its output is a small part of the whole index, so that this
+/// extra memory is a small part too.
+const MAX_UNDELAYED_COMPACTION_SEGMENTS: u64 = 128;
 
 /// One compaction, which merges several consecutive runs into one.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Merge {
+pub struct Compaction {
     /// The run that the compaction produces.
     pub output: Span,
     /// The runs that the compaction replaces, oldest first.
@@ -39,7 +39,7 @@ pub fn runs(segments: u32, geometry: Geometry) -> Vec<Span> {
 }
 
 /// The [`runs`] that come after the first `epochs` epochs. `epochs` must be no more than
-/// [`merged_epochs`].
+/// [`compacted_epochs`].
 pub fn runs_after(epochs: u32, segments: u32, geometry: Geometry) -> Vec<Span> {
     let mut spans = Vec::new();
     let mut first = u64::from(epochs) * u64::from(geometry.epoch_segments());
@@ -54,7 +54,7 @@ pub fn runs_after(epochs: u32, segments: u32, geometry: Geometry) -> Vec<Span> {
 
 /// How many epochs have each been compacted into a single run, in a checkpoint that is taken when
 /// the log has `segments` segments.
-pub fn merged_epochs(segments: u32, geometry: Geometry) -> u32 {
+pub fn compacted_epochs(segments: u32, geometry: Geometry) -> u32 {
     let size = u64::from(geometry.epoch_segments());
     let is_due = |epoch: &u32| {
         let first = u64::from(*epoch) * size;
@@ -64,14 +64,14 @@ pub fn merged_epochs(segments: u32, geometry: Geometry) -> u32 {
     last.map_or(0, |epoch| epoch + 1)
 }
 
-/// The merges (compactions) that may be under way when the log has `segments` segments, smallest
-/// first. Each input is one of [`runs`], or the output of a merge earlier in the list.
-pub fn merges(segments: u32, geometry: Geometry) -> Vec<Merge> {
-    let listed = runs_after(merged_epochs(segments, geometry), segments, geometry);
-    let mut merges = Vec::new();
+/// The compactions that may be under way when the log has `segments` segments, smallest
+/// first. Each input is one of [`runs`], or the output of a compaction earlier in the list.
+pub fn compactions(segments: u32, geometry: Geometry) -> Vec<Compaction> {
+    let listed = runs_after(compacted_epochs(segments, geometry), segments, geometry);
+    let mut compactions = Vec::new();
     for &[part, size] in sizes(geometry).array_windows() {
-        let unmerged = listed.iter().find(|span| (span.len() as u64) < size);
-        let Some(mut first) = unmerged.map(|span| u64::from(span.start)) else {
+        let uncompacted = listed.iter().find(|span| (span.len() as u64) < size);
+        let Some(mut first) = uncompacted.map(|span| u64::from(span.start)) else {
             continue;
         };
         while (Group { first, size }).start() <= u64::from(segments) {
@@ -79,14 +79,14 @@ pub fn merges(segments: u32, geometry: Geometry) -> Vec<Merge> {
             let inputs = parts
                 .map(|first| Group { first, size: part }.span())
                 .collect();
-            merges.push(Merge {
+            compactions.push(Compaction {
                 output: Group { first, size }.span(),
                 inputs,
             });
             first += size;
         }
     }
-    merges
+    compactions
 }
 
 /// Whether the run `span` appears in the checkpoint at `segments` segments, or in any later
@@ -144,7 +144,7 @@ impl Group {
         // Delay the compactions that produce long runs, to limit their share of memory. The first
         // starts when the log is four times as long as its output. The following compactions start
         // at twice the usual rate, until the delay has shrunk to zero.
-        if self.size > MAX_UNDELAYED_MERGE_SEGMENTS {
+        if self.size > MAX_UNDELAYED_COMPACTION_SEGMENTS {
             end.max(4 * self.size + self.first / 2)
         } else {
             end
@@ -196,10 +196,10 @@ mod tests {
     #[test]
     fn eight_runs_give_way_to_one_four_segments_after_the_last() {
         let singles = |segments: Span| segments.map(|first| first..first + 1).collect::<Vec<_>>();
-        assert_eq!(merges(7, Geometry::STANDARD), []);
+        assert_eq!(compactions(7, Geometry::STANDARD), []);
         assert_eq!(
-            merges(8, Geometry::STANDARD),
-            [Merge {
+            compactions(8, Geometry::STANDARD),
+            [Compaction {
                 output: 0..8,
                 inputs: singles(0..8)
             }]
@@ -209,7 +209,7 @@ mod tests {
             runs(12, Geometry::STANDARD),
             [0..8, 8..9, 9..10, 10..11, 11..12]
         );
-        assert_eq!(merges(12, Geometry::STANDARD), []);
+        assert_eq!(compactions(12, Geometry::STANDARD), []);
     }
 
     #[test]
@@ -232,7 +232,7 @@ mod tests {
                 // A replica that restarts here has only the runs that the checkpoint lists. The
                 // scheduled compactions must produce every other run that it needs.
                 let mut restarted = listed;
-                for Merge { output, inputs } in merges(segments, of_width(width)) {
+                for Compaction { output, inputs } in compactions(segments, of_width(width)) {
                     assert!(inputs.iter().all(|input| restarted.contains(input)));
                     assert!(inputs.iter().cloned().flatten().eq(output.clone()));
                     kept.extend((!kept.contains(&output)).then_some(output.clone()));
@@ -266,12 +266,12 @@ mod tests {
     }
 
     #[test]
-    fn a_full_disk_has_few_runs_and_one_small_part_of_them_is_being_merged() {
+    fn a_full_disk_has_few_runs_and_one_small_part_of_them_is_being_compacted() {
         for segments in 0..20_000 {
             assert!(runs(segments, Geometry::STANDARD).len() <= 72);
-            let long: Vec<_> = merges(segments, Geometry::STANDARD)
+            let long: Vec<_> = compactions(segments, Geometry::STANDARD)
                 .into_iter()
-                .filter(|merge| merge.output.len() > 64)
+                .filter(|compaction| compaction.output.len() > 64)
                 .collect();
             assert!(long.len() <= usize::from(segments >= 4 * 512));
         }

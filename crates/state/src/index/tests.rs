@@ -118,7 +118,7 @@ fn assert_agrees_with_a_map(segments: &[Vec<Key>], absent_keys: &[Key]) {
                 .unwrap(),
         );
     }
-    let merged = Run::merge(&store, runs.clone()).finish().unwrap();
+    let merged = Run::compact(&store, runs.clone()).finish().unwrap();
     let reopened = Run::open(&store, merged.table()).finish().unwrap();
     assert_eq!(
         (merged.keys(), reopened.memory()),
@@ -157,7 +157,7 @@ fn an_id_is_found_for_one_bank_and_for_all_that_have_used_it() {
         .zip(0..)
         .map(|(keys, segment)| Run::write(&store, segment, keys.clone()));
     let runs: Vec<Run> = runs.map(|mut work| work.finish().unwrap()).collect();
-    let merged = [Run::merge(&store, runs.clone()).finish().unwrap()];
+    let merged = [Run::compact(&store, runs.clone()).finish().unwrap()];
 
     for id in 1..=IDS + 1 {
         let wanted = AnyBankKey::new(TransferId(id.into()));
@@ -314,7 +314,7 @@ fn a_long_run_takes_under_two_bytes_of_memory_a_key_and_one_leaf_to_find_one() {
     let runs = (0..32)
         .map(|nth| run(&store, nth as u32, nth * 2000..(nth + 1) * 2000))
         .collect();
-    let merged = Run::merge(&store, runs).finish().unwrap();
+    let merged = Run::compact(&store, runs).finish().unwrap();
     assert!(merged.memory() * 10 < merged.keys() * 18);
     assert!(merged.table().blocks() as usize * BLOCK_SIZE < merged.keys() * 22);
 
@@ -348,7 +348,7 @@ fn the_bytes_are_those_that_clusters_already_hold() {
         .collect::<Vec<_>>();
     let tables = [
         runs[0].table(),
-        Run::merge(&store, runs).finish().unwrap().table(),
+        Run::compact(&store, runs).finish().unwrap().table(),
     ];
     let leaves = tables
         .map(|table| table.read_leaves(&store, 0..u64::MAX).unwrap())
@@ -386,7 +386,7 @@ fn work_that_keeps_failing_ends_with_the_same_bytes() {
     let runs = inputs
         .clone()
         .map(|(segment, ids)| persist(Run::write(&flaky, segment, memtable(ids))));
-    let merged = persist(Run::merge(&flaky, runs.into()));
+    let merged = persist(Run::compact(&flaky, runs.into()));
     assert_eq!(
         persist(Run::open(&flaky, merged.table())).memory(),
         merged.memory()
@@ -397,7 +397,7 @@ fn work_that_keeps_failing_ends_with_the_same_bytes() {
     let runs = inputs.map(|(segment, ids)| run(&honest, segment, ids));
     assert_eq!(
         merged.table(),
-        Run::merge(&honest, runs.into()).finish().unwrap().table()
+        Run::compact(&honest, runs.into()).finish().unwrap().table()
     );
 }
 
@@ -406,7 +406,7 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_repaired() {
     let (store, disk) = store_on(TestDisk::default(), 0);
     let runs = vec![run(&store, 0, 0..300), run(&store, 1, 300..3000)];
     let victim = runs[1].table();
-    let merged = Run::merge(&store, runs.clone()).finish().unwrap().table();
+    let merged = Run::compact(&store, runs.clone()).finish().unwrap().table();
 
     for index in 0..victim.blocks() {
         let flip = || {
@@ -420,7 +420,7 @@ fn damage_to_any_block_is_named_and_work_goes_on_once_it_is_repaired() {
             noticed += 1;
         };
         for (mut work, expected) in [
-            (Run::merge(&store, runs.clone()), merged),
+            (Run::compact(&store, runs.clone()), merged),
             (Run::open(&store, victim), victim),
         ] {
             flip();
@@ -496,6 +496,6 @@ fn malformed_bytes_with_good_hashes_are_damage_and_never_a_panic() {
 fn use_in_every_way(store: &Store, table: Table) -> Result<(), Fault> {
     let runs = vec![Run::open(store, table).finish()?, run(store, 1, 500..510)];
     let found = look_up(store, &runs, &keys(0..100));
-    Run::merge(store, runs).finish()?;
+    Run::compact(store, runs).finish()?;
     Ok(found.map(drop)?)
 }

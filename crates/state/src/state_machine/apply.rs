@@ -132,7 +132,7 @@ impl StateMachine {
             open.end()
         );
         let held = match &locks {
-            _ if catalog.horizon == 0 => Vec::new(),
+            _ if catalog.horizon_epochs == 0 => Vec::new(),
             Some((state, _)) => {
                 id_window::take_held_claims(&state.ledger, decoded, &mut search_result)
             }
@@ -160,7 +160,7 @@ impl StateMachine {
         self.0.change_trackers.note_changes(&decoded.operations);
         state.position = head.position;
         let horizon = state.ledger.window().horizon.epochs;
-        if horizon != catalog.horizon {
+        if horizon != catalog.horizon_epochs {
             self.0.maintenance.lock().move_horizon(horizon);
         }
         let ends_segment = self.ends_segment(open, head);
@@ -199,7 +199,7 @@ impl StateMachine {
     fn is_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
         search_result.state_machine.as_ptr() == Arc::as_ptr(&self.0)
             && search_result.segments >= catalog.written()
-            && search_result.horizon == catalog.horizon
+            && search_result.horizon == catalog.horizon_epochs
             && search_result.clients_flushed_through == catalog.clients.flushed_through()
     }
 

@@ -115,7 +115,7 @@ fn look_up_forgotten(reader: &LogReader, hold: &PlacedHold) -> Result<Option<Pos
     let epochs = &reader.catalog.epochs;
     let placed = epochs.partition_point(|epoch| epoch.end.position < hold.position) as u32;
     let due = epochs.partition_point(|epoch| epoch.end.time < hold.deadline) as u32;
-    let forgotten = placed..reader.catalog.horizon;
+    let forgotten = placed..reader.catalog.horizon_epochs;
     let likely = [placed, due];
     let others = forgotten.clone().filter(|epoch| !likely.contains(epoch));
     let likely = likely.into_iter().filter(|epoch| forgotten.contains(epoch));

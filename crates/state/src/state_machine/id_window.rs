@@ -43,7 +43,7 @@ fn forgettable(archive: ArchiveMarks, geometry: Geometry) -> u32 {
     let segments = archive
         .archived_epochs
         .saturating_mul(geometry.epoch_segments());
-    schedule::merged_epochs(segments, geometry)
+    schedule::compacted_epochs(segments, geometry)
 }
 
 fn horizon_after(catalog: &Catalog, window: WindowState, epochs: u32) -> Option<Horizon> {
@@ -61,8 +61,8 @@ pub(crate) fn is_sound(
     window: WindowState,
     archive: ArchiveMarks,
 ) -> bool {
-    let merged = schedule::merged_epochs(catalog.open().number, catalog.geometry);
-    proposed.epochs <= forgettable(archive, catalog.geometry).min(merged)
+    let compacted = schedule::compacted_epochs(catalog.open().number, catalog.geometry);
+    proposed.epochs <= forgettable(archive, catalog.geometry).min(compacted)
         && horizon_after(catalog, window, proposed.epochs) == Some(proposed)
 }
 

@@ -1,5 +1,5 @@
 //! Background maintenance, which keeps memory bounded and restarts short: flushing segments,
-//! compacting the index (which the code calls a *merge*), and writing account tables and
+//! compacting the index, and writing account tables and
 //! checkpoints. This module decides which task comes next, and installs each result.
 //!
 //! *What* is written depends only on the log, and *when* is up to the replica: tasks may run at any
@@ -29,9 +29,9 @@ use crate::{ArchiveMarks, Epoch, Manifest, SegmentIndex, StateMachine};
 /// How many segments may be flushed at the same time. Each needs memory for a sorted copy of its
 /// keys.
 const SEGMENTS_AT_ONCE: usize = 2;
-/// A merge (a compaction) whose output covers at least this many segments counts as large. The
+/// A compaction whose output covers at least this many segments counts as large. The
 /// filter that it builds takes more memory than an in-memory segment does.
-const LARGE_MERGE: usize = 64;
+const LARGE_COMPACTION: usize = 64;
 /// The replica stops applying batches while this many snapshots are unwritten. Each unwritten
 /// snapshot keeps in memory the old balances of the accounts that have changed since it began.
 /// Snapshots can pile up because the checkpoint at the end of an epoch is never skipped.
@@ -46,7 +46,7 @@ pub enum MaintenanceKind {
     /// Flushing a finished segment: either its table or its index run.
     SegmentIndex,
     /// A compaction, which merges several index runs into one.
-    Merge,
+    Compaction,
     /// Writing an account table.
     AccountTable,
     /// Writing the rows flushed from the in-memory client table, merged with the newest client
@@ -78,11 +78,11 @@ pub(crate) struct Maintenance {
     /// The tables and runs that have been written for segments that are not in the catalog yet, by
     /// segment number.
     flushed: BTreeMap<u32, FlushResults>,
-    /// The output run of each merge (compaction) that is under way.
-    merging: Vec<Span>,
+    /// The output run of each compaction that is under way.
+    compacting: Vec<Span>,
     /// The highest segment count for which all the runs that a checkpoint would list have been
     /// written. If this is below the number of written segments, a compaction is overdue.
-    merged_through: u32,
+    compacted_through: u32,
     /// The account tables that are on disk.
     account_tables: Vec<Table>,
     /// How many account tables the ledger has enough accounts to fill, written or not.
@@ -92,7 +92,7 @@ pub(crate) struct Maintenance {
     /// The segment count of the newest complete checkpoint.
     checkpointed: u32,
     /// How many epochs had left the ID window at the newest complete checkpoint.
-    checkpointed_horizon: u32,
+    checkpointed_horizon_epochs: u32,
     /// The client tables that the newest complete checkpoint lists.
     checkpointed_clients: Vec<Table>,
     /// Whether the next client table is being written.
@@ -117,7 +117,7 @@ struct PendingCheckpoint {
     account_tables: u32,
     archive: ArchiveMarks,
     /// How many epochs had left the ID window at this checkpoint.
-    horizon: u32,
+    horizon_epochs: u32,
     /// The client tables that the manifest will list. `None` until every flush of the client table
     /// up to this checkpoint has been written.
     client_tables: Option<Vec<Table>>,
@@ -142,7 +142,7 @@ impl StateMachine {
             .or_else(|| self.account_table_task(maintenance))
             .or_else(|| self.client_table_task(maintenance))
             .or_else(|| self.checkpoint_task(maintenance))
-            .or_else(|| self.merge_task(maintenance))
+            .or_else(|| self.compaction_task(maintenance))
     }
 
     /// Skips the next checkpoint if it falls due before `position`. This speeds up a replay of the
@@ -160,7 +160,7 @@ impl StateMachine {
         let maintenance = self.0.maintenance.lock();
         // Late compactions, account tables and checkpoints raise the backlog only to 1. They are
         // worth speeding up, but they hold too little memory to justify stopping payments.
-        let late = maintenance.merged_through < maintenance.catalog.written()
+        let late = maintenance.compacted_through < maintenance.catalog.written()
             || maintenance.account_tables.len() + 1 < maintenance.account_tables_full as usize
             || maintenance
                 .checkpoints
@@ -175,12 +175,13 @@ impl StateMachine {
         let late = late || flushes > 1;
         let must_wait = open_snapshots >= MAX_OPEN_SNAPSHOTS || flushes >= MAX_PENDING_FLUSHES;
         let waiting = maintenance.catalog.finished().len().saturating_sub(1);
-        let has_large_merge = waiting > 0
+        let has_large_compaction = waiting > 0
             && maintenance
-                .merging
+                .compacting
                 .iter()
-                .any(|output| output.len() >= LARGE_MERGE);
-        (waiting + usize::from(has_large_merge)).max(usize::from(late) + usize::from(must_wait))
+                .any(|output| output.len() >= LARGE_COMPACTION);
+        (waiting + usize::from(has_large_compaction))
+            .max(usize::from(late) + usize::from(must_wait))
     }
 
     /// Returns the segments, and the runs and account tables, that are complete on disk and in use.
@@ -289,15 +290,17 @@ impl StateMachine {
         }
     }
 
-    fn merge_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
-        let (output, inputs) = maintenance.next_merge()?;
-        maintenance.merging.push(output);
-        let merging = self.lazily(|state_machine| Run::merge(&state_machine.0.store, inputs));
-        Some(
-            self.task(MaintenanceKind::Merge, merging, |state_machine, merged| {
+    fn compaction_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        let (output, inputs) = maintenance.next_compaction()?;
+        maintenance.compacting.push(output);
+        let compacting = self.lazily(|state_machine| Run::compact(&state_machine.0.store, inputs));
+        Some(self.task(
+            MaintenanceKind::Compaction,
+            compacting,
+            |state_machine, compacted| {
                 let mut maintenance = state_machine.0.maintenance.lock();
-                let span = merged.segments();
-                maintenance.merging.retain(|other| *other != span);
+                let span = compacted.segments();
+                maintenance.compacting.retain(|other| *other != span);
                 let place = |segment| {
                     maintenance
                         .catalog
@@ -311,11 +314,11 @@ impl StateMachine {
                     .collect();
                 maintenance.retired.extend(retiring);
                 let _old = maintenance
-                    .revise_catalog(|catalog| drop(catalog.runs.splice(inputs, [merged])));
+                    .revise_catalog(|catalog| drop(catalog.runs.splice(inputs, [compacted])));
                 drop(maintenance);
                 None
-            }),
-        )
+            },
+        ))
     }
 
     fn account_table_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
@@ -375,11 +378,12 @@ impl StateMachine {
         // Wait for the runs that have left the ID window too, because the manifest names them in
         // its list of epochs.
         let geometry = maintenance.geometry;
-        let mut runs = schedule::runs_after(maintenance.checkpointed_horizon, segments, geometry)
-            .iter()
-            .map(|span| maintenance.run(span))
-            .collect::<Option<Vec<_>>>()?;
-        runs.retain(|run| run.name.first / geometry.epoch_segments() >= pending.horizon);
+        let mut runs =
+            schedule::runs_after(maintenance.checkpointed_horizon_epochs, segments, geometry)
+                .iter()
+                .map(|span| maintenance.run(span))
+                .collect::<Option<Vec<_>>>()?;
+        runs.retain(|run| run.name.first / geometry.epoch_segments() >= pending.horizon_epochs);
         let client_tables = pending.client_tables.clone()?;
         let account_tables = maintenance
             .account_tables
@@ -427,7 +431,8 @@ impl StateMachine {
                 let mut maintenance = state_machine.0.maintenance.lock();
                 maintenance.checkpoints.pop_front();
                 maintenance.checkpointed = count;
-                maintenance.checkpointed_horizon = manifest.horizon(maintenance.geometry);
+                maintenance.checkpointed_horizon_epochs =
+                    manifest.horizon_epochs(maintenance.geometry);
                 maintenance.checkpointed_clients = manifest.client_tables.clone();
                 if manifest.epochs.len() > maintenance.catalog.epochs.len() {
                     let epochs = maintenance
@@ -525,16 +530,16 @@ impl Maintenance {
     pub fn new(geometry: Geometry, catalog: Catalog, account_tables: Vec<Table>) -> Self {
         Self {
             checkpointed: catalog.written(),
-            checkpointed_horizon: catalog.horizon,
+            checkpointed_horizon_epochs: catalog.horizon_epochs,
             checkpointed_clients: catalog.clients.tables.clone(),
             is_writing_clients: false,
-            merged_through: catalog.written(),
+            compacted_through: catalog.written(),
             flush_tasks_begun: 2 * catalog.written(),
             catalog: Arc::new(catalog),
             geometry,
             retired: Vec::new(),
             flushed: BTreeMap::new(),
-            merging: Vec::new(),
+            compacting: Vec::new(),
             account_tables_full: account_tables.len() as u32,
             account_tables,
             writing_account_table: false,
@@ -561,7 +566,7 @@ impl Maintenance {
                 segments: next.number,
                 account_tables: self.account_tables_full,
                 archive,
-                horizon: self.catalog.horizon,
+                horizon_epochs: self.catalog.horizon_epochs,
                 client_tables: None,
                 scan,
                 snapshot: None,
@@ -578,7 +583,7 @@ impl Maintenance {
     /// those epochs are dropped later, when the next segment has been written, so that `apply` does
     /// not spend time freeing their memory.
     pub fn move_horizon(&mut self, epochs: u32) {
-        self.revise_catalog(|catalog| catalog.horizon = epochs);
+        self.revise_catalog(|catalog| catalog.horizon_epochs = epochs);
     }
 
     /// Queues the rows from a flush of the in-memory client table, to be written to disk.
@@ -615,19 +620,20 @@ impl Maintenance {
     fn revise_catalog(&mut self, change: impl FnOnce(&mut Catalog)) -> Arc<Catalog> {
         let mut catalog = Catalog::clone(&self.catalog);
         change(&mut catalog);
-        catalog.note_merged_epochs();
+        catalog.note_compacted_epochs();
         let old = std::mem::replace(&mut self.catalog, Arc::new(catalog));
-        while self.has_runs_for(self.merged_through + 1) {
-            self.merged_through += 1;
+        while self.has_runs_for(self.compacted_through + 1) {
+            self.compacted_through += 1;
         }
         old
     }
 
-    /// Chooses the next merge (compaction). Merges of different sizes may run at the same time, but
-    /// only one of each size, so that a long merge does not delay short merges.
-    fn next_merge(&self) -> Option<(Span, Vec<Run>)> {
-        // Check the schedule for every segment count since `merged_through`, not only the current
-        // count. An overdue compaction no longer appears in the schedule for the current count.
+    /// Chooses the next compaction. Compactions of different sizes may run at the same time, but
+    /// only one of each size, so that a long compaction does not delay short compactions.
+    fn next_compaction(&self) -> Option<(Span, Vec<Run>)> {
+        // Check the schedule for every segment count since `compacted_through`, not only the
+        // current count. An overdue compaction no longer appears in the schedule for the current
+        // count.
         let live = |span: &Span| {
             self.catalog
                 .runs
@@ -635,17 +641,17 @@ impl Maintenance {
                 .find(|run| run.segments() == *span)
                 .cloned()
         };
-        (self.merged_through..=self.catalog.written())
-            .flat_map(|segments| schedule::merges(segments, self.geometry))
-            .filter(|merge| {
-                self.merging
+        (self.compacted_through..=self.catalog.written())
+            .flat_map(|segments| schedule::compactions(segments, self.geometry))
+            .filter(|compaction| {
+                self.compacting
                     .iter()
-                    .all(|other| other.len() != merge.output.len())
+                    .all(|other| other.len() != compaction.output.len())
             })
-            .find_map(|merge| {
+            .find_map(|compaction| {
                 Some((
-                    merge.output,
-                    merge.inputs.iter().map(live).collect::<Option<_>>()?,
+                    compaction.output,
+                    compaction.inputs.iter().map(live).collect::<Option<_>>()?,
                 ))
             })
     }
@@ -653,7 +659,7 @@ impl Maintenance {
     /// Whether every run has been written that a checkpoint of the first `segments` segments would
     /// list.
     fn has_runs_for(&self, segments: u32) -> bool {
-        schedule::runs_after(self.checkpointed_horizon, segments, self.geometry)
+        schedule::runs_after(self.checkpointed_horizon_epochs, segments, self.geometry)
             .iter()
             .all(|span| self.run(span).is_some())
     }
@@ -676,7 +682,7 @@ impl Maintenance {
     }
 
     fn needs_run(&self, name: TableName) -> bool {
-        name.first / self.geometry.epoch_segments() >= self.checkpointed_horizon
+        name.first / self.geometry.epoch_segments() >= self.checkpointed_horizon_epochs
             && schedule::is_needed(&(name.first..name.end), self.checkpointed, self.geometry)
     }
 }

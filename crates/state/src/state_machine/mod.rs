@@ -264,7 +264,7 @@ impl StateMachine {
                 store.geometry(),
                 Catalog {
                     geometry: store.geometry(),
-                    horizon: ledger.window().horizon.epochs,
+                    horizon_epochs: ledger.window().horizon.epochs,
                     clients: ClientTables {
                         tables: client_tables,
                         ..ClientTables::default()

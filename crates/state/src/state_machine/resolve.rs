@@ -163,7 +163,7 @@ impl StateMachine {
         for (nth, id, seen) in Self::mark_used(clients, groups, &mut repeated) {
             if seen == Seen::AskTables {
                 let history = history(id)?;
-                repeated[nth] = id.number <= history.request_floor(catalog.horizon);
+                repeated[nth] = id.number <= history.request_floor(catalog.horizon_epochs);
                 highest_flushed.insert(nth, history.highest());
             }
             if !repeated[nth] {
@@ -195,7 +195,7 @@ impl StateMachine {
         let mut search_result = IdSearchResult {
             state_machine,
             segments,
-            horizon: catalog.horizon,
+            horizon: catalog.horizon_epochs,
             clients_flushed_through: catalog.clients.flushed_through(),
             highest_flushed,
             repeated,

@@ -190,7 +190,7 @@ impl Drop for Scan {
 
 /// Reads a checkpoint's account tables, and then its snapshot.
 pub(crate) fn load(store: &Store, manifest: &Manifest, seed: u64) -> BoxedWork<(Ledger, Clients)> {
-    let horizon = manifest.horizon(store.geometry());
+    let horizon = manifest.horizon_epochs(store.geometry());
     let account_tables = manifest.account_tables.clone();
     let snapshot = manifest.snapshot;
     let position = manifest.checkpoint.head.position;

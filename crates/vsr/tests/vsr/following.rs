@@ -161,20 +161,20 @@ fn time_that_a_node_spent_paused_does_not_count_toward_its_timeout() {
 }
 
 #[test]
-fn an_empty_node_is_confirmed_only_once_its_superblock_no_longer_says_empty() {
+fn an_empty_node_is_caught_up_only_once_its_superblock_no_longer_says_empty() {
     let mut rig = Rig::new();
     rig.log_state.durable.hard_state = HardState {
         view: THEIRS,
         log_view: THEIRS,
-        empty: true,
-        ceiling: None,
+        lost_state: true,
+        max_acked_blocks: None,
     };
     rig.hold(THEIRS, head(5));
     rig.node.receive(ReplicaId(2), lead(THEIRS), &rig.log_state);
     rig.node.poll(&rig.log_state);
-    assert!(!rig.node.is_confirmed());
+    assert!(!rig.node.is_caught_up());
 
-    assert!(rig.wait(1).node.is_confirmed());
+    assert!(rig.wait(1).node.is_caught_up());
 }
 
 #[test]

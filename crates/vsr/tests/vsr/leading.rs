@@ -28,7 +28,7 @@ fn tenure(mut rig: Rig, follow: impl Fn(u64) -> (u64, Progress)) -> Option<u64> 
 }
 
 fn acking(blocks: u64) -> Progress {
-    Progress::Confirmed {
+    Progress::CaughtUp {
         round: 0,
         ack: Some(head(blocks)),
     }
@@ -44,7 +44,7 @@ fn acks_for_another_view_commit_nothing() {
 }
 
 #[test]
-fn a_view_is_established_once_its_starting_log_is_acked_and_its_primary_is_confirmed() {
+fn a_view_is_established_once_its_starting_log_is_acked_and_its_primary_is_caught_up() {
     let established = |rig: &Rig| {
         matches!(
             rig.role_info(),
@@ -80,7 +80,7 @@ fn a_primary_resigns_when_it_hears_no_majority() {
 }
 
 #[test]
-fn a_primary_resigns_when_too_few_are_confirmed_to_confirm_the_rest() {
+fn a_primary_resigns_when_too_few_are_caught_up_for_the_rest_to_rejoin() {
     let restarted = Message::PrepareOk {
         view: OURS,
         received: 5,

@@ -36,7 +36,7 @@ fn head(blocks: u64) -> Head {
 
 fn report(replica: u8, blocks: u64) -> Report {
     let boot = BootId(replica.into());
-    let trust_level = TrustLevel::Confirmed;
+    let trust_level = TrustLevel::CaughtUp;
     Report {
         boot,
         trust_level,
@@ -241,7 +241,7 @@ impl Rig {
     }
 
     fn acked_by<const N: usize>(&mut self, peers: [u8; N], view: View, blocks: u64) -> &mut Self {
-        let progress = Progress::Confirmed {
+        let progress = Progress::CaughtUp {
             round: 0,
             ack: Some(head(blocks)),
         };

@@ -17,7 +17,7 @@ use crate::chunks::{BadSnapshot, require};
 use crate::codec::{put_optional, take_array, take_flag, take_optional, take_u32};
 use crate::returns::{PaymentKey, Returned};
 use crate::{
-    AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger, MAX_AMOUNT, SealKey,
+    AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger, MAX_AMOUNT, MacKey,
     Totals,
 };
 
@@ -185,7 +185,7 @@ impl SchemeReader {
     fn read_header(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         ledger.banks.cycle = CycleStart::take(bytes)?;
         if take_flag(bytes)? {
-            ledger.returns.key = Some(SealKey(take_array(bytes)?));
+            ledger.returns.key = Some(MacKey(take_array(bytes)?));
         }
         self.left = Some(Left {
             standings: take_u32(bytes)?,

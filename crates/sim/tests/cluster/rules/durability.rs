@@ -175,7 +175,7 @@ fn history_a_replica_counts_before_it_has_its_history_and_never_calls_that_absen
         .lose(Messages::of("blocks").to([A, B, C, D, E]));
     cluster
         .begin_rebuild(F)
-        .run_until_confirmed(F)
+        .run_until_caught_up(F)
         .lose(Messages::of("blocks"));
     assert!(cluster.status(F).missing_blocks > 0);
 
@@ -239,7 +239,7 @@ fn history_a_replica_does_not_count_before_it_has_checked_its_log() {
         .start([F])
         .assert_stay_suspect([F], millis(500))
         .heal()
-        .run_until_confirmed(F)
+        .run_until_caught_up(F)
         .assert_verifies(F);
 }
 

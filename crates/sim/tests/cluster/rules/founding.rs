@@ -162,7 +162,7 @@ fn rule_16_an_empty_replica_does_not_join_the_first_founding_that_it_hears_of() 
 
     cluster
         .heal()
-        .run_until_confirmed(F)
+        .run_until_caught_up(F)
         .stop([D, E])
         .assert_converges()
         .assert_holds(x);

@@ -1,4 +1,4 @@
-//! Rules 1, 4, 10 and 11: how a replica that has restarted becomes confirmed.
+//! Rules 1, 4, 10 and 11: how a replica that has restarted becomes caught up.
 
 use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
@@ -83,7 +83,7 @@ fn rule_4_a_rejoiner_does_not_trust_recovery_responses_for_an_earlier_boot() {
 }
 
 #[test]
-fn rule_10_a_rolled_back_replica_is_not_confirmed_by_replaying_an_obsolete_view_change() {
+fn rule_10_a_rolled_back_replica_does_not_catch_up_by_replaying_an_obsolete_view_change() {
     let mut cluster = six();
     cluster
         .tap(Messages::of("heartbeat").to([C]))
@@ -120,7 +120,7 @@ fn rule_10_those_counted_in_a_view_change_need_no_recovery_request() {
 }
 
 #[test]
-fn rule_11_two_confirmed_peers_do_not_let_a_replica_rejoin_a_deposed_primary() {
+fn rule_11_two_caught_up_peers_do_not_let_a_replica_rejoin_a_deposed_primary() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C]);
 
@@ -133,7 +133,7 @@ fn rule_11_two_confirmed_peers_do_not_let_a_replica_rejoin_a_deposed_primary() {
 }
 
 #[test]
-fn rule_11_suspects_do_not_confirm_one_another() {
+fn rule_11_suspects_do_not_let_one_another_rejoin() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C, D]);
 
@@ -176,7 +176,7 @@ fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reporte
         .start([C])
         .assert_stay_suspect([C], seconds(1));
 
-    // If C had been confirmed, C, E and F would now be a trusted set in which nobody has x.
+    // If C had caught up, C, E and F would now be a trusted set in which nobody has x.
     cluster
         .crash([A, B])
         .wipe([D])
@@ -187,7 +187,7 @@ fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reporte
 }
 
 #[test]
-fn rule_11_the_head_of_an_earlier_views_primary_confirms_nobody() {
+fn rule_11_the_head_of_an_earlier_views_primary_lets_nobody_rejoin() {
     let mut cluster = six();
     cluster
         .partition([A, B])
@@ -228,7 +228,7 @@ fn rule_4_an_answer_for_an_earlier_boot_answers_no_call() {
     let mut cluster = six();
     cluster
         .reboot([F])
-        .run_until_confirmed(F)
+        .run_until_caught_up(F)
         .hold(Messages::of("answer"))
         .submit(F, transfer(1, 2, 100));
     cluster
@@ -238,7 +238,7 @@ fn rule_4_an_answer_for_an_earlier_boot_answers_no_call() {
 
     // Call numbers restart with each boot, so this call has the same number as the one whose answer
     // is being held.
-    let y = cluster.run_until_confirmed(F).submit(F, transfer(1, 2, 7));
+    let y = cluster.run_until_caught_up(F).submit(F, transfer(1, 2, 7));
     cluster
         .settle()
         .release(Messages::of("answer"))

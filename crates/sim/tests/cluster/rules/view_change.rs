@@ -72,7 +72,7 @@ fn rule_3_suspects_give_a_better_witness_time_to_speak() {
 }
 
 #[test]
-fn rule_3_two_confirmed_replicas_are_not_enough_to_cut_the_grace_short() {
+fn rule_3_two_caught_up_replicas_are_not_enough_to_cut_the_grace_short() {
     let mut cluster = six();
     let c = cluster.disk_image(C);
     let d = cluster.disk_image(D);
@@ -160,7 +160,7 @@ fn rule_6_three_promises_start_no_view() {
         .repartition([E, F])
         .start([D])
         .resume([A, B])
-        .run_until_confirmed(D);
+        .run_until_caught_up(D);
     let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
     cluster.heal().assert_serves().assert_holds(x);
 }
@@ -191,7 +191,7 @@ fn rule_7_delayed_promises_from_replicas_that_have_rolled_back_elect_nobody() {
         cluster
             .roll_back(*replica, image)
             .start([*replica])
-            .run_until_confirmed(*replica);
+            .run_until_caught_up(*replica);
     }
     let x = cluster.commit_and_crash(A, transfer(1, 2, 100));
 
@@ -407,7 +407,7 @@ fn rule_9_what_lies_beyond_the_starting_log_is_dropped() {
         .nominate(B)
         .run_until_leading(B)
         .start([A])
-        .run_until_confirmed(A);
+        .run_until_caught_up(A);
 
     // If A had kept its three uncommitted entries, its log would now look like the longest in B's
     // view.

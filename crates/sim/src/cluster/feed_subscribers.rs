@@ -1,4 +1,4 @@
-//! Simulated feed subscribers, which the code calls *followers*. They use the product's own
+//! Simulated feed subscribers. They use the product's own
 //! [`Tail`] and [`Cursor`], as the server does.
 //!
 //! Each replica that has a subscriber keeps a tail of recent entries, which is filled by
@@ -24,7 +24,7 @@ const RETRY_PAUSE: Duration = millis(200);
 
 /// How a simulated feed subscriber behaves.
 #[derive(Clone, Copy, Debug)]
-pub struct FollowerSpec {
+pub struct SubscriberSpec {
     /// The caller whose feed the subscriber reads.
     pub feed: Caller,
     /// The replica that the subscriber connects to first.
@@ -37,11 +37,11 @@ pub struct FollowerSpec {
 }
 
 /// All of a cluster's feed subscribers, and the replicas' tails that they read from.
-pub(crate) struct Followers {
+pub(crate) struct FeedSubscribers {
     rng: Rng,
     tail_capacity: usize,
     tails: BTreeMap<ReplicaId, ReplicaTail>,
-    followers: Vec<Follower>,
+    subscribers: Vec<Subscriber>,
 }
 
 struct ReplicaTail {
@@ -49,8 +49,8 @@ struct ReplicaTail {
     next: Next,
 }
 
-struct Follower {
-    spec: FollowerSpec,
+struct Subscriber {
+    spec: SubscriberSpec,
     /// The number that identifies this feed subscriber when it reports pages to the history
     /// checker.
     number: usize,
@@ -70,7 +70,7 @@ enum Next {
     Response(CallToken),
 }
 
-impl Followers {
+impl FeedSubscribers {
     pub(crate) fn new(seed: u64) -> Self {
         let mut rng = Rng::new(seed.rotate_left(17));
         let tail_capacity = rng.of(&[2, 20, 200]);
@@ -78,7 +78,7 @@ impl Followers {
             rng,
             tail_capacity,
             tails: BTreeMap::new(),
-            followers: Vec::new(),
+            subscribers: Vec::new(),
         }
     }
 
@@ -89,7 +89,7 @@ impl Followers {
             .tails
             .values()
             .map(|it| it.next)
-            .chain(self.followers.iter().map(|it| it.next));
+            .chain(self.subscribers.iter().map(|it| it.next));
         let times = all.filter_map(|next| {
             if let Next::Time(time) = next {
                 Some(time)
@@ -104,11 +104,11 @@ impl Followers {
     /// the same when its cursor is refused after a restore.
     pub(crate) fn rewind(&mut self, world: &mut World, last: Position) {
         self.tails.clear();
-        for follower in &mut self.followers {
-            follower.through = follower.through.min(last);
-            follower.next = Next::Time(world.now());
-            follower.reconnect(world, &mut self.rng);
-            world.history.rewind_feed(follower.number, last);
+        for subscriber in &mut self.subscribers {
+            subscriber.through = subscriber.through.min(last);
+            subscriber.next = Next::Time(world.now());
+            subscriber.reconnect(world, &mut self.rng);
+            world.history.rewind_feed(subscriber.number, last);
         }
     }
 
@@ -116,18 +116,18 @@ impl Followers {
     /// call if the call is due.
     pub(crate) fn act(&mut self, world: &mut World) {
         self.tails.retain(|&replica, _| {
-            self.followers
+            self.subscribers
                 .iter()
-                .any(|follower| follower.replica == replica)
+                .any(|subscriber| subscriber.replica == replica)
         });
-        for follower in &mut self.followers {
+        for subscriber in &mut self.subscribers {
             let new = || ReplicaTail {
                 tail: Tail::with_capacity(self.tail_capacity),
                 next: Next::Time(world.now()),
             };
-            let shared = self.tails.entry(follower.replica).or_insert_with(new);
-            shared.act(world, follower.replica, &mut self.rng);
-            follower.act(world, &shared.tail, &mut self.rng);
+            let shared = self.tails.entry(subscriber.replica).or_insert_with(new);
+            shared.act(world, subscriber.replica, &mut self.rng);
+            subscriber.act(world, &shared.tail, &mut self.rng);
         }
     }
 }
@@ -157,7 +157,7 @@ impl ReplicaTail {
     }
 }
 
-impl Follower {
+impl Subscriber {
     fn act(&mut self, world: &mut World, tail: &Tail, rng: &mut Rng) {
         if matches!(self.next, Next::Time(time) if time <= world.now()) {
             if let Some(page) = self.cursor.read_tail(tail) {
@@ -233,8 +233,8 @@ impl Follower {
 impl Cluster {
     /// Starts a feed subscriber that reads from the start of the log, in the background of the
     /// test.
-    pub fn follow(&mut self, spec: FollowerSpec) -> &mut Self {
-        self.followers.followers.push(Follower {
+    pub fn follow(&mut self, spec: SubscriberSpec) -> &mut Self {
+        self.subscribers.subscribers.push(Subscriber {
             spec,
             number: self.world.history.begin_feed(spec.feed),
             replica: ReplicaId(spec.replica),
@@ -250,8 +250,8 @@ impl Cluster {
     /// Sets how many recent entries each replica keeps in memory for its feed subscribers. By
     /// default the number is drawn from the seed.
     pub fn keep_in_tails(&mut self, entries: usize) -> &mut Self {
-        self.followers.tail_capacity = entries;
-        self.followers.tails.clear();
+        self.subscribers.tail_capacity = entries;
+        self.subscribers.tails.clear();
         self
     }
 
@@ -259,22 +259,22 @@ impl Cluster {
     /// and then stops the subscribers. The pages that they received are checked later, with the
     /// rest of the history.
     #[track_caller]
-    pub fn assert_followers_catch_up(&mut self) -> &mut Self {
+    pub fn assert_subscribers_catch_up(&mut self) -> &mut Self {
         let end = self.world.history.seen();
         let began = self.world.now();
-        let deadline = |follower: &Follower| {
-            Self::RECOVERY * 2 + follower.time_for_calls(&self.world.setup, end)
+        let deadline = |subscriber: &Subscriber| {
+            Self::RECOVERY * 2 + subscriber.time_for_calls(&self.world.setup, end)
         };
         let mut deadlines: Vec<_> = self
-            .followers
-            .followers
+            .subscribers
+            .subscribers
             .iter()
             .map(deadline)
             .zip(0..)
             .collect();
         deadlines.sort_unstable();
         for (deadline, nth) in deadlines {
-            let has = |cluster: &Self| cluster.followers.followers[nth].through >= end;
+            let has = |cluster: &Self| cluster.subscribers.subscribers[nth].through >= end;
             let caught_up = self.wait(
                 (began + deadline).saturating_sub(self.world.now()),
                 millis(100),
@@ -283,11 +283,11 @@ impl Cluster {
             ensure!(
                 caught_up,
                 Guarantee::Live,
-                "a follower never reached position {end}\n{}",
+                "a subscriber never reached position {end}\n{}",
                 self.describe()
             );
         }
-        self.followers.followers.clear();
+        self.subscribers.subscribers.clear();
         self
     }
 }
