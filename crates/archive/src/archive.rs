@@ -14,7 +14,7 @@ use mendlog_base::{Hash, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId};
 use parking_lot::Mutex;
 
-use crate::bucket::{LIST_PAGE, list_all};
+use crate::bucket::{list_all, list_keys};
 use crate::key::{EpochKey, Prefix};
 use crate::metadata::{self, MetadataError};
 use crate::{
@@ -504,27 +504,12 @@ impl Archive {
             if limit <= blocks.start {
                 continue;
             }
-            let mut after = prefix.directory(self.geometry, Address::Log(blocks.start));
-            loop {
-                let page = self
-                    .bucket
-                    .list(&prefix.log(), &after, LIST_PAGE)
-                    .map_err(BucketError::into_outage)?;
-                let next = page
-                    .last()
-                    .filter(|last| page.len() == LIST_PAGE && **last > after)
-                    .cloned();
-                let objects = page.into_iter().filter_map(Object::parse);
-                let (within, beyond): (Vec<_>, Vec<_>) =
-                    objects.partition(|it| it.blocks.start < limit);
-                end = within
-                    .iter()
-                    .map(|it| it.blocks.end.min(shared_blocks))
-                    .fold(end, u64::max);
-                match next {
-                    Some(next) if beyond.is_empty() => after = next,
-                    _ => break,
+            for object in self.log_objects(prefix, blocks.start) {
+                let object = object?;
+                if object.blocks.start >= limit {
+                    break;
                 }
+                end = end.max(object.blocks.end.min(shared_blocks));
             }
         }
         Ok(end)
@@ -533,25 +518,26 @@ impl Archive {
     /// Like [`log_end`](Self::log_end), but only for the objects under one incarnation's `prefix`,
     /// starting at block `end`.
     fn listed_log_end(&self, prefix: Prefix, mut end: u64) -> Result<u64, Outage> {
-        let mut after = prefix.directory(self.geometry, Address::Log(end));
-        loop {
-            let page = self
-                .bucket
-                .list(&prefix.log(), &after, LIST_PAGE)
-                .map_err(BucketError::into_outage)?;
-            let next = page
-                .last()
-                .filter(|last| page.len() == LIST_PAGE && **last > after)
-                .cloned();
-            for object in page.into_iter().filter_map(Object::parse) {
-                if object.blocks.start > end {
-                    return Ok(end);
-                }
-                end = end.max(object.blocks.end);
+        for object in self.log_objects(prefix, end) {
+            let object = object?;
+            if object.blocks.start > end {
+                break;
             }
-            let Some(next) = next else { return Ok(end) };
-            after = next;
+            end = end.max(object.blocks.end);
         }
+        Ok(end)
+    }
+
+    /// The log objects under one incarnation's `prefix`, in order of their first blocks, starting
+    /// with the part that holds block `from`.
+    fn log_objects(
+        &self,
+        prefix: Prefix,
+        from: u64,
+    ) -> impl Iterator<Item = Result<Object, Outage>> {
+        let after = prefix.directory(self.geometry, Address::Log(from));
+        list_keys(self.bucket(), prefix.log(), after)
+            .filter_map(|key| key.map(Object::parse).transpose())
     }
 
     /// Writes an epoch marker. The caller must have uploaded the checkpoint and all the history
@@ -680,12 +666,11 @@ impl Archive {
         };
         let mut ancestry = vec![child];
         loop {
-            let fork = match metadata::read(self.bucket(), &child.prefix.origin()) {
-                Ok(Origin { parent: Some(fork) }) => fork,
-                Ok(Origin { parent: None }) => break,
-                Err(MetadataError::Absent | MetadataError::Damaged) => return Ok(ancestry),
-                Err(other) => return Err(other.into()),
+            let origin = metadata::read::<Origin>(self.bucket(), &child.prefix.origin());
+            let Some(origin) = MetadataError::allow_lost(origin)? else {
+                return Ok(ancestry);
             };
+            let Some(fork) = origin.parent else { break };
             let prefix = Prefix {
                 incarnation: fork.incarnation,
                 ..self.prefix

@@ -139,19 +139,30 @@ pub(crate) fn list_all(
     prefix: &str,
     after: &str,
 ) -> Result<Vec<String>, Outage> {
-    let mut keys: Vec<String> = Vec::new();
-    loop {
-        let after = keys.last().map_or(after, String::as_str);
-        let page = bucket
-            .list(prefix, after, LIST_PAGE)
-            .map_err(BucketError::into_outage)?;
+    list_keys(bucket, prefix.to_owned(), after.to_owned()).collect()
+}
+
+/// Iterates over the keys under `prefix` that are greater than `after`. Each page is requested only
+/// when the caller reaches it. The iteration ends after the first error.
+pub(crate) fn list_keys(
+    bucket: &dyn Bucket,
+    prefix: String,
+    after: String,
+) -> impl Iterator<Item = Result<String, Outage>> {
+    let mut next_after = Some(after);
+    let pages = std::iter::from_fn(move || {
+        let after = next_after.take()?;
+        let page = match bucket.list(&prefix, &after, LIST_PAGE) {
+            Ok(page) => page,
+            Err(error) => return Some(vec![Err(error.into_outage())]),
+        };
         // Stop if a page does not advance past `after`. A faulty bucket could otherwise be asked
         // for the same page forever.
-        let is_last =
-            page.len() < LIST_PAGE || page.last().is_some_and(|last| last.as_str() <= after);
-        keys.extend(page);
-        if is_last {
-            return Ok(keys);
-        }
-    }
+        next_after = page
+            .last()
+            .filter(|last| page.len() >= LIST_PAGE && **last > after)
+            .cloned();
+        Some(page.into_iter().map(Ok).collect())
+    });
+    pages.flatten()
 }

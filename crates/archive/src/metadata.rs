@@ -50,6 +50,25 @@ impl Identity {
         }
     }
 
+    /// Reads a bucket's identity, or a copy of it if the identity object is absent or damaged.
+    /// Returns `None` if no incarnation's [`Origin`] has an intact copy either.
+    pub fn read_any_copy(bucket: &dyn Bucket) -> Result<Option<Self>, Outage> {
+        if let Some(identity) = MetadataError::allow_lost(Self::read(bucket))? {
+            return Ok(Some(identity));
+        }
+        for listed in incarnations(bucket)? {
+            let prefix = Prefix {
+                ledger: listed.ledger,
+                incarnation: listed.incarnation,
+            };
+            let origin = MetadataError::allow_lost(read::<Origin>(bucket, &prefix.origin()))?;
+            if let Some(origin) = origin.filter(|it| it.identity.geometry.is_sane()) {
+                return Ok(Some(origin.identity));
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the bucket's identity, after writing `self` as the identity if the bucket is unused
     /// or its identity is damaged. Fails with [`OutageCause::Foreign`], having written nothing, if
     /// the bucket shows any sign of another ledger.
@@ -98,11 +117,14 @@ impl Identity {
 }
 
 /// Where an incarnation's history comes from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Origin {
     /// The incarnation that this one continues, or `None` if the whole history is under this
     /// incarnation's own prefix.
     pub parent: Option<Fork>,
+    /// A copy of the bucket's identity object. A restore needs the ledger's geometry, and takes it
+    /// from this copy if the identity object is lost.
+    pub identity: Identity,
 }
 
 /// The point at which a restore or a recovery branched off an earlier incarnation's log.
@@ -177,6 +199,17 @@ pub enum MetadataError {
     /// The bucket gave no answer.
     #[error(transparent)]
     Unavailable(#[from] Outage),
+}
+
+impl MetadataError {
+    /// Turns the result of a read into `None` if the object is absent or damaged.
+    pub fn allow_lost<T>(result: Result<T, Self>) -> Result<Option<T>, Outage> {
+        match result {
+            Ok(value) => Ok(Some(value)),
+            Err(Self::Absent | Self::Damaged) => Ok(None),
+            Err(other) => Err(other.into()),
+        }
+    }
 }
 
 impl From<MetadataError> for Outage {

@@ -38,7 +38,8 @@ fn claimed_bucket() -> Arc<MemoryBucket> {
 
 fn open(bucket: &Arc<MemoryBucket>, incarnation: u64, parent: Option<Fork>) -> Archive {
     let archive = Archive::new(bucket.clone(), LEDGER, incarnation, geometry());
-    archive.put_origin(Origin { parent }).unwrap();
+    let identity = identity(LEDGER);
+    archive.put_origin(Origin { parent, identity }).unwrap();
     archive
 }
 

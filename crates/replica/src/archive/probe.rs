@@ -81,7 +81,8 @@ impl ProbeRequest {
         match ours {
             None if self.may_write => {
                 let parent = self.find_parent(archive, &listed)?;
-                archive.put_origin(Origin { parent })?;
+                let identity = found.clone();
+                archive.put_origin(Origin { parent, identity })?;
             }
             None if is_new => return Ok(Probed::Unclaimed),
             _ => {}

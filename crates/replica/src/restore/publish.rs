@@ -73,10 +73,8 @@ impl Plan {
         let mut unpublished = Vec::new();
         for archive in self.archives(sources, self.founding.incarnation) {
             self.identity(&archive).claim(archive.bucket())?;
-            match archive.origin() {
-                Ok(_) => {}
-                Err(MetadataError::Absent | MetadataError::Damaged) => unpublished.push(archive),
-                Err(other) => return Err(other.into()),
+            if MetadataError::allow_lost(archive.origin())?.is_none() {
+                unpublished.push(archive);
             }
         }
         if !unpublished.is_empty() {
@@ -92,7 +90,10 @@ impl Plan {
             head: self.fork,
         };
         for archive in &unpublished {
-            archive.put_origin(Origin { parent: Some(fork) })?;
+            archive.put_origin(Origin {
+                parent: Some(fork),
+                identity: Identity::read(archive.bucket())?,
+            })?;
         }
         // Check again for a rival restore. If two restores are published at the same time, at least
         // one of them sees the other here.

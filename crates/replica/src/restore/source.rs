@@ -74,11 +74,7 @@ impl Contents {
         let mut identities = Vec::new();
         let mut listed = BTreeMap::<_, Incarnation>::new();
         for bucket in buckets {
-            match Identity::read(&**bucket) {
-                Ok(identity) => identities.push(identity),
-                Err(MetadataError::Absent | MetadataError::Damaged) => {}
-                Err(other) => return Err(other.into()),
-            }
+            identities.extend(Identity::read_any_copy(&**bucket)?);
             for _ in 0..ATTEMPTS {
                 for found in incarnations(&**bucket)? {
                     let known = listed

@@ -646,6 +646,25 @@ fn a_store_that_lost_its_identity_does_not_keep_a_restore_from_using_the_other()
     }
 }
 
+#[test]
+fn the_only_store_is_restored_from_after_losing_its_identity() {
+    for is_removed in [true, false] {
+        let mut cluster = with_epochs(1);
+        let paid = pay(&mut cluster, 30);
+        cluster.assert_archived().destroy_all_disks();
+        if is_removed {
+            cluster.bucket(0).remove("identity");
+        } else {
+            cluster.bucket(0).corrupt("identity");
+        }
+
+        assert_eq!(cluster.verify_archive(0), []);
+        let plan = cluster.restore(&Settings::default(), &[]);
+        assert_goes_on(&mut cluster, &plan);
+        cluster.assert_holds(paid[0]).assert_holds(paid[29]);
+    }
+}
+
 /// The second run of the restore finds the marker file that the killed first run wrote. That file
 /// may not be durable yet, so a power cut could still remove it.
 #[test]
