@@ -22,9 +22,11 @@ estimates from the formats. Only the last option was built.
 
 The seal is a keyed hash that `GetReturnable` gives to either party. It covers the log's incarnation at the payment's position, so a
 payment that a restore gave up cannot be returned. The key has to be the same on every replica and unknown to banks. An entry to set
-it would have moved every new ledger's positions by one, so it is derived from the operator's first client ID. That is only as secret
-as that ID. To limit the harm, a return has no privilege: it needs funds, and obeys freezes and caps, so a forged one only mislabels
-a payment of the forger's own money.
+it would have moved every new ledger's positions by one, so it was at first derived from the operator's first client ID. That was only as secret
+as that ID, and we guessed wrongly that a forged return could only mislabel a payment of the forger's own money. It also counted toward
+the total of any payment that it named, so the real payee could no longer return that payment. The primary now logs 32 random bytes inside the first
+entry of the operator's first request, which moves no position. Mixing in the serial number of the operator's certificate was the other option, but
+some CAs number their certificates in sequence.
 
 The totals returned are in memory for 30 days, with a limit for each bank. Keys in the ID index would have been cheaper at scale, but
 they leave with the ID window. A scheme with tens of millions of returns a month should revisit this.

@@ -182,6 +182,7 @@ impl World {
             me,
             tuning: self.setup.tuning.clone(),
             archive: Default::default(),
+            key_seed: mendlog_ledger::KeySeed([1; 32]),
         };
         let now = self.clock();
         let machine = &mut self.machines[me.index()];

@@ -46,6 +46,6 @@ pub use operation::{
 pub use posting::{AccountHead, Link, PackedLink, Posting, Side, StatementLink};
 pub use request::{CertificateSerial, ClientId, Invalid, MAX_ITEMS, Request, RequestId};
 pub use restores::{Restores, StaleCursor};
-pub use returns::{MacKey, RETURN_PERIOD};
+pub use returns::{KeySeed, MacKey, RETURN_PERIOD};
 pub use validation::{MAX_AMOUNT, MAX_BANK_AMOUNT, MAX_TIMEOUT_SECONDS};
 pub use window::{Horizon, IdWindow, MAX_DATE_LEAD, WindowState};

@@ -10,6 +10,7 @@
 //! they are too old to be returned again. A limit for each bank bounds the number of such payments.
 
 use std::collections::BTreeMap;
+use std::fmt;
 use std::time::Duration;
 
 use mendlog_base::{Position, Timestamp};
@@ -36,19 +37,34 @@ impl Original {
     }
 }
 
+/// Random bytes from which the [`MacKey`] is derived. The primary logs its own seed with the
+/// operator's first request, so that every replica derives the same key. No call returns the seed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct KeySeed(pub [u8; 32]);
+
+/// Omits the bytes, so that printing a replica's settings does not reveal the secret.
+impl fmt::Debug for KeySeed {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("KeySeed(..)")
+    }
+}
+
 /// The secret key for the message authentication codes (MACs) by which a return proves that the
 /// payment it quotes is real. The key is replicated state that no bank can read.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct MacKey(pub(crate) [u8; 32]);
 
 impl MacKey {
-    /// Derives the key from the operator's first request. The key is secret because that request's
-    /// client ID is random and is never shown to a bank.
-    pub fn derive(first: RequestId, time: Timestamp) -> Self {
+    /// Derives the key from the operator's first request, and the seed that was logged with that
+    /// request. The seed makes the key secret even if a bank can guess the request's client ID.
+    pub fn derive(first: RequestId, time: Timestamp, seed: Option<&KeySeed>) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("mendlog seals of returnable payments");
         hasher.update(&first.client.0.to_le_bytes());
         hasher.update(&first.number.to_le_bytes());
         hasher.update(&time.0.to_le_bytes());
+        if let Some(seed) = seed {
+            hasher.update(&seed.0);
+        }
         Self(hasher.finalize().into())
     }
 

@@ -16,6 +16,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Bucket;
 use mendlog_base::{Position, ReplicaId};
+use mendlog_ledger::KeySeed;
 use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
@@ -53,6 +54,9 @@ pub struct Config {
     pub tuning: Tuning,
     /// Where the replica archives the ledger.
     pub archive: ArchiveConfig,
+    /// Freshly random bytes. They seed the ledger's secret key if this replica is the primary when
+    /// the operator's first request is logged.
+    pub key_seed: KeySeed,
 }
 
 /// Where the ledger is archived. By default there is no archive, and no history is ever deleted.

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_ledger::KeySeed;
 use mendlog_store::{DurableWrite, Store};
 use mendlog_vsr::{BootId, Quorums};
 
@@ -21,6 +22,7 @@ pub(crate) struct Context {
     pub founding: Option<Founding>,
     pub quorums: Quorums,
     pub tuning: Tuning,
+    pub key_seed: KeySeed,
     pub store: Store,
     /// When this process started.
     pub started: Instant,

@@ -47,6 +47,10 @@ pub use setup::Setup;
 pub use trace::Trace;
 pub use world::*;
 
+/// The seed that every simulated replica offers for the ledger's secret key. The model of the
+/// ledger needs the seed, and cannot read it from the log through the API.
+const KEY_SEED: mendlog_ledger::KeySeed = mendlog_ledger::KeySeed([7; 32]);
+
 /// Shorthand for [`Duration::from_micros`].
 pub const fn micros(count: u64) -> Duration {
     Duration::from_micros(count)

@@ -41,7 +41,9 @@ pub use checkpoint::Checkpoint;
 pub use cycles::CycleSpan;
 pub use epoch::Epoch;
 pub use manifest::Manifest;
-pub use payload::{MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, seal_prefix, weight};
+pub use payload::{
+    MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, seal_prefix, seal_with_seed, weight,
+};
 pub use query::{Answer, BankLimits, Found, HoldStatus, LimitValue, Query, Returnable};
 pub use reader::Entry;
 pub use segment_index::SegmentIndex;

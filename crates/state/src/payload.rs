@@ -5,7 +5,7 @@
 //! block can therefore be decoded by itself.
 
 use mendlog_base::{Head, Position, Timestamp, View, varint};
-use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId, Transfer};
+use mendlog_ledger::{Caller, ClientId, Control, KeySeed, Operation, Request, RequestId, Transfer};
 use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
 
 /// The tag of an entry that is the next item of the same request as the previous entry.
@@ -17,6 +17,9 @@ const OWN: u8 = 2;
 /// The tag of a control that begins with the serial number of its sender's certificate, and then
 /// its [`Label`].
 const CERTIFIED: u8 = 3;
+/// The tag of an entry that begins with a [`KeySeed`]. The rest of the entry is an ordinary
+/// payload, with its own tag.
+const SEEDED: u8 = 4;
 /// The most bytes that a certificate's serial number and a [`Label`] take together.
 const CERTIFIED_SIZE: usize = 20 + 5 + 16 + 10 + 2 + 2;
 
@@ -43,6 +46,20 @@ pub fn seal(
     requests: &[Request],
     expiries: &[Transfer],
 ) -> Batch {
+    seal_with_seed(ledger, parent, view, now, requests, expiries, None)
+}
+
+/// Like [`seal`], but also logs `seed` in the first entry of the operator's first request in the
+/// batch, if the batch has such a request.
+pub fn seal_with_seed(
+    ledger: LedgerId,
+    parent: Head,
+    view: View,
+    now: Timestamp,
+    requests: &[Request],
+    expiries: &[Transfer],
+    mut seed: Option<&KeySeed>,
+) -> Batch {
     let entries = requests.iter().map(Request::count).sum::<usize>() + expiries.len();
     let mut writer = BatchWriter::new(ledger, parent, view, now, entries);
     let mut bytes = Vec::new();
@@ -51,16 +68,24 @@ pub fn seal(
             let certificate = request.certificate();
             if index == 0 || certificate.is_some() || writer.would_start_block(1 + item.len()) {
                 bytes.clear();
+                if let Some(seed) = seed.take_if(|_| request.id().caller == Caller::Operator) {
+                    bytes.push(SEEDED);
+                    bytes.extend_from_slice(&seed.0);
+                }
+                match certificate {
+                    Some(serial) => {
+                        bytes.push(CERTIFIED);
+                        bytes.extend_from_slice(&serial.0);
+                    }
+                    None => bytes.push(NAMED),
+                }
                 Label {
                     request: request.id(),
                     index,
                     count: request.count() as u16,
                 }
                 .encode(&mut bytes);
-                match certificate {
-                    Some(serial) => writer.push(&[&[CERTIFIED], &serial.0, &bytes, item]),
-                    None => writer.push(&[&[NAMED], &bytes, item]),
-                };
+                writer.push(&[&bytes, item]);
             } else {
                 writer.push(&[&[FOLLOWING], item]);
             }
@@ -172,6 +197,8 @@ pub(crate) struct Payload<'a> {
     pub operation: &'a [u8],
     /// The serial number of the certificate that a control was sent with.
     pub certificate: Option<&'a [u8; 20]>,
+    /// The bytes of the [`KeySeed`] that the primary logged with this entry's request.
+    pub key_seed: Option<&'a [u8; 32]>,
     has_unknown_mark: bool,
 }
 
@@ -188,6 +215,13 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
     let mut before = None::<Label>;
     block.entries().map(move |entry| {
         let mut rest = entry.payload;
+        let mut key_seed = None;
+        if let [SEEDED, after_mark @ ..] = rest
+            && let Some((seed, after_seed)) = after_mark.split_first_chunk()
+        {
+            key_seed = Some(seed);
+            rest = after_seed;
+        }
         let mark = rest.split_off_first().copied();
         let mut certificate = None;
         let label = match mark {
@@ -212,7 +246,8 @@ pub(crate) fn payloads(block: &LogBlock) -> impl Iterator<Item = Payload<'_>> {
             label,
             operation,
             certificate,
-            has_unknown_mark: mark > Some(CERTIFIED),
+            key_seed,
+            has_unknown_mark: mark > Some(SEEDED),
         }
     })
 }

@@ -159,6 +159,7 @@ impl Args {
                 me,
                 tuning: self.tuning.tuning()?,
                 archive: self.archive()?,
+                key_seed: mendlog_ledger::KeySeed(rand::random()),
             },
             data: self.member.data.clone(),
             peers: self.peers.clone(),

@@ -1,7 +1,9 @@
 //! Tests of controls, positions, settlement cycles and returns, through the command line and over
 //! TLS.
 
+use mendlog_base::{Position, Timestamp};
 use mendlog_client::{AccountId, Operation, Outcome, Transfer, Uuid};
+use mendlog_ledger as ledger;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ran, eventually};
@@ -167,4 +169,47 @@ async fn a_control_records_its_certificate_and_a_retry_with_another_gets_the_fir
     }
     assert_ne!(old_serial, serial());
     assert_eq!(serials, [old_serial, serial()]);
+}
+
+/// A forged return would count toward the total of the payment that it names, and so keep the real
+/// payee from returning that payment.
+#[tokio::test]
+async fn a_bank_that_knows_the_operators_first_request_cannot_forge_a_return() {
+    let cluster = Cluster::secure(3).await;
+    let (forger, payee) = ("certs/bank-1", "certs/bank-3");
+    let (forger, payee) = (cluster.client_as(forger), cluster.client_as(payee));
+    let operator = cluster.client();
+    let payment = Transfer::new(AccountId(2), AccountId(3), 500);
+    let position = operator.pay(payment).await.unwrap();
+    let genuine = payee.returnable(position).await.unwrap();
+
+    let entries = operator.read_log(0).next().await.unwrap().unwrap();
+    let first = &entries[0];
+    let first_request = ledger::RequestId {
+        caller: ledger::Caller::Operator,
+        client: ledger::ClientId(first.client_id.as_u128()),
+        number: first.request_number,
+    };
+    let guessed_key = ledger::MacKey::derive(first_request, Timestamp(first.time), None);
+    let claimed = ledger::Original {
+        id: ledger::TransferId(genuine.original.id.as_u128()),
+        position: Position(position),
+        time: Timestamp(genuine.original.time),
+        amount: 500,
+        mac: 0,
+    };
+    let mut forged = genuine;
+    forged.debit = AccountId(1);
+    forged.original.seal = guessed_key.mac(&claimed, ledger::AccountId(2), ledger::AccountId(1), 0);
+
+    let receipts = forger.submit(vec![forged.pay_back(500)]).await.unwrap();
+    assert_eq!(
+        receipts.iter().next().unwrap().outcome,
+        Outcome::OriginalNotFound
+    );
+    payee.pay(genuine.pay_back(500)).await.unwrap();
+    for replica in cluster.all() {
+        let returned = cluster.client_of(replica).returnable(position).await;
+        assert_eq!(returned.unwrap().remaining, 0);
+    }
 }

@@ -9,8 +9,8 @@ use super::rules::{EntryContext, refuse_if};
 use crate::accounts::{Amendment, Balances, Record};
 use crate::banks::Standing;
 use crate::{
-    Account, AccountId, BankId, BankState, BankStatus, Caller, Cycle, CycleStart, Ledger, Limit,
-    MacKey, Original, Outcome, RequestId, Transfer,
+    Account, AccountId, BankId, BankState, BankStatus, Caller, Cycle, CycleStart, KeySeed, Ledger,
+    Limit, MacKey, Original, Outcome, RequestId, Transfer,
 };
 
 impl Ledger {
@@ -38,10 +38,15 @@ impl Ledger {
     /// Derives the secret key that authenticates returnable payments (see [`Original::mac`]), if
     /// this is the operator's first request. Call this before applying each request.
     #[inline]
-    pub fn note_request(&mut self, id: RequestId, time: Timestamp) {
+    pub fn note_request(&mut self, id: RequestId, time: Timestamp, seed: Option<&KeySeed>) {
         if self.returns.key.is_none() && id.caller == Caller::Operator {
-            self.returns.key = Some(MacKey::derive(id, time));
+            self.returns.key = Some(MacKey::derive(id, time, seed));
         }
+    }
+
+    /// Whether [`Self::note_request`] has derived the secret key yet.
+    pub fn has_key(&self) -> bool {
+        self.returns.key.is_some()
     }
 
     /// Returns the [`Original`], with its MAC, that a return of `payment` must carry. The caller

@@ -141,6 +141,7 @@ impl Replica {
             me,
             tuning,
             archive,
+            key_seed,
         } = config;
         let archiver = Archiver::new(archive, cluster.clone());
         let Recovered {
@@ -166,6 +167,7 @@ impl Replica {
             founding: membership.founding(),
             quorums: Quorums::of(cluster.replicas),
             tuning,
+            key_seed,
             store,
             now: now.instant,
             wake: now.instant,

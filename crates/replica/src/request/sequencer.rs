@@ -13,7 +13,7 @@ use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_ledger::{
     Control, IdWindow, MAX_DATE_LEAD, Operation, Request, Transfer, TransferKind,
 };
-use mendlog_state::{RequestResult, StateMachine, seal, seal_control};
+use mendlog_state::{RequestResult, StateMachine, seal_control, seal_with_seed};
 use mendlog_store::Batch;
 use mendlog_vsr::BootId;
 
@@ -305,13 +305,15 @@ impl Sequencer {
             cx.wake = cx.now;
             return None;
         }
-        let batch = seal(
+        let needs_seed = !primary.state_machine.stats().has_key;
+        let batch = seal_with_seed(
             cx.store.ledger(),
             primary.head,
             self.view,
             self.time,
             &requests,
             &expiries,
+            needs_seed.then_some(&cx.key_seed),
         );
         if !expiries.is_empty() {
             let more = expiries.len() == mendlog_state::MAX_EXPIRIES;

@@ -16,7 +16,7 @@ use mendlog_state::{BankLimits, LimitValue, Returnable};
 
 use super::id_window::WindowModel;
 use super::scheme::{SchemeModel, is_too_late};
-use crate::seconds;
+use crate::{KEY_SEED, seconds};
 
 /// The ledger's expected state after some prefix of the log.
 #[derive(Default)]
@@ -253,7 +253,8 @@ impl Model {
     /// request. Call this before running each request.
     pub(crate) fn note_request(&mut self, id: RequestId, time: Timestamp) {
         if id.caller == Caller::Operator {
-            self.mac_key.get_or_insert_with(|| MacKey::derive(id, time));
+            self.mac_key
+                .get_or_insert_with(|| MacKey::derive(id, time, Some(&KEY_SEED)));
         }
     }
 

@@ -14,7 +14,7 @@ use mendlog_replica::{
 use parking_lot::MutexGuard;
 
 use super::{Input, World, WorldEvent};
-use crate::{Clock, Drive, Fault, Mark, Medium, Outage, Rng, SimulatedDisk, millis};
+use crate::{Clock, Drive, Fault, KEY_SEED, Mark, Medium, Outage, Rng, SimulatedDisk, millis};
 
 /// The hardware of one replica, and its process if that is up.
 pub struct Machine {
@@ -235,6 +235,7 @@ impl World {
             me,
             tuning: self.setup.tuning.clone(),
             archive,
+            key_seed: KEY_SEED,
         };
         let seed = self.rng.any();
         let origin = Instant(self.rng.scale(0..=1 << 50));

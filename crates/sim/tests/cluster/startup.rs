@@ -610,6 +610,7 @@ fn a_peers_directory_is_refused_even_with_some_sectors_of_our_own_in_it() {
         me: ReplicaId(F),
         tuning: setup.tuning.clone(),
         archive: Default::default(),
+        key_seed: mendlog_ledger::KeySeed([1; 32]),
     };
 
     let opened = Replica::open(

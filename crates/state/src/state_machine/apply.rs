@@ -313,8 +313,11 @@ impl StateMachine {
             if let [Operation::Control(Control::MoveHorizon(to))] = *operations {
                 taken[0] = !id_window::is_sound(to, catalog, ledger.window(), *archive);
             }
-            if let Some(id) = group.request {
-                ledger.note_request(id, time);
+            // The request that a restore logs has no seed and a public client ID, so the ledger's
+            // secret key must not be derived from that request.
+            let is_restore = matches!(operations[0], Operation::Control(Control::Restored(_)));
+            if let Some(id) = group.request.filter(|_| !is_restore) {
+                ledger.note_request(id, time, decoded.key_seed.as_ref());
             }
             postings.clear();
             ledger.apply(caller, time, group.first, operations, taken, &mut postings);

@@ -96,6 +96,9 @@ pub struct Stats {
     pub archive: ArchiveMarks,
     /// The ID window's minimum size and its current start.
     pub window: WindowState,
+    /// Whether the ledger has derived its secret key. Until then, the primary logs a
+    /// [`KeySeed`](mendlog_ledger::KeySeed) with the operator's requests.
+    pub has_key: bool,
 }
 
 impl Stats {
@@ -114,6 +117,7 @@ impl Stats {
             closed: ledger.restores().is_closed(),
             archive,
             window: ledger.window(),
+            has_key: ledger.has_key(),
         }
     }
 }

@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use mendlog_base::Position;
-use mendlog_ledger::{Caller, Clients, Operation, RequestId, Seen, Transfer, TransferId};
+use mendlog_ledger::{Caller, Clients, KeySeed, Operation, RequestId, Seen, Transfer, TransferId};
 use mendlog_store::{Batch, Damage};
 use parking_lot::RwLockReadGuard;
 
@@ -54,6 +54,8 @@ pub(crate) struct Decoded {
     pub groups: Vec<Group>,
     pub operations: Vec<Operation>,
     pub unknown_entry: Option<Position>,
+    /// The first seed that is logged in the batch.
+    pub key_seed: Option<KeySeed>,
 }
 
 /// A group of operations that are applied together: one client request, or one entry that the
@@ -292,7 +294,11 @@ impl Decoded {
         let mut group = None::<Group>;
         let mut expected = None::<Label>;
         let mut unknown_entry = None;
+        let mut key_seed = None;
         for payload in batch.blocks().iter().flat_map(payloads) {
+            if let Some(&seed) = payload.key_seed {
+                key_seed.get_or_insert(KeySeed(seed));
+            }
             let label = payload.label;
             if label.is_none_or(|label| label.index == 0) {
                 let request = label.map(|label| label.request);
@@ -328,6 +334,7 @@ impl Decoded {
             groups,
             operations,
             unknown_entry,
+            key_seed,
         }
     }
 
