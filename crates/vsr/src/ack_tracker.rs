@@ -50,7 +50,8 @@ impl AckTracker {
 pub(crate) struct QuorumRtt {
     /// The number of the heartbeat round that is being timed, and when it began.
     timing: Option<(u64, Instant)>,
-    /// When a majority last answered a round within [`Timing::far`](crate::Timing::far).
+    /// When a majority last answered a heartbeat quickly, meaning within
+    /// [`Timing::far`](crate::Timing::far).
     near_at: Instant,
     /// When a majority last answered a round within [`Timing::timeout`](crate::Timing::timeout).
     within_timeout_at: Instant,
@@ -69,7 +70,8 @@ impl QuorumRtt {
         }
     }
 
-    /// Starts timing a round, unless an earlier one is still unanswered.
+    /// Starts timing a round of heartbeats, unless the round that is already being timed is still
+    /// unanswered.
     pub fn on_round(&mut self, common: &Common, round: u64) {
         self.timing.get_or_insert((round, common.now));
     }
@@ -137,9 +139,9 @@ impl BackupCommit {
                 common.broadcast(common.peers().without(primary), Message::Ack { view, head });
             }
         }
-        // Never commit beyond the last ack that the primary has broadcast. The primary relies on
-        // this limit to know the most that any backup may have committed, which a read index must
-        // cover.
+        // A backup may commit only as far as the last ack that the primary has broadcast, even if a
+        // majority has acked more. The primary therefore knows the most that any backup can have
+        // committed, and can choose a read index that covers it.
         let commit = self
             .ack_tracker
             .majority_ack(common)

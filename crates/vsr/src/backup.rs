@@ -1,5 +1,5 @@
-//! The backup's role: installing a view's log, acking it, and becoming *caught up* (counted in
-//! quorums again) after a restart.
+//! The backup's role: installing a view's log, acking it, and catching up after a restart so that
+//! its acks count in quorums again.
 
 use mendlog_base::{Head, ReplicaId, ReplicaSet, View};
 
@@ -16,18 +16,19 @@ pub(crate) struct Backup {
     pub target: Head,
     /// The highest heartbeat round number received.
     round: u64,
-    path: PathToConfirmation,
+    path: CatchUpPath,
     /// What the last `PrepareOk` said. It is reset to `None` when a heartbeat arrives, so that the
     /// next poll answers even if nothing has changed.
     last_sent: Option<Progress>,
     backup_commit: Box<BackupCommit>,
 }
 
-/// How a backup that has restarted becomes caught up, so that its acks count again. Until then it
-/// is *suspect*, because its disk may have been rolled back.
-enum PathToConfirmation {
-    /// This process took part in the view change, so the log that the view started from has every
-    /// entry that the replica may have forgotten (rule 10).
+/// The way in which a backup catches up after a restart, so that its acks count again. Until it has
+/// caught up it is *suspect*, because its disk may have been rolled back.
+enum CatchUpPath {
+    /// This process was one of the voters in the view change. The log that the view started from
+    /// therefore has every entry that this replica may have forgotten, and storing that log is
+    /// enough (rule 10).
     Counted,
     /// This process did not take part in the view change, so it sends `Recovery` to its peers (rule
     /// 11). Enough caught-up peers must answer that they know of no later view, and the primary
@@ -46,9 +47,9 @@ impl Backup {
         common.set_view(view);
         common.request_install(view, start);
         let path = if counted.contains(&common.boot) {
-            PathToConfirmation::Counted
+            CatchUpPath::Counted
         } else {
-            PathToConfirmation::Recovering {
+            CatchUpPath::Recovering {
                 agreeing: ReplicaSet::NONE,
                 primary_head: None,
                 retry_timer: RetryTimer::default(),
@@ -85,7 +86,7 @@ impl Backup {
     /// Records a caught-up peer's answer to `Recovery`. An answer from a peer in a later view is
     /// ignored.
     pub fn on_recovery_response(&mut self, from: ReplicaId, view: View, leading: Option<Head>) {
-        if let PathToConfirmation::Recovering {
+        if let CatchUpPath::Recovering {
             agreeing,
             primary_head,
             ..
@@ -97,8 +98,8 @@ impl Backup {
         }
     }
 
-    /// Installs the view, and becomes caught up, as soon as enough of the view's log is on the
-    /// disk. Reports any progress to the primary.
+    /// Installs the view once the log that the view started from is on the disk, and marks this
+    /// replica as caught up once enough of the view's log is. Reports any progress to the primary.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) {
         common.install(self.view, self.start, log_state);
         if !common.caught_up
@@ -136,8 +137,8 @@ impl Backup {
         }
     }
 
-    /// Panics unless the last ack was one that rules 1, 9 and 13 allow. Call it right after
-    /// [`poll`](Self::poll).
+    /// Panics if this backup has acked while suspect (rule 1), before installing the view (rule 9),
+    /// or beyond what is flushed (rule 13). Call it right after [`poll`](Self::poll).
     pub fn check_invariants(&self, common: &Common, log_state: &LogState) {
         assert_eq!(
             self.view, common.hard_state.view,
@@ -160,7 +161,7 @@ impl Backup {
     /// How much of the view's log this replica must hold to be caught up after a restart. While
     /// that is unknown, this returns `None` and keeps sending `Recovery`.
     fn proof(&mut self, common: &mut Common) -> Option<Head> {
-        let PathToConfirmation::Recovering {
+        let CatchUpPath::Recovering {
             agreeing,
             primary_head,
             retry_timer,

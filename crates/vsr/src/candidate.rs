@@ -84,7 +84,8 @@ impl Candidate {
         }
     }
 
-    /// Records a voter's first report.
+    /// Records a voter's `DoViewChange` report. The report is ignored if the voter has already
+    /// reported, or if the second round has begun.
     pub fn on_do_view_change(&mut self, common: &Common, from: ReplicaId, report: Report) {
         if !matches!(self.stage, Stage::Confirming { .. }) && !self.reports.contains_key(&from) {
             self.reports.insert(from, report);
@@ -208,14 +209,15 @@ impl Candidate {
             remaining.map(|report| report.trust_level_beside(best)),
             grace_over,
         );
-        // Choose no log that is shorter than a reported commit point. With the faults that the
-        // contract allows, the best log always includes every commit point. With worse faults it
-        // might not, and waiting is better than losing entries.
+        // Never choose a log that is shorter than a commit point that a voter reported. Within the
+        // faults that the cluster is designed to survive, the best log is always long enough. After
+        // worse faults it might not be, and waiting is better than losing entries.
         (self.has_majority(common) && trusted && best.head.blocks >= self.commit().blocks)
             .then_some(best.head)
     }
 
-    /// Wins the view change, unless this replica's own report has changed meanwhile.
+    /// Finishes the view change with `start` as the new view's log. Fails if this replica's own
+    /// report has changed since the first round.
     fn conclude(&self, common: &Common, log_state: &LogState, start: Head) -> ViewChangeResult {
         if common.report(log_state) != self.reports.get(&common.me).copied() {
             return ViewChangeResult::Failed(Reason::ReportChanged);

@@ -56,8 +56,8 @@ pub enum Effect {
         /// Why it gave up.
         reason: Reason,
     },
-    /// This replica has caught up in this view after a restart. It is no longer suspect, so its
-    /// acks now count.
+    /// This replica has caught up, in the given view, after a restart. It is no longer suspect, so
+    /// its acks now count.
     CaughtUp(View),
     /// The candidate is ignoring the given voter's report, because no intact copy of the log that
     /// it reported could be fetched (rule 8).
@@ -84,8 +84,8 @@ pub(crate) struct Common {
     /// An amount that is added to every timeout. The caller's failure detector sets it while the
     /// whole cluster keeps stalling.
     pub extra_timeout: Duration,
-    /// A shorter wait than the full timeout. If it is set, a backup starts a pre-vote once the
-    /// primary has been silent this long.
+    /// A wait that is shorter than the full timeout, which the caller sets while the network is
+    /// steady. If it is set, a backup starts a pre-vote once the primary has been silent this long.
     pub suspicion_timeout: Option<Duration>,
     pub effects: Vec<Effect>,
 }
@@ -177,9 +177,9 @@ impl Common {
         }
     }
 
-    /// Ends this replica's suspect state once it durably holds the view's log up to `proof` (rules
-    /// 10 and 11). If the superblock marks the replica as empty, this clears the mark, and the
-    /// replica stays suspect until the cleared mark is flushed.
+    /// Marks this replica as caught up, and so no longer suspect, once it durably holds the view's
+    /// log up to the head `proof` (rules 10 and 11). If the hard state has `lost_state` set, this
+    /// clears the flag first, and the replica stays suspect until that change is flushed.
     pub fn mark_caught_up(&mut self, view: View, proof: Head, log_state: &LogState) {
         if self.caught_up
             || !log_state.checked

@@ -71,9 +71,10 @@ impl Timing {
         self.heartbeat * u32::from(turn)
     }
 
-    /// How long before its own suspicion timeout a replica starts granting pre-votes. The margin
-    /// must be well below a heartbeat period, or the normal gap between two heartbeats could look
-    /// like a failure.
+    /// A replica starts granting its peers' pre-votes this long before it would itself suspect the
+    /// primary, since a peer's timer may run slightly ahead of its own. The margin must be well
+    /// below a heartbeat period, or the normal gap between two heartbeats could look like a
+    /// failure.
     pub(crate) fn early_pre_vote_margin(&self) -> Duration {
         self.heartbeat / 4
     }

@@ -23,14 +23,14 @@ pub(crate) struct ElectionTimer {
     /// When the primary's heartbeats began to say that the primary cannot hear a majority. It is
     /// `None` if the last heartbeat did not say so.
     isolated_since: Option<Instant>,
-    /// When this replica was last seen loading its state machine. The wait for its turn to campaign
-    /// starts no earlier than this.
+    /// The last time at which this replica was still loading its state machine. A replica does not
+    /// campaign while it loads, so the wait for its turn to campaign starts no earlier than this.
     loading_at: Instant,
     /// Until this time the replica grants pre-votes, but does not campaign.
     campaign_deferred_until: Instant,
     pre_vote: RetryTimer,
-    /// For each peer that has granted a pre-vote: when the request was sent, and the peer's commit
-    /// point.
+    /// For each peer that has granted a pre-vote: the time at which this replica sent the request,
+    /// and the commit point in the peer's reply.
     pre_vote_ok: [Option<(Instant, Head)>; ReplicaId::LIMIT as usize],
 }
 
@@ -56,8 +56,8 @@ impl ElectionTimer {
         };
     }
 
-    /// Restarts the timer after a message from the primary. Unlike a candidate, a primary is also
-    /// subject to the shorter suspicion timeout.
+    /// Restarts the timer after a message from the primary, and records the time, from which the
+    /// shorter suspicion timeout is measured.
     pub fn on_primary_message(&mut self, common: &Common) {
         // Reset the pre-vote state, unless the primary has said that it is isolated from a
         // majority. Pre-votes against such a primary stay valid even though it is still heard.
@@ -111,9 +111,9 @@ impl ElectionTimer {
         commit: Head,
     ) {
         common.seen = common.seen.max(view);
-        // Count a pre-vote that arrives too late to use as a failed view change, so that the
-        // timeouts grow. Otherwise, on links slower than the timeout, every pre-vote would arrive
-        // too late, and no replica would ever campaign.
+        // If the reply took longer than the timeout, it is too late to use. Count that as a failed
+        // view change, which lengthens the timeouts. Otherwise, on links slower than the timeout,
+        // every reply would be too late, and no replica would ever campaign.
         if self.has_expired(common) && common.now - sent >= common.step_timeout() {
             common.failed_view_changes = common.failed_view_changes.saturating_add(1);
         }

@@ -18,7 +18,7 @@
 //!    `backup`).
 //!
 //! Unlike in the paper, a replica that has restarted does not trust its own disk. It is *suspect*,
-//! and its acks do not count, until it has been *caught up*: see [`TrustLevel`].
+//! and its acks do not count, until it has *caught up*: see [`TrustLevel`].
 //!
 //! The rules are numbered as in `docs/design/protocol.md`:
 //!
@@ -29,7 +29,7 @@
 //! | 4 | A reply names the process that asked | `message`, `node` |
 //! | 5 | Promising a view | `node`, `voter` |
 //! | 6, 7, 8 | The two rounds of a view change, and choosing the log | `candidate` |
-//! | 9, 10, 11 | Installing a view, and being caught up | `common`, `backup` |
+//! | 9, 10, 11 | Installing a view, and catching up | `common`, `backup` |
 //! | 12 | Committing, and the read index | `primary`, `read_index` |
 //! | 13, 14 | Acking only what the superblock records | `log_state`, and the caller |
 //! | 15 | Replacing a primary that makes no progress | `primary`, `election_timer` |

@@ -55,8 +55,8 @@ pub struct LogState {
     /// How much of the log matches the view of the last
     /// [`Effect::InstallView`](crate::Effect::InstallView).
     pub matched: Option<Matched>,
-    /// Whether the replica has a complete checkpoint, and has verified enough of its log to stop
-    /// being suspect after a restart.
+    /// Whether the replica has a complete checkpoint, and has reread and verified enough of its log
+    /// since it restarted. Until this is true, the replica stays suspect and does not ack.
     pub checked: bool,
     /// Whether the replica would make a poor primary at present, so that others should campaign
     /// first.

@@ -58,9 +58,10 @@ impl Report {
         (self.log_view, self.head.blocks)
     }
 
-    /// This report's trust level, given the `best` report. A replica that is unsure of its head
-    /// counts as an ordinary suspect replica if even the longest log that it could have had would
-    /// not outrank `best` (rule 14).
+    /// The trust level that this report counts as, when `best` is the highest-ranking report. An
+    /// `Unsure` replica may have acked more blocks than it reports. That does not matter if even
+    /// `max_acked_blocks` blocks would not outrank `best`, so the replica then counts as merely
+    /// `Suspect` (rule 14).
     pub(crate) fn trust_level_beside(&self, best: &Self) -> TrustLevel {
         match self.trust_level {
             TrustLevel::Unsure { max_acked_blocks }
@@ -210,7 +211,7 @@ pub enum Message {
     },
 
     /// From a backup that is suspect after a restart: asks for the receiver's view, in order to
-    /// become caught up (rule 11).
+    /// catch up (rule 11).
     Recovery {
         /// The sender's boot ID.
         asker: BootId,

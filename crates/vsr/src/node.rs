@@ -27,8 +27,8 @@ pub struct Node {
     /// The caller's clock at the last tick.
     ticked_at: Instant,
     retired: bool,
-    /// Whether this replica's round trip to a majority was persistently above the timeout when it
-    /// last resigned as primary. See [`is_remote`](Self::is_remote).
+    /// Whether, when this replica last resigned as primary, a majority had for a long time been
+    /// taking longer than the timeout to answer its heartbeats. See [`is_remote`](Self::is_remote).
     was_remote: bool,
     /// The hard state when the invariants were last checked.
     checked_state: HardState,
@@ -186,9 +186,10 @@ impl Node {
         primary.quorum_rtt.round_trip
     }
 
-    /// On a primary, whether the round trip to a majority has exceeded the timeout for a long time.
-    /// This returns false if the replica last resigned with such a round trip and was then elected
-    /// again, since the re-election shows that no other replica is better placed.
+    /// On a primary, whether a majority has for a long time been taking longer than the timeout to
+    /// answer heartbeats, which is a reason to resign. This returns false if the replica has
+    /// already resigned for that reason and been elected again, since the re-election shows that no
+    /// other replica has better links.
     pub fn is_remote(&self) -> bool {
         !self.was_remote
             && matches!(&self.role, Role::Primary(primary) if primary.quorum_rtt.is_remote(&self.common))

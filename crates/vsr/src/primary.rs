@@ -26,8 +26,8 @@ pub(crate) struct Primary {
     /// The log that the view started from.
     pub start: Head,
     pub commit: Head,
-    /// The boot IDs of the replicas that took part in the view change. Each of these processes
-    /// counts in quorums as soon as it installs the view (rule 10).
+    /// The boot IDs of the replicas that took part in the view change. Each of these processes has
+    /// caught up, and so counts in quorums, as soon as it installs the view (rule 10).
     counted: Vec<BootId>,
     peers: [Peer; ReplicaId::LIMIT as usize],
     ack_tracker: AckTracker,
@@ -39,7 +39,7 @@ pub(crate) struct Primary {
     /// in this view when that heartbeat arrived.
     round: u64,
     round_began: Instant,
-    /// What the last heartbeat said about [`is_isolated`](Self::is_isolated).
+    /// The value of [`is_isolated`](Self::is_isolated) that was sent in the last heartbeat.
     isolated: bool,
     reads: VecDeque<WaitingRead>,
     /// When the view last committed something, or last had a good reason not to commit, such as
@@ -55,7 +55,8 @@ struct Peer {
     heard_at: Instant,
     /// How many blocks of the view's log the backup has, flushed or not.
     received: u64,
-    /// Whether the backup counts in quorums, or will as soon as it has the view's starting log.
+    /// Whether the backup's acks count in quorums now, or will count as soon as it has stored the
+    /// log that the view started from.
     counts: bool,
     /// The latest heartbeat round that the backup has answered, whether or not it was suspect.
     answered: u64,
@@ -131,7 +132,9 @@ impl Primary {
         progress: Progress,
     ) {
         let peer = &mut self.peers[from.index()];
-        // A backup that is catching up counts as progress, since the next commit may need its ack.
+        // If a backup that is behind the commit point has received more blocks, treat that as
+        // progress, so that the primary does not resign. The next commit may be waiting for that
+        // backup's ack.
         if received > peer.received && peer.received < self.commit.blocks {
             self.progressed_at = common.now;
         }
@@ -176,8 +179,9 @@ impl Primary {
         common.mark_caught_up(self.view, self.start, log_state);
         self.count_acks(common, log_state);
         let head = self.head(log_state);
-        // An idle view counts as making progress only if enough of its replicas have caught up
-        // since their last restart to grant a read.
+        // Count the reachable replicas, including this one, that have caught up since their last
+        // restart. A view with nothing to commit is healthy only if there are enough of them to
+        // confirm a read.
         let caught_up = self
             .reachable(common)
             .filter(|&(id, _)| self.ack_tracker.of(id).is_some())

@@ -8,8 +8,9 @@ use std::fmt;
 pub enum Reason {
     /// The primary no longer hears from a majority.
     QuorumLost,
-    /// So many replicas have restarted that too few others are left to confirm that they have
-    /// caught up. Only a view change can make the restarted replicas count in quorums again.
+    /// So many replicas have restarted that they cannot rejoin this view, because rejoining needs
+    /// `Recovery` answers from enough caught-up peers. Only a view change can make the restarted
+    /// replicas count in quorums again.
     TooFewCaughtUp,
     /// The primary hears its backups, but nothing commits.
     NoProgress,
@@ -35,7 +36,8 @@ pub enum Reason {
     ConfirmTimeout,
     /// A voter's `ConfirmViewChangeOk` did not repeat the report in its `DoViewChange`.
     ReportChanged,
-    /// The candidate's log is so short that another replica should lead.
+    /// The candidate's log is so far behind the commit point that a more up-to-date replica should
+    /// lead.
     TooFarBehind,
     /// A voter has committed a log that differs from the chosen one.
     ForkedLog,
