@@ -34,7 +34,8 @@ pub(crate) struct Aimd {
     config: AimdConfig,
     limit: f64,
     reports: VecDeque<Duration>,
-    /// The baseline: the latency at the present load without background work.
+    /// The baseline: an estimate of what the commit latency would be, at the present client load,
+    /// with no background work.
     baseline: Option<Duration>,
 }
 
@@ -98,8 +99,9 @@ mod tests {
         headroom: Duration::from_millis(2),
     };
 
-    /// Simulates ten minutes of work that uses its whole limit, and returns the mean limit in the
-    /// last minute. `millis` computes each report's latency from its number and the limit.
+    /// Simulates ten minutes of background work that always uses its whole limit, and returns the
+    /// mean limit in the last minute. `millis` is given each report's number and the current limit,
+    /// and returns the latency to report.
     fn settles_at(millis: impl Fn(u32, f64) -> f64) -> f64 {
         let mut aimd = Aimd::new(AIMD_CONFIG);
         let mut limit = 0.0;

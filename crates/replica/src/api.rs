@@ -158,10 +158,11 @@ pub enum Unavailability {
     /// There is a primary, but the call reached its deadline.
     #[error("this replica has a primary, but the call ran out of time")]
     Deadline,
-    /// No view is active.
+    /// The cluster has no working primary that this replica knows of.
     #[error("this replica has no primary")]
     NoPrimary,
-    /// This replica cannot hear the majority, which may be serving without it.
+    /// This replica cannot hear a majority of the replicas. Those replicas may still be serving
+    /// clients without it.
     #[error("this replica is cut off from the others")]
     CutOff,
     /// This replica has not joined its cluster yet, or has stopped.
@@ -380,7 +381,7 @@ pub enum Event {
     /// Free disk space is above [`Tuning::reserve_bytes`](crate::Tuning::reserve_bytes) again.
     #[error("the disk has room again")]
     DiskHasRoom,
-    /// This replica took part in founding a new cluster.
+    /// This replica took part in founding a new cluster, which has the given identity.
     #[error("all replicas were newly formatted, and have founded the cluster as {0}")]
     Founded(Founding),
     /// This replica has joined an existing cluster, with an empty disk.
@@ -441,7 +442,8 @@ pub enum Event {
         /// How many blocks were uploaded again.
         blocks: u64,
     },
-    /// A bucket now holds a base checkpoint and all history before it.
+    /// A bucket now holds the checkpoint at the end of an epoch (a base checkpoint), and all
+    /// history before it.
     #[error("the first {epochs} epochs have been uploaded to {bucket}")]
     EpochUploaded {
         /// The bucket's name.
@@ -465,7 +467,8 @@ pub enum Event {
     /// Archived entries have no intact copy on any replica or in any bucket.
     #[error("no replica in reach and no store has an intact copy of {0}")]
     ArchivedEntriesLost(ArchiveLoss),
-    /// This archived block has no intact copy, and is no longer looked for.
+    /// This archived block has no intact copy anywhere, and the replica has stopped searching for
+    /// it.
     #[error("no store has an intact copy of {0}, and the archive goes on without it")]
     ArchivedBlockGivenUp(Address),
     /// This replica has stopped permanently.

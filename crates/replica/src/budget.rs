@@ -63,8 +63,9 @@ impl RateLimit {
         let allowed = cx.due(self.next);
         if allowed {
             let cost = Duration::try_from_secs_f64(bytes as f64 / rate).unwrap_or(Duration::MAX);
-            // The next step is timed from when this one was due, so that a slightly late poll does
-            // not lower the rate.
+            // Time the next step from when this one was due, so that a slightly late poll does not
+            // lower the rate. But always wait at least half of `cost`, so that an idle period does
+            // not allow a burst.
             self.next = (self.next + cost).max(cx.now + cost / 2);
             self.spent += bytes;
         }
@@ -164,9 +165,9 @@ impl Budget {
         let maintenance = |bytes: f64| {
             MIN_MAINTENANCE_RATE.max(bytes * entries * (1.0 + entries / HEAVY_LOAD_RATE))
         };
-        // Pace snapshots by the commit rate rather than the apply rate. During a replay the apply
-        // rate is high, which would speed up snapshots. Since writing a snapshot holds up applying,
-        // that would slow the replay down.
+        // Base the rate limit for snapshots on how fast entries are committed, not on how fast they
+        // are applied. During the replay after a restart, entries are applied very fast. A higher
+        // limit would then let snapshot writing compete with the replay and slow it down.
         let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES_PER_ENTRY;
         let used = self.take_used_share(cx);
         let limited = cx.tuning.budget && !latency.is_zero();

@@ -242,7 +242,7 @@ impl Tuning {
             heartbeat: self.heartbeat,
             timeout: self.timeout,
             grace: self.grace,
-            // Space read index requests by about as much as write batches are spaced.
+            // Rounds of heartbeats for reads are limited to about the same rate as write batches.
             read_gap: self.linger * 2,
             // The round trip above which a majority counts as distant. The default is 3 ms, which
             // is more than a round trip within a site and less than one between sites.
@@ -313,16 +313,16 @@ impl Tuning {
         self.timeout * 7
     }
 
-    /// The shortest time for which a primary must be silent before it may be suspected of having
-    /// failed. The value lets a heartbeat be a whole period late, and rises if an operator raises
-    /// the timeout.
+    /// The lower limit on the suspicion timeout, which is how long a primary must be silent before
+    /// a backup tries to replace it. The value lets a heartbeat be a whole period late, and rises
+    /// if an operator raises the timeout.
     pub(crate) fn min_suspicion_timeout(&self) -> Duration {
         (self.heartbeat * 2).max(self.timeout / 3)
     }
 
-    /// For this long after a view starts, its primary is always given the full timeout, and is
-    /// never suspected early. A new primary is busy with the backlog from the view change, and
-    /// replacing it would cause another backlog.
+    /// For this long after a view starts, backups wait the full timeout for a silent primary, and
+    /// not the shorter suspicion timeout. A new primary is busy with the backlog from the view
+    /// change, and replacing it would cause another backlog.
     pub(crate) fn new_view_period(&self) -> Duration {
         self.timeout * 8
     }
@@ -368,8 +368,9 @@ impl Tuning {
         self.timeout * 8
     }
 
-    /// How long a primary whose state machine is stuck must hear that a backup's is not, before it
-    /// resigns. It is long enough for the backups to report that theirs are stuck too.
+    /// If the primary's state machine is stuck and some backup reports that its own is not, the
+    /// primary resigns after this long. The delay gives the backups time to report that they are
+    /// stuck too, in which case resigning would not help.
     pub(crate) fn outpaced_settle(&self) -> Duration {
         self.gossip_period() * 2
     }
@@ -393,9 +394,9 @@ impl Tuning {
         self.call_timeout / 3
     }
 
-    /// The most that one slow batch adds to a primary's slow-batch score (see
-    /// `cluster/fitness.rs`). The primary is unfit once the score exceeds `call_timeout`, so this
-    /// cap means that it takes at least three slow batches.
+    /// A primary keeps a score of the time that it has spent on slow batches, and is unfit to lead
+    /// once the score exceeds `call_timeout` (see `cluster/fitness.rs`). This is the most that one
+    /// slow batch adds to the score. With this cap, at least three slow batches are needed.
     pub(crate) fn max_slow_batch_penalty(&self) -> Duration {
         self.call_timeout / 2
     }
@@ -411,8 +412,7 @@ impl Tuning {
         self.gossip_period() * 2
     }
 
-    /// How long after files are deleted a measurement of free space is sure to reflect the
-    /// deletion.
+    /// The time that deleting files may take to show in the measured free space.
     pub(crate) fn free_space_settle(&self) -> Duration {
         self.free_space_probe_period() + self.gossip_period()
     }
@@ -467,14 +467,16 @@ impl Tuning {
 
 /// Timeouts and batching intervals for clients' requests. See `docs/design/flow-control.md`.
 impl Tuning {
-    /// A batch that is applied this soon after it was sealed lets a slow start widen the window. It
-    /// leaves a call time to wait in the queues first.
+    /// During a slow start, the replication window widens only if batches are applied within this
+    /// long of being sealed. The value is well below the call timeout, since a call also waits in
+    /// queues before it is sealed.
     pub(crate) fn prompt_batch_latency(&self) -> Duration {
         self.call_timeout / 8
     }
 
-    /// For how long after its state machine has been overdue a replica begins its views with a slow
-    /// start. It must outlast the short views of an overloaded cluster.
+    /// If a replica's state machine has fallen a whole call timeout behind, then for this long
+    /// afterwards, any view that the replica leads begins with a small replication window (a slow
+    /// start). The period must be longer than the short views of an overloaded cluster.
     pub(crate) fn overdue_memory(&self) -> Duration {
         self.call_timeout * 4
     }
@@ -493,8 +495,8 @@ impl Tuning {
         self.linger.max(self.heartbeat / 3)
     }
 
-    /// The shortest time between two messages that forward writes to the primary. This only caps
-    /// how many messages the primary receives. It adds little delay, because under load calls
+    /// The shortest time between two messages that forward writes to the primary, which limits how
+    /// many messages the primary receives. The interval adds little delay, because under load calls
     /// already arrive in groups that are further apart than this.
     pub(crate) fn forward_interval(&self) -> Duration {
         self.linger / 6
@@ -514,10 +516,10 @@ impl Tuning {
         self.timeout * 3 / 4
     }
 
-    /// How long the cluster's time may be in doubt, because the replicas' clocks disagree or are
-    /// unknown, before holds are refused. A shorter doubt may only mean that a peer's clock has not
-    /// been heard yet. Periods of doubt add up, and the total is reset once the time has been
-    /// certain for this long.
+    /// Holds are refused once the replicas' clocks have disagreed, or been unknown, for this long.
+    /// Until then they wait, since the cause may only be that a peer's clock has not been heard
+    /// yet. Separate periods of disagreement add up, and the total is reset once the clocks have
+    /// agreed for this long.
     pub(crate) fn clock_doubt_timeout(&self) -> Duration {
         self.timeout * 8
     }
@@ -537,8 +539,8 @@ impl Tuning {
         self.window_blocks * 2
     }
 
-    /// A backup that is more than this many blocks behind pulls from other backups, to spare the
-    /// primary.
+    /// A backup that is more than this many blocks behind pulls the log from other backups, to
+    /// reduce the load on the primary.
     pub(crate) fn long_pull_blocks(&self) -> u64 {
         self.window_blocks / 4
     }
@@ -565,8 +567,9 @@ impl Tuning {
         (usual * 2).max(self.heartbeat * 2).min(self.timeout * 2)
     }
 
-    /// The shortest time between a superblock write and a following write whose only purpose is to
-    /// update hints, such as the commit point.
+    /// The superblock also stores hints, such as the commit point, that safety does not depend on.
+    /// If only hints have changed, the next superblock write waits until this long after the
+    /// previous one.
     pub(crate) fn hint_write_period(&self) -> Duration {
         self.heartbeat * 2
     }
@@ -603,13 +606,15 @@ impl Tuning {
         self.timeout * 8
     }
 
-    /// How long the search for a lost block waits for this replica's own disk before it asks the
-    /// peers again. Writes are halted meanwhile, so a hung disk must not stop the search.
+    /// While a block is lost, writes are halted, and each round of its repair rereads the local
+    /// disk before asking the peers again. If that read has not finished after this long, the
+    /// repair goes on without it, so that a hung disk cannot keep writes halted.
     pub(crate) fn local_reread_timeout(&self) -> Duration {
         self.timeout * 8
     }
 
-    /// For this long after startup, a repair waits for more peers to connect instead of splicing
+    /// For this long after startup, a repair waits for more peers to connect, since one may have an
+    /// intact copy of the block. Only afterwards does it try to rebuild the block by splicing
     /// damaged copies.
     pub(crate) fn startup_splice_delay(&self) -> Duration {
         self.gossip_period() * 2
@@ -666,9 +671,9 @@ pub(crate) enum RequestSize {
 
 // Limits for failure detection, and for deciding when a primary should resign.
 
-/// How many times a peer must stall before the timeout is extended. The value is above two because
-/// restarting each replica once, in turn, interrupts every link twice, and that must not extend the
-/// timeout.
+/// How many times a peer must stall before the timeout is extended. In a rolling restart, each link
+/// is interrupted twice, once by each of its ends. The value is above two so that a rolling restart
+/// does not extend the timeout.
 pub(crate) const STALLS_FOR_EXTRA_TIMEOUT: usize = 4;
 /// How many false alarms (a primary that was briefly silent, but alive) it takes to lengthen the
 /// wait before a primary is suspected. One false alarm alone is not evidence that more will follow.
@@ -691,9 +696,9 @@ pub(crate) const LOSSY_LINK_MEMORY_PERIODS: u32 = 1024;
 
 // Limits on the replicas' clocks. See `docs/design/time.md`.
 
-/// The widest gap between the cluster's lower and upper bounds on the time at which holds are still
-/// accepted. With a wider gap, the time is in doubt and holds wait. It follows that a timestamp in
-/// the log is never more than this far ahead of a correct clock.
+/// The cluster computes a lower and an upper bound on the true time. If the bounds are further
+/// apart than this, holds wait, and the upper bound is not used as a timestamp. So a timestamp in
+/// the log is never more than this far ahead of the true time.
 pub(crate) const MAX_CLOCK_UNCERTAINTY: Duration = Duration::from_secs(2);
 /// Correct clocks are assumed to differ by less than this.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
@@ -716,8 +721,8 @@ pub(crate) const UNREADABLE_MAX_ATTEMPT: Duration = Duration::from_secs(1);
 /// checkpoint covers them.
 pub(crate) const MIN_STARTUP_CHECK_BLOCKS: u64 = 256;
 /// During the replay after a restart, no checkpoints are written until at most this many entries
-/// remain to be replayed. Writing a checkpoint slows the replay, but this many entries still replay
-/// quickly.
+/// remain to be replayed. Writing a checkpoint slows the replay down, which matters little once so
+/// few entries are left.
 pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
 /// How many parts of a checkpoint are loaded at once. The value is high enough that the ID index's
 /// filters load as quickly as the accounts do, and low enough to leave some background threads for
@@ -743,9 +748,10 @@ pub(crate) const MAX_FORWARD_BYTES: usize = 1 << 20;
 /// this, the oldest retry is dropped. Its caller has probably gone, and otherwise the replica that
 /// forwarded it will send it again.
 pub(crate) const MAX_INFLIGHT_DUPLICATES: usize = 8;
-/// How many unapplied batches a replica's frontend tracks, to find its own callers' results when it
-/// applies them. If the replica's state machine is further behind than this, the primary's answer
-/// arrives first anyway.
+/// A replica that forwards a write can answer it from its own state machine, without waiting for
+/// the primary's reply. To do so it remembers which unapplied batches contain its callers' writes,
+/// for at most this many batches. If its state machine is further behind than that, the primary's
+/// reply arrives first anyway.
 pub(crate) const MAX_TRACKED_BATCHES: usize = 256;
 
 // Limits and timeouts for the archive. See `docs/design/archive.md`.
@@ -762,13 +768,13 @@ pub(crate) const ARCHIVE_CACHE_BLOCKS: usize = 8192;
 /// adjacent samples are merged, which can only overstate the lag.
 pub(crate) const MAX_BACKLOG_SAMPLES: usize = 256;
 
-/// How long a committed block waits for upload, so that later blocks can go in the same object.
-/// With this value, even if three replicas in a row fail to upload a block, the fourth starts
-/// within 1.3 s. That leaves time to keep the archive within 2 s of the log.
+/// How long a committed block waits for upload, so that later blocks can go in the same object. The
+/// value is small enough that, even if three replicas in a row fail to upload a block, the fourth
+/// starts within 1.3 s of the commit. That leaves time to keep the archive within 2 s of the log.
 pub(crate) const UPLOAD_PERIOD: Duration = Duration::from_millis(400);
 
-/// The shortest time, in addition to one gossip period, that a replica waits for the replica ahead
-/// of it in the turn order to upload the log.
+/// If the replica whose turn it is does not upload the log, the next one takes over. It waits at
+/// least this long, plus one gossip period, before doing so.
 pub(crate) const MIN_UPLOAD_TAKEOVER: Duration = Duration::from_millis(200);
 
 /// How long each replica's turn to upload the log lasts, measured by the log's timestamps. Turns
@@ -802,8 +808,9 @@ pub(crate) const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// runs one at a time.
 pub(crate) const MAX_PASS_STEPS: usize = 3;
 
-/// Every base checkpoint is uploaded to a bucket while the bucket is at most this many epochs
-/// behind. If it is further behind, some base checkpoints are skipped so that it can catch up.
+/// While a bucket is at most this many epochs behind, the checkpoint at the end of every epoch is
+/// uploaded to it. If the bucket is further behind, some of those checkpoints are skipped so that
+/// it can catch up. The log is always uploaded in full.
 pub(crate) const UPLOAD_ALL_EPOCHS_WITHIN: u32 = 4;
 
 /// How fast the whole cluster may read from each bucket to scrub it, in bytes a second. The value
@@ -870,8 +877,9 @@ pub(crate) const SMALL_RESPONSE_ANCESTORS: u16 = 24;
 /// How many urgent requests may be outstanding to one peer, and separately how many other requests.
 /// The limit is small so that a slow peer holds up few blocks.
 pub(crate) const MAX_BLOCK_REQUESTS_PER_PEER: usize = 2;
-/// How far back each successive attempt at splicing looks, as a number of log blocks before the
-/// damaged one. The step from one depth to the next is at most what one response can carry.
+/// If a log block's header is damaged in every copy, splicing the block needs the blocks before it.
+/// Each successive attempt fetches this many preceding blocks. The difference between two
+/// successive values is at most what one response can carry.
 pub(crate) const SPLICE_DEPTHS: [u16; 11] =
     [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
 /// How many wanted blocks are reread from the local disk at once.
@@ -884,8 +892,9 @@ pub(crate) const RECENT_REPAIRS: usize = 256;
 pub(crate) const MAX_SEARCHES_FOR_PEERS: usize = 16;
 /// How many steps of a state transfer run at once. It is enough to keep every peer busy.
 pub(crate) const MAX_STATE_TRANSFER_JOBS: usize = 6;
-/// State transfer fetches small tables in groups of up to this many blocks, so that each does not
-/// cost round trips of its own. A transfer that restarts checks its unfinished group again.
+/// State transfer fetches small tables in groups of up to this many blocks, so that each table does
+/// not cost round trips of its own. The size is limited because a transfer that restarts must check
+/// its whole unfinished group again.
 pub(crate) const MAX_GROUPED_TABLE_BLOCKS: u64 = 256;
 /// How many steps of a requested scrub run at once.
 pub(crate) const MAX_SCRUB_JOBS: usize = 4;
@@ -911,9 +920,9 @@ pub(crate) const EXPIRY_BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// scan. One job also takes up to this many items from the queue of point reads, so that any point
 /// read fits in one job.
 pub(crate) const MAX_POINT_READ_ITEMS: usize = 64;
-/// A scan job takes scans from the queue until they total this many items (IDs or statement lines).
-/// If each job took only one scan, a backlog would be limited by the rate at which the replica can
-/// start jobs.
+/// One job runs queued scans (large reads) until they total this many items (IDs or statement
+/// lines). With only one scan per job, the overhead of starting jobs would limit how fast a backlog
+/// clears.
 pub(crate) const SCAN_JOB_ITEMS: usize = 512;
 /// How many jobs of point reads may run at once.
 pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
@@ -926,8 +935,9 @@ pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
 /// How many jobs may resolve batches at once, which means looking up their IDs before they are
 /// applied.
 pub(crate) const MAX_RESOLVE_JOBS: usize = 8;
-/// The most blocks in one resolve job, unless its first batch alone has more. A job's results
-/// arrive together, so a single payment should not share a job with a later bulk request.
+/// The most blocks in one job that looks up batches' IDs, unless the job's first batch alone has
+/// more. A job's results arrive together, so the limit keeps a single payment from waiting for the
+/// look-ups of a later bulk request.
 pub(crate) const RESOLVE_JOB_BLOCKS: usize = 32;
 /// The most blocks in one apply job. The state machine is idle between jobs, so larger jobs clear a
 /// backlog faster.
@@ -938,8 +948,8 @@ pub(crate) const APPLY_JOIN_BLOCKS: usize = 100;
 /// A job of up to this many blocks (about 400 transfers) may run on the replica's own thread. For a
 /// larger job, handing it to another thread delays acks less than running it inline would.
 pub(crate) const MAX_INLINE_JOB_BLOCKS: usize = 8;
-/// How many blocks resolving may run ahead of applying. A resolved batch takes several times its
-/// size in memory.
+/// The most log blocks whose IDs may have been looked up (resolved) but not yet applied. The limit
+/// saves memory, since a resolved batch takes several times its size in the log.
 pub(crate) const MAX_RESOLVE_AHEAD_BLOCKS: u64 = 1024;
 /// Applying waits while this many finished segments have yet to be flushed.
 pub(crate) const MAX_UNFLUSHED_SEGMENTS: usize = 2;
@@ -964,15 +974,16 @@ pub(crate) const SEGMENT_BYTES_PER_ENTRY: f64 = 90.0;
 /// The lowest rate for writing segment indexes and for compactions, in bytes a second.
 pub(crate) const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
 /// The I/O allowance for each running compaction, in bytes per entry applied. At this rate a
-/// compaction finishes in two thirds of the time available.
+/// compaction finishes in two thirds of the time between its start and the first checkpoint that
+/// needs its output.
 pub(crate) const COMPACTION_BYTES_PER_ENTRY: f64 = 60.0;
-/// The load, in entries a second, at which [`SEGMENT_BYTES_PER_ENTRY`] and
-/// [`COMPACTION_BYTES_PER_ENTRY`] are doubled. Maintenance gets more under such a load because
-/// latency matters less then, and a maintenance backlog would use scarce memory.
+/// The maintenance allowances [`SEGMENT_BYTES_PER_ENTRY`] and [`COMPACTION_BYTES_PER_ENTRY`] grow
+/// with the load, and are doubled at this many entries a second. Under such a load latency matters
+/// less, and a maintenance backlog would use scarce memory.
 pub(crate) const HEAVY_LOAD_RATE: f64 = 1e6;
 /// The I/O allowance for writing a snapshot, in bytes per entry committed. Each account in the
-/// snapshot costs 26 bytes of allowance. So a snapshot of 40 million accounts takes as long as
-/// committing 6 million entries, and those entries must be replayed after a crash.
+/// snapshot uses 26 bytes of the allowance. So about 6 million entries are committed while a
+/// snapshot of 40 million accounts is written, and a restart must replay those entries.
 pub(crate) const SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
 /// The lowest rate for a snapshot, in bytes a second.
 pub(crate) const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;
@@ -988,8 +999,8 @@ const _: () = {
     assert!(
         URGENT_REQUEST_BLOCKS <= BULK_REQUEST_BLOCKS && BULK_REQUEST_BLOCKS <= MAX_RESPONSE_BLOCKS
     );
-    // Each step between two splice depths must fit in one response. Otherwise splicing would skip
-    // some of the blocks between them.
+    // The increase from one value of `SPLICE_DEPTHS` to the next must fit in one response.
+    // Otherwise a repair would never fetch some of the blocks in between.
     let mut step = 1;
     while step < SPLICE_DEPTHS.len() {
         assert!(

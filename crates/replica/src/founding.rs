@@ -76,8 +76,8 @@ impl Founding {
         self.incarnation >> PLAN_BITS
     }
 
-    /// The view in which this incarnation's log starts. Every view that its replicas start is
-    /// later.
+    /// The first view number of this incarnation. Every view that this incarnation's replicas start
+    /// has a higher number.
     pub fn first_view(self) -> View {
         View(self.generation() * VIEWS_PER_GENERATION)
     }

@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-/// The buckets' upper bounds, in microseconds. They range from the time of a flush with a
-/// battery-backed cache to the time of a flush on a stalled disk.
+/// The buckets' upper bounds, in microseconds. The lowest suits a flush to a battery-backed disk
+/// cache, and the highest a flush to a stalled disk.
 const BOUNDS: [u64; 13] = [
     100, 250, 500, 1_000, 2_000, 5_000, 10_000, 20_000, 50_000, 100_000, 250_000, 1_000_000,
     5_000_000,

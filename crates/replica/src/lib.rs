@@ -33,9 +33,9 @@
 //! - *History* is the log before the newest checkpoint, and the *tail* is the log after it.
 //! - *Damage* is a block that this replica should have, and that is not intact. A *gap* is what it
 //!   has yet to fetch after a state transfer. A block is *lost* if no reachable replica has it.
-//! - A replica is *suspect* after every restart, since its disk may have been rolled back. It is
-//!   *caught up*, and counts in quorums again, once it has caught up. That is unrelated to
-//!   `ConfirmViewChange`, the second round of a view change.
+//! - A replica is *suspect* after every restart, since its disk may have been rolled back. It
+//!   counts in quorums again once it has *caught up*, by getting everything that it may have
+//!   forgotten.
 //! - A *founding* is the random identity that a cluster gets when it first starts. An *incarnation*
 //!   distinguishes recovered and restored copies of the same ledger.
 //! - The *prune floor* is the boundary below which history has been deleted from this disk, and is

@@ -61,9 +61,10 @@ fn open(disk: Arc<dyn Disk>) -> Result<(Store, State, Reading), OpenError> {
     }
     let (Superblock { cluster, state, .. }, _) = Superblock::decode(&reading)?;
     let ledger = state.critical.membership.ledger();
-    // Compute the head as a starting replica would, through an overlay that applies interrupted
-    // repairs. The returned store does not use the overlay, so blocks whose repair was interrupted
-    // are still reported as damaged.
+    // A starting replica would first finish any repair that a crash had interrupted, and that can
+    // change the head. To get the same head without writing, read through an overlay that applies
+    // such repairs in memory. The returned store does not use the overlay, so it still reports
+    // those blocks as damaged.
     let repaired = RepairOverlay::over(disk.clone(), ledger, cluster.geometry)?;
     let found = resolve(
         state,

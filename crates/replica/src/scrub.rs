@@ -75,8 +75,9 @@ impl Scrubber {
         self.round = Round::NotBefore(cx.now);
         self.nearby = Sweep::default();
         if let Some(pass) = &mut self.pass {
-            // Count the damage that the abandoned sweep found as repaired. If the rebuild does not
-            // repair a block, the new sweep will find it and count it again.
+            // The new sweep's report will replace the old one's, so carry over the damage already
+            // found, and count it as repaired. If rebuilding the state machine does not in fact
+            // repair a block, the new sweep will find and count it again.
             let report = pass
                 .sweep
                 .take()
@@ -91,7 +92,8 @@ impl Scrubber {
 
     /// How far the background pass has got, from 0 to 1.
     pub fn progress(&self, checkpoints: &CheckpointSet) -> f64 {
-        // For the progress figure, count everything outside the segments as one more segment.
+        // For the progress figure, treat all the blocks that are in no segment (the remaining
+        // tables and the newest log) as one extra segment.
         let rest = match &self.round {
             Round::Rest(sweep, _) => {
                 sweep.blocks_passed() as f64
@@ -105,8 +107,8 @@ impl Scrubber {
             / (above_floor(checkpoints.segments().max(self.reached)) + 1.0)
     }
 
-    /// Whether no requested scrub has started reading blocks: either none has been requested, or
-    /// its blocks have not been listed yet.
+    /// Whether no requested scrub is reading blocks yet. Either none has been requested, or the
+    /// blocks to read have not been listed.
     pub fn is_beginning(&self) -> bool {
         self.pass.as_ref().is_none_or(|pass| pass.sweep.is_none())
     }

@@ -33,8 +33,8 @@ impl<T> Walked<T> {
     }
 }
 
-/// The address and hash of a log's last block. For the empty log this returns an address that no
-/// block has, with the hash that the log's first block will name as its parent.
+/// The address and hash of a log's last block. For the empty log, the address is one that no block
+/// has, and the hash is the one that the log's first block will name as its parent.
 pub(crate) fn last_block(head: Head) -> BlockRef {
     BlockRef {
         address: Address::Log(head.blocks.wrapping_sub(1)),
@@ -103,8 +103,8 @@ pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<
 }
 
 /// Decides how many preceding blocks (*ancestors*) to request along with a damaged log block. The
-/// number starts at zero, so that one bad block costs only one block of traffic. It grows each time
-/// that the damage turns out to continue just before the previous request.
+/// number starts at zero, so that repairing one bad block transfers only one block. It grows each
+/// time that the block just before the previous request turns out to be damaged too.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadAhead {
     /// The index of the oldest block in the last request, and how many ancestors that request had.

@@ -44,8 +44,8 @@ pub(crate) struct Applier {
     load_through: Option<u64>,
     /// When a job last made progress, or the state machine was last restarted.
     worked_at: Instant,
-    /// State hash calls that arrived after the running scan of the state began. They wait for the
-    /// next scan.
+    /// Clients' calls for the state hash that arrived after the running scan of the state began.
+    /// They wait for the next scan.
     hash_calls: Vec<CallToken>,
     /// The state hash calls that the running scan of the state will answer.
     hashing_for: Vec<CallToken>,
@@ -141,8 +141,9 @@ impl Applier {
     ///
     /// A replica that is rebuilding, because its disk `was_empty` or a state transfer is under way,
     /// must verify the whole log after its checkpoint. Any other replica already had that log
-    /// before the restart, so it verifies only the newest blocks. A bad block further back is
-    /// repaired as ordinary damage, and does not affect what the replica acks or reports.
+    /// before the restart, so it verifies only the newest blocks. If an older block is bad, it is
+    /// repaired later like any other damaged block, and the replica's acks and reports stay the
+    /// same.
     pub fn may_count(&self, cx: &Context, was_empty: bool) -> bool {
         let is_rebuilding = was_empty || self.checkpoints.gap.is_some();
         self.checkpoints.is_checked() || !is_rebuilding && self.check.has_checked_end(cx)
@@ -164,7 +165,7 @@ impl Applier {
         self.state_transfer.missing_blocks(&self.checkpoints)
     }
 
-    /// How many maintenance tasks are running.
+    /// How many maintenance tasks (flushes, compactions and checkpoints) are running.
     pub fn maintenance(&self) -> usize {
         if let Stage::Open(open) = &self.stage {
             open.maintenance.count()
@@ -183,7 +184,8 @@ impl Applier {
         self.hash_calls.push(token);
     }
 
-    /// Forgets batches beyond the commit point, which a new view may replace.
+    /// Removes from the apply pipeline the batches beyond the commit point, since a new view may
+    /// replace them.
     pub fn drop_uncommitted(&mut self, commit: Head) {
         if let Stage::Open(open) = &mut self.stage {
             open.pipeline.drop_uncommitted(commit);
@@ -260,7 +262,8 @@ impl Applier {
         }
     }
 
-    /// Advances the work that uses up disk space: state transfer and maintenance.
+    /// Advances state transfer and maintenance (flushes, compactions and checkpoints). These are
+    /// polled separately because they use up disk space.
     pub fn poll_growth(&mut self, cx: &mut Context, repairer: &Repairer, budget: &mut Budget) {
         self.state_transfer
             .poll(cx, &mut self.checkpoints, repairer, &mut budget.sweeps);
@@ -308,8 +311,9 @@ impl Applier {
         log: &mut Log,
         repairer: &mut Repairer,
     ) -> Vec<Applied> {
-        // Loading and resolving batches do not count as progress, since both continue even when
-        // applying is stuck.
+        // Record the time of the last progress, which is used to detect a stuck state machine. A
+        // job that only loaded batches or looked up their IDs does not count, since such jobs keep
+        // finishing even when applying is stuck.
         if !matches!(&finished, StateMachineFinished::ApplyPipeline(progress) if !progress.has_applied())
         {
             self.worked_at = cx.now;

@@ -30,9 +30,12 @@ pub(super) struct FileGc {
     cleaned_up_to_segments: u32,
     /// The prune floor up to which history has been deleted.
     removed: PruneFloor,
-    /// The history of the ID window, which shows what index runs an older checkpoint needs. Each
-    /// key is a number of epochs that have left the window. Its value is the segment count of the
-    /// first checkpoint seen at which that many had left.
+    /// Records how the start of the ID window (the *horizon*) has moved. Each key is a number of
+    /// epochs that have left the window. Its value is the first checkpoint, identified by its
+    /// segment count, at which that many had left.
+    ///
+    /// A checkpoint needs only the index runs that are inside its own window. So this map tells
+    /// which runs to keep for a peer that is still fetching an older checkpoint.
     first_checkpoint_by_horizon: BTreeMap<u32, u32>,
     listing: bool,
     /// When the files may be listed again, after a listing that failed or left work undone.
@@ -123,8 +126,9 @@ impl FileGc {
             removable.covers_file(file, geometry)
                 || matches!(file, FileName::Table(name) if is_obsolete(cx, checkpoints, name) && !is_wanted(name))
         });
-        // Delete tables before log files. If the superblock is lost afterwards, the next start can
-        // tell where the prune floor was from which tables are missing.
+        // Move the log files to the end of the list, so that tables are deleted first. If the
+        // superblock is later lost, the next start works out how much history had been pruned from
+        // which tables are missing.
         let is_log = |file: &mut FileName| matches!(file, FileName::LogFile(_));
         let log_files: Vec<FileName> = files.extract_if(.., is_log).collect();
         files.extend(log_files.iter().take(LOG_FILES_PER_JOB));
@@ -186,8 +190,8 @@ fn is_obsolete(cx: &Context, checkpoints: &CheckpointSet, name: TableName) -> bo
         .manifests
         .as_ref()
         .and_then(|manifests| manifests.previous.as_ref());
-    // Keep any table that a written but not yet installed checkpoint may list, even if the state
-    // machine no longer uses it.
+    // A newer checkpoint may have been written but not installed yet. Keep any table that such a
+    // checkpoint could list, even if the state machine no longer uses the table.
     let may_be_listed = match name.kind {
         TableKind::SegmentIndex | TableKind::Epoch | TableKind::AccountTable => true,
         TableKind::Run => {

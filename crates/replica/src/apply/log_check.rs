@@ -62,7 +62,7 @@ impl Check {
         self.checked >= cx.tuning.window_blocks
     }
 
-    /// Whether the check is done, or cannot continue until a lost block is found.
+    /// Whether the check is done, or is stuck on a block that no reachable replica has.
     pub fn is_settled(&self, repairer: &Repairer) -> bool {
         self.is_done() || repairer.is_lost(&self.next)
     }

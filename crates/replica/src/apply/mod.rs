@@ -191,7 +191,8 @@ impl CheckpointSet {
         self.epochs().get(self.epochs().partition_point(is_earlier))
     }
 
-    /// Whether a pruned block is in an epoch whose losses the operator has accepted.
+    /// Whether a pruned block is in an epoch for which the operator has accepted that archived
+    /// entries are lost.
     pub fn is_loss_accepted(&self, address: Address) -> bool {
         let accepted = self
             .state_machine()
@@ -219,7 +220,7 @@ impl CheckpointSet {
             .map(|epoch| epoch.span().end)
     }
 
-    /// How many epochs both the current and the previous checkpoint record as archived.
+    /// How many epochs are marked as archived in both the current checkpoint and the previous one.
     pub fn archived_in_both(&self) -> u32 {
         let previous = self
             .manifests
@@ -302,8 +303,8 @@ impl CheckpointSet {
         self.log_checked && self.manifests.is_some()
     }
 
-    /// Whether the log check has finished learning the hashes of the blocks after the checkpoint,
-    /// or has stopped at a lost block.
+    /// Whether the check of the log at startup has finished learning the hashes of the blocks after
+    /// the checkpoint, or is stuck on a block that no reachable replica has.
     pub fn knows_tail(&self) -> bool {
         self.log_checked
     }
@@ -330,8 +331,9 @@ impl CheckpointSet {
                 .is_some_and(|state_machine| state_machine.needs(name))
     }
 
-    /// Classifies a bad committed or derived block: either it is damaged, or state transfer has not
-    /// fetched it yet. Returns `None` if the block is pruned, or its table is no longer in use.
+    /// Says why a committed log block or a table's block is not intact on this disk: either it is
+    /// damaged, or state transfer has not fetched it yet. Returns `None` if the block is not
+    /// needed, because it is pruned or its table is no longer in use.
     pub fn cause(&self, address: Address, urgent: bool) -> Option<Cause> {
         let in_gap = |gap: Gap| match address {
             Address::Log(index) => self
@@ -383,8 +385,8 @@ impl CheckpointSet {
         ranges
     }
 
-    /// The scan range that contains the block at `address`. If the block is in the log's tail, the
-    /// range is limited to the indexes in `around`.
+    /// The range of blocks to scrub that contains the block at `address`. For a log block after the
+    /// checkpoint, the range is limited to the block indexes in `around`.
     pub fn range_around(
         &self,
         address: Address,

@@ -37,14 +37,14 @@ pub(super) struct ApplyPipeline {
     blocked: Option<BlockRef>,
 }
 
-/// How urgently batches must be applied.
+/// How urgently the log's batches must be applied to the state machine.
 #[derive(Clone, Copy)]
 pub(crate) enum Need {
     /// Callers are waiting for the results.
     Answers,
     /// No caller is waiting, as on a backup. Acking a batch is then more urgent than applying it,
-    /// so a batch is not resolved until it is flushed or committed. `durable` is the end of the
-    /// flushed log.
+    /// so a batch's IDs are not looked up until the batch is flushed or committed. `durable` is the
+    /// end of the flushed log.
     ToKeepUp { durable: Head },
 }
 
@@ -238,7 +238,8 @@ impl ApplyPipeline {
         let end = log.commit().blocks.min(from + MAX_BATCH_BLOCKS as u64);
         let names = log.tail().names(from..end);
         if names.is_empty() || from + (names.len() as u64) < end {
-            // The log check that follows a restart has not learned these blocks' hashes yet.
+            // The blocks cannot be verified until their hashes are known. After a restart, the log
+            // check learns the hashes, and it has not reached these blocks yet.
             return;
         }
         self.loading = true;
@@ -334,9 +335,9 @@ impl ApplyPipeline {
                     ))
                 };
                 let done: Vec<_> = batches.iter().map(Arc::as_ref).map_while(apply).collect();
-                // Return a result if any batch was applied inline. Returning `None` would run the
-                // full job, which would apply those batches again. The remaining batches go in the
-                // next job.
+                // If any batch was applied here, return a result even though some may remain: they
+                // go in the next job. Returning `None` would make the host run the whole job on
+                // another thread, which would apply the same batches again.
                 (!done.is_empty()).then(|| finished(generation, Step::Applied(done), None))
             });
         }

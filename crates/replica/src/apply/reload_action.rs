@@ -37,7 +37,8 @@ pub(crate) enum ReloadAction {
     /// Replace this replica's checkpoint with the different one that a majority has at the same
     /// position.
     ReplaceDiverged(Checkpoint),
-    /// Replay the log from an earlier local checkpoint, or from the beginning.
+    /// Recompute the state by replaying the log from an earlier checkpoint, or from the beginning
+    /// if the value is `None`.
     Recompute(Option<Checkpoint>),
 }
 
@@ -66,8 +67,8 @@ impl ReloadAction {
         }
     }
 
-    /// Builds the checkpoint set to restart with. It keeps what is still usable from `old`, and
-    /// records in its gap what must be fetched.
+    /// Builds the checkpoint set to restart with. The new set keeps what is still usable from
+    /// `old`, and its `gap` lists what must be fetched.
     pub(super) fn applied_to(self, old: &CheckpointSet) -> CheckpointSet {
         let checkpoint = self.checkpoint();
         let until = segments_in(self.checkpoint());
@@ -114,9 +115,9 @@ impl ReloadAction {
                     until,
                     tail: 0,
                 });
-                // A checkpoint that is neither the current nor the previous one is an archived base
-                // checkpoint. Its tables must be fetched from the archive, and so must any pruned
-                // log that follows it.
+                // If the replay starts from a checkpoint other than this replica's two, that
+                // checkpoint is in the archive. Its tables must be fetched from there, and so must
+                // any pruned log that follows it.
                 gap.lacks_checkpoint_tables =
                     checkpoint.is_some() && checkpoint != old.current && checkpoint != old.previous;
                 let floor = old.floor.min(PruneFloor {
@@ -187,8 +188,9 @@ impl ReloadActions {
             .filter(|(_, gossip)| gossip.view <= view)
             .filter_map(|(_, gossip)| {
                 let offer = gossip.checkpoints[0]?;
-                // The manifest grows with the number of epochs, and every transfer fetches it anew.
-                // As with account tables, its last leaf is not counted.
+                // Estimate the blocks that a state transfer would fetch: those needed to load the
+                // checkpoint, plus the manifest, which grows with the number of epochs. The
+                // manifest's last leaf block is not counted, so a small manifest adds nothing.
                 let manifest_blocks = u64::from(offer.manifest.leaves.saturating_sub(1));
                 let cost = gossip.load_blocks.saturating_add(manifest_blocks);
                 let worth = if starved {
@@ -299,9 +301,9 @@ impl ReloadActions {
             has_working_state_machine,
         };
         if is_recomputing {
-            // Keep recomputing instead of starting a state transfer. The other replicas are waiting
-            // for this replica's result, and a peer's newer checkpoint would still lack the table
-            // whose loss started the replay.
+            // A replay is already under way, so recompute this table too instead of starting a
+            // state transfer. The other replicas are waiting for the table that the replay will
+            // recreate, so none of their checkpoints could supply it.
             return self.recompute(checkpoints, block, name, risk);
         }
         let tried = self
@@ -313,9 +315,9 @@ impl ReloadActions {
             .gossip(cx)
             .filter(|&(peer, _)| !peers.detector.unresponsive(cx).contains(peer));
         let offers = sources.filter_map(|(_, gossip)| gossip.checkpoints[0]);
-        // Prefer a checkpoint that is no later than `held`. A later checkpoint cannot be used until
-        // the commit point reaches it, and commits may stall until this replica counts in quorums
-        // again.
+        // Prefer a checkpoint within the log that this replica has already committed and flushed
+        // (`held`). A later checkpoint cannot be used until the commit point reaches it, and
+        // commits may stall until this replica counts in quorums again.
         let newer = offers
             .filter(|&offer| segments_in(Some(offer)) > checkpoints.segments())
             .max_by_key(|offer| (offer.head.blocks <= held.blocks, offer.head.blocks));
@@ -372,9 +374,9 @@ impl ReloadActions {
         if own.is_some() || checkpoints.floor == PruneFloor::default() {
             return Some(ReloadAction::Recompute(own));
         }
-        // Choose a base checkpoint from before the table was written. An account table's name does
-        // not say when it was written, so for those each attempt starts one epoch earlier than the
-        // last.
+        // Choose an archived checkpoint from before the table was written, so that the replay
+        // writes the table again. An account table's name does not say when it was written. So for
+        // an account table, each attempt starts one epoch earlier than the last.
         let made_at = if name.kind == TableKind::AccountTable {
             u32::MAX
         } else {

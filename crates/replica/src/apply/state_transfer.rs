@@ -89,8 +89,9 @@ impl StateTransfer {
         }
         let Some(sweep) = &mut self.sweep else { return };
         sweep.poll(cx, repairer, checkpoints, MAX_STATE_TRANSFER_JOBS, pacer);
-        // Missing log blocks after the checkpoint (`gap.tail`) are fetched by `log_check`, so the
-        // transfer only waits for that check to finish.
+        // The transfer is not finished until the sweep is, and until any missing log blocks after
+        // the checkpoint (`gap.tail`) have arrived. `log_check` fetches those blocks, not this
+        // module.
         if !sweep.is_done() || gap.tail > 0 {
             gap.from = sweep
                 .segment()

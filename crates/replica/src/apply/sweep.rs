@@ -75,7 +75,8 @@ impl ScanRange {
         }
     }
 
-    /// The number of the segment that this range belongs to, if it is a segment's index or log.
+    /// The number of the segment that this range belongs to. It is `None` unless the range is a
+    /// segment's index or a segment's log blocks.
     fn segment(&self) -> Option<u32> {
         self.table()
             .filter(|table| table.name.kind == TableKind::SegmentIndex)
@@ -90,8 +91,9 @@ impl ScanRange {
     }
 }
 
-/// The damaged blocks that a sweep's step found. The error is a damaged block that kept the step
-/// from reading the expected hashes.
+/// The result of one step of a sweep: the damaged blocks that the step found. If the block that
+/// holds the expected hashes is itself damaged, nothing could be checked, and that block is the
+/// error.
 pub(crate) type Swept = Result<Vec<Damage>, Damage>;
 
 /// The state of one sweep.
@@ -206,8 +208,9 @@ impl Sweep {
             full
         };
         let width = width * (full / blocks) as usize;
-        // Steps that are waiting for lost blocks do not count toward `width`, so the sweep can
-        // continue past them. But no more than four times `width` steps exist in total.
+        // A step that is waiting for a block that no replica has does not count toward `width`, so
+        // that the sweep can continue past it. The total number of steps, including those, is
+        // limited to four times `width`.
         while self
             .steps
             .iter()

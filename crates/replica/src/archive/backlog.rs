@@ -20,7 +20,7 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    /// Records the commit point, and drops the samples that every bucket has caught up with.
+    /// Records the commit point, and drops the samples whose blocks are now in every bucket.
     /// `uploaded_blocks` is the length of the shortest log in any bucket.
     pub fn observe(&mut self, now: Instant, commit: Head, uploaded_blocks: u64) {
         self.at_start.get_or_insert(commit);

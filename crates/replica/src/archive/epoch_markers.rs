@@ -38,9 +38,9 @@ impl EpochMarkers {
         EPOCH_READERS.min(cx.quorums.everyone().len())
     }
 
-    /// Takes a listing of the epoch markers that cover at least `from` epochs. `from` is the epoch
-    /// count of the newest verified epoch marker when the listing began, so that epoch marker
-    /// should be in the listing.
+    /// Takes the result of listing the bucket's epoch markers that cover at least `from` epochs.
+    /// The newest verified marker covered exactly `from` epochs when the listing began, so a
+    /// listing that lacks it counts as an omission.
     pub fn on_listed(&mut self, cx: &Context, from: u32, listed: &[ListedEpochMarker]) {
         let per_epoch = cx.store.geometry().epoch_segments();
         let is_there = from == 0
@@ -98,7 +98,8 @@ impl EpochMarkers {
         self.omissions
     }
 
-    /// Whether the bucket has epoch markers of epochs that this replica has yet to reach.
+    /// Whether the bucket has a marker for an epoch that this replica's own checkpoints have not
+    /// reached yet.
     pub fn has_later(&self) -> bool {
         !self.ahead.is_empty()
     }

@@ -30,8 +30,8 @@ pub(super) struct LogUpload {
     /// The uploads in flight, in block order. A finished upload stays here until all earlier ones
     /// have finished too.
     puts: Vec<Put>,
-    /// An estimate of the upload latency: how long this replica's last upload took, halved at each
-    /// later probe of the bucket.
+    /// An estimate of how long an upload takes. It is set to the duration of this replica's last
+    /// upload, and is halved at each later probe of the bucket so that an old measurement fades.
     latency: Duration,
 }
 
@@ -184,8 +184,9 @@ impl LogUpload {
 }
 
 impl Upload {
-    /// An upload of as many of the committed `blocks`, from the first, as have their hashes in one
-    /// place: the log's tail, or a single segment index.
+    /// Creates an upload for a prefix of the committed `blocks`. The prefix is as long as possible,
+    /// given that all its hashes must come from one place: either a single segment index, or the
+    /// in-memory hashes of the log after the checkpoint.
     fn find(replica: ReplicaContext, blocks: Range<u64>) -> Option<Self> {
         if blocks.start >= replica.log.tail().base() {
             let names = replica.log.tail().names(blocks);

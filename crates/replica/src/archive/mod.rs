@@ -84,7 +84,7 @@ struct Connected {
     inspect_at: Instant,
 }
 
-/// Where passes read blocks from.
+/// The sources from which archive passes read the blocks that they upload.
 struct Sources {
     reader: Arc<Reader>,
     /// A store that reads from the local disk, and falls back to the buckets.

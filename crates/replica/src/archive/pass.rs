@@ -19,9 +19,9 @@ pub(super) struct Pass {
     /// If set, the pass checks only the part (aligned range of blocks) that contains this address,
     /// and writes no epoch marker or read-back statement.
     pub only: Option<Address>,
-    /// Whether the pass covers only log blocks that are newer than the last epoch marker. If so,
+    /// Whether the pass covers only the log blocks after the last fully uploaded epoch. If so,
     /// `epochs` is the epoch count of the next epoch marker, and the pass is dropped once that
-    /// epoch marker exists.
+    /// marker exists.
     pub is_for_log_tail: bool,
     tasks: VecDeque<Task>,
     running: usize,
@@ -62,8 +62,9 @@ impl Pass {
     pub fn new(id: u64, now: Instant, me: ReplicaId, epochs: &[Epoch], from: u32) -> Self {
         let base: Checkpoint = epochs[epochs.len() - 1].base;
         let earlier = from.checked_sub(1).map(|last| epochs[last as usize].base);
-        // Handle the base checkpoint's own tables first. If they have already been deleted, the
-        // pass must give up, and finding that out early wastes the least work.
+        // Queue the checkpoint's own tables (its snapshot and so on) before the history. Newer
+        // checkpoints may have replaced those tables, in which case the pass must give up, and
+        // finding that out early wastes the least work.
         let list_base = Task {
             epoch: None,
             work: Work::ListBase { base, earlier },
@@ -83,9 +84,9 @@ impl Pass {
         }
     }
 
-    /// Creates a pass over log blocks that are newer than the last epoch marker. `epochs` is the
+    /// Creates a pass over the log blocks after the last fully uploaded epoch. `epochs` is the
     /// epoch count of the next epoch marker, which will cover those blocks. This pass writes no
-    /// epoch marker itself.
+    /// marker itself.
     pub fn over_log_tail(id: u64, now: Instant, epochs: u32, tasks: Vec<Task>) -> Self {
         Self {
             id,
@@ -209,9 +210,9 @@ impl Pass {
                     tries,
                 })
             }
-            // Keep an obstacle only if it is already conclusive. A failure such as a bucket outage
-            // says nothing about whether a block is lost, so it neither establishes a loss nor
-            // clears one.
+            // This failure, such as a bucket outage, says nothing about whether a block is lost. So
+            // keep the record of a missing block if enough tries have already shown that it is
+            // lost, and otherwise start counting tries again.
             None => self.obstacle.filter(Obstacle::is_conclusive),
         };
         self.failed.push_front(task);

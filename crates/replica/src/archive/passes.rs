@@ -26,8 +26,9 @@ pub(super) struct Passes {
     /// The state of this replica's pass for each [`Goal`], indexed by goal.
     slots: [Slot; 3],
     numbered: u64,
-    /// The epoch count of the epoch marker that was scrubbed last. The scrub continues with the
-    /// next epoch marker. It is `None` until a random starting point has been chosen.
+    /// The position of the archive scrub: how many epochs the last scrubbed epoch marker covers.
+    /// The scrub continues with the next marker. It is `None` until a random starting point has
+    /// been chosen.
     scrubbed: Option<u32>,
     scrub_at: Instant,
     /// Whether an operator has requested a scrub, which starts at the first epoch and runs without
@@ -49,8 +50,8 @@ struct Slot {
     pass: Option<Pass>,
     /// How many steps are in flight, including those of abandoned passes.
     jobs: usize,
-    /// When this replica first saw that a pass for this goal was needed and that too few replicas
-    /// were making it. The wait for this replica's turn is measured from this time.
+    /// When this replica first saw that this kind of pass was needed, and that too few replicas
+    /// were making one. The wait for this replica's turn is measured from this time.
     needed_since: Option<Instant>,
     /// The epoch count of the newest base checkpoint whose pass was abandoned, because the
     /// checkpoint's own tables could not be found.
@@ -166,8 +167,9 @@ impl Passes {
     /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
     pub fn plan(&mut self, cx: &mut Context, replica: ReplicaContext, bucket_state: BucketState) {
         self.retire(cx, replica, bucket_state.epoch_markers);
-        // A replica in state transfer makes no passes. It lacks some history, so it would read
-        // those blocks from the archive, and merely compare the archive with itself.
+        // Start no pass if the list of epoch markers may be out of date, or if this replica lacks
+        // some history, as it does during a state transfer. It would have to read the missing
+        // blocks from the archive, and so would only compare the archive with itself.
         if bucket_state.is_stale
             || replica.checkpoints.gap.is_some()
             || replica.epochs().len() < bucket_state.epoch_markers.uploaded() as usize
@@ -186,8 +188,8 @@ impl Passes {
         self.plan_scrub(cx, replica, bucket_state);
     }
 
-    /// Ends the passes that are finished, overtaken or hopeless, and skips the blocks whose loss is
-    /// tolerated.
+    /// Ends each pass that has finished, has been completed by another replica, or cannot succeed.
+    /// Makes a pass skip a missing block if the block's loss can be tolerated.
     fn retire(&mut self, cx: &mut Context, replica: ReplicaContext, epoch_markers: &EpochMarkers) {
         self.missing = None;
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
@@ -219,8 +221,8 @@ impl Passes {
         }
     }
 
-    /// The pass that would write the next epoch marker, if one is due and no other replica is
-    /// working on it.
+    /// The upload pass that is needed to write the next epoch marker, if one is due and no other
+    /// replica is working on it.
     fn upload_wanted(&self, replica: ReplicaContext, bucket_state: BucketState) -> Option<Wanted> {
         let BucketState {
             epoch_markers,
@@ -259,9 +261,9 @@ impl Passes {
         })
     }
 
-    /// The pass that would read back an epoch marker, if an epoch marker still needs a reader. An
-    /// epoch marker that another replica has read or is reading is preferred, since an epoch marker
-    /// counts as verified only when two replicas have read that same epoch marker.
+    /// The read-back pass that is needed next, if some epoch marker has too few readers. A marker
+    /// is verified only when two replicas have read back that same marker. So one that another
+    /// replica has read, or is reading, is preferred.
     fn read_back_wanted(&self, cx: &Context, bucket_state: BucketState) -> Option<Wanted> {
         let BucketState {
             epoch_markers,
@@ -294,8 +296,9 @@ impl Passes {
         let needed = EpochMarkers::readers_needed(cx)
             .checked_sub(readers.len())
             .filter(|&needed| needed > 0)?;
-        // Use turn `epochs + 1`, whereas uploading used turn `epochs`. That way the replica that
-        // wrote the epoch marker is not the first to read it back.
+        // Rank the replicas with a different rotation (`epochs + 1`) from the one used for the
+        // upload (`epochs`), so that the replica that uploaded the epoch is not the first to read
+        // it back.
         let rank = bucket_peers.rank(u64::from(epochs) + 1, readers);
         Some(Wanted {
             from,
@@ -326,9 +329,9 @@ impl Passes {
     }
 
     /// Starts the next pass of the archive scrub, if one is due. Each replica cycles through all
-    /// the verified epoch markers and then the log that follows them, starting at a random epoch
-    /// marker. So no progress has to be saved across restarts, and every replica eventually scrubs
-    /// every epoch.
+    /// the verified epochs and then the log that follows them. It starts at a random epoch, so it
+    /// need not save its progress: even a replica that restarts often eventually scrubs every
+    /// epoch.
     fn plan_scrub(&mut self, cx: &Context, replica: ReplicaContext, bucket_state: BucketState) {
         let epoch_markers = bucket_state.epoch_markers;
         let current = self.slots[Goal::Scrub as usize].pass.as_ref();

@@ -21,8 +21,7 @@ pub(super) enum Probed {
     Superseded(u64),
     Ours {
         id: BucketId,
-        /// The listing in `epoch_markers` includes only the epoch markers that cover at least this
-        /// many epochs.
+        /// The field `epoch_markers` lists only the markers that cover at least this many epochs.
         from: u32,
         epoch_markers: Vec<ListedEpochMarker>,
         /// How far the bucket's log goes. It is looked up only if the bucket's ID has changed since

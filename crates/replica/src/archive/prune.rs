@@ -34,8 +34,8 @@ use crate::context::Context;
 /// the size of one epoch's log.
 ///
 /// An epoch with its tables takes about 1.5 times the size of its log, and its largest compaction
-/// temporarily needs a third more. So with this margin, pruning starts about one epoch before the
-/// disk would fill.
+/// temporarily needs a third more, which makes 2 in all. A margin of twice that means that pruning
+/// starts about one epoch before the disk would fill.
 const SPARE_EPOCH_LOGS: u64 = 4;
 
 /// What pruning depends on, apart from the checkpoints and the peers.

@@ -48,9 +48,9 @@ pub(super) struct Target {
     log: LogUpload,
     /// How many log uploads are in flight, including any that began before the bucket's ID changed.
     log_jobs: usize,
-    /// Set while the bucket's epoch markers do not cover all the history that this replica has
-    /// pruned. The value is the end of the log that the epoch markers do cover, and the time when
-    /// the shortfall was noticed.
+    /// Set if this replica has pruned history beyond the bucket's newest epoch marker, so that the
+    /// bucket may lack it. The value is the end of the log that the marker covers, and the time
+    /// when this was noticed.
     hole: Option<(LogEnd, Instant)>,
     epoch_markers: EpochMarkers,
     pub passes: Passes,
@@ -482,8 +482,8 @@ impl Target {
                     }
                     self.forget();
                     self.id = Some(id);
-                    // Relist the bucket's log objects soon: a peer's stale gossip may report more
-                    // archived blocks than the bucket now holds.
+                    // List the bucket's log objects again soon. A peer's gossip may still describe
+                    // the bucket's old contents, and so make its log seem longer than it now is.
                     self.relist_at = cx.now;
                     self.log.reset(cx.now, log_end);
                 }

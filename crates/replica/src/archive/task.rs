@@ -162,8 +162,8 @@ impl Task {
             )?,
             Work::Tail(names) => fill(goal, tools, names, progress)?,
             &Work::Finish(Checkpoint { head, manifest }, me) => {
-                // Write the epoch marker for every goal. After a read-back or a scrub, doing so
-                // repairs an epoch marker that has been damaged.
+                // Write the epoch marker whatever the pass's goal. An upload needs it, and after a
+                // read-back or a scrub, writing it again repairs a marker that has been damaged.
                 archive.put_epoch_marker(EpochMarker { head, manifest })?;
                 if goal == Goal::ReadBack {
                     archive.put_read_back(EpochMarker { head, manifest }, me)?;

@@ -47,10 +47,10 @@ pub(crate) struct Clocks {
 /// The last few readings of a peer's clock. A message can be delayed by any amount, so each reading
 /// gives only a lower bound or only an upper bound on the peer's time.
 ///
-/// Readings are advanced by this replica's own clocks, which may both have been suspended without
-/// its knowing. After such a suspension the lower bounds are still true, but the upper bounds are
-/// too low. So an upper bound is used only while it is recent, the peer is reachable, and no lower
-/// bound contradicts it.
+/// To get a bound for the present, the time that has passed locally is added to a reading. If this
+/// machine was suspended meanwhile, too little is added. The lower bounds are then still true, but
+/// the upper bounds are too low. So an upper bound is used only while it is recent, the peer is
+/// reachable, and no lower bound contradicts it.
 #[derive(Default)]
 struct PeerClock {
     /// The peer's last ping and the local wall time at which it arrived, to be echoed back.
@@ -138,7 +138,7 @@ impl Clocks {
         self.peers.iter().filter_map(|peer| peer.status).collect()
     }
 
-    /// The bounds of [`Self::time`], relative to the local wall clock.
+    /// The lower and upper bounds from [`Self::time`], each as an offset from the local wall clock.
     pub fn bounds(
         &self,
         cx: &Context,

@@ -41,11 +41,11 @@ pub(crate) struct FailureDetector {
     view: Option<(View, Instant)>,
     /// When this replica was last the primary.
     led_at: Instant,
-    /// The latest time since which this replica has heard from enough peers to make a majority,
-    /// counting itself.
+    /// The most recent time T such that, since T, this replica has heard from enough peers to make
+    /// a majority with itself.
     majority_heard_at: Option<Instant>,
-    /// When this process last resumed after a stall of its own. A gap in a peer's messages that
-    /// began before this time is not counted as a false alarm.
+    /// When this process last resumed after being stalled itself. If a peer's silence began before
+    /// this time, the cause may have been local, so the silence is not used to adapt the timeouts.
     resumed_at: Instant,
     /// Recent false alarms as a backup: times when the primary was briefly silent, and then turned
     /// out to be alive.
@@ -86,7 +86,8 @@ impl Peer {
 struct RequestHistory {
     /// When a request to this peer last timed out.
     timed_out_at: Option<Instant>,
-    /// When the peer's current run of timeouts began. A response that arrives in time clears it.
+    /// When this peer's current series of timed-out requests began. A response that arrives in time
+    /// clears it.
     late_since: Option<Instant>,
     /// Whether a request has timed out with no response of any kind since it was sent.
     unresponsive: bool,
@@ -139,9 +140,9 @@ impl FailureDetector {
     /// Records that a message of any kind has arrived from a peer.
     pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
         let tuning = &cx.tuning;
-        // A gap between messages is a *false alarm* if it could have made a live sender look
-        // failed. That is, a heartbeat became overdue while heartbeats were still expected, yet
-        // messages resumed within the configured timeout.
+        // Detect a *false alarm*: a silence that could have made a live sender look failed. A
+        // silence counts if a heartbeat was expected and became overdue, but messages then resumed
+        // within the configured timeout.
         let overdue = tuning.heartbeat_overdue();
         let is_false_alarm = |began: Instant, expected_until: Instant| {
             (overdue..tuning.timeout).contains(&(cx.now - began))
@@ -224,8 +225,9 @@ impl FailureDetector {
         (is_settled && has_been_listening && self.agreed < cx.tuning.timeout).then_some(self.agreed)
     }
 
-    /// The timeouts that this replica asks for. They are twice the length of the message gaps that
-    /// keep recurring and, on a primary, no less than a view change would take.
+    /// The timeouts that this replica proposes in its gossip. They are twice as long as the
+    /// silences that it keeps seeing. On a primary, they are also no shorter than a view change
+    /// would take.
     fn wanted(&self, cx: &Context, round_trip: Duration) -> WantedTimeouts {
         let stalls = self
             .peers
@@ -270,8 +272,8 @@ impl FailureDetector {
         self.reachable(cx).len() + 1 >= cx.quorums.majority()
     }
 
-    /// Whether the peers that have fallen silent are a majority by themselves, and so may be
-    /// serving without this replica.
+    /// Whether this replica has lost contact with so many peers that those peers are a majority by
+    /// themselves, and so may be serving clients without it.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
         let heard = self.heard_within(cx, cx.tuning.gossip_overdue() + self.extra_timeout(cx));
         heard.len() + 1 < cx.quorums.witnesses()
@@ -353,9 +355,9 @@ impl FailureDetector {
     }
 }
 
-/// Whether a message that arrived at `heard_at` is within the peer timeout. This is for modules
-/// that track peers which the failure detector ignores, such as replicas whose disks hold another
-/// ledger.
+/// Whether a message that arrived at `heard_at` is newer than the peer timeout. This function is
+/// for modules that keep their own record of peers that the failure detector ignores, such as
+/// replicas whose disks hold another ledger.
 pub(crate) fn is_recent(cx: &Context, heard_at: Instant) -> bool {
     cx.now - heard_at < cx.tuning.peer_timeout()
 }

@@ -46,17 +46,20 @@ pub(crate) struct Condition {
 pub(crate) struct Fitness {
     log: Lag,
     state_machine: Lag,
-    /// Since when the state machine has been stuck while some backup has said that it is fit.
+    /// The time since which this replica's state machine has been stuck while some backup has
+    /// reported being fit to lead. It is `None` if that is not the case now.
     outpaced_since: Option<Instant>,
-    /// The last time at which the state machine had been behind for a whole call timeout.
+    /// The last time at which the state machine was overdue, meaning that a committed batch had
+    /// gone unapplied for a whole call timeout.
     overdue_at: Option<Instant>,
     /// The start of the current run of late flushes. A flush of the log is late if it finishes more
     /// than `SLOW_DISK_LATENESS` after the cluster committed its blocks.
     late_since: Option<Instant>,
     /// The commit point at the last poll, in blocks.
     commit: u64,
-    /// On a primary, a measure of how long batches have been committing slowly. Time with slow
-    /// batches is added to it, and time with quick batches is subtracted.
+    /// On a primary, a running score that detects persistently slow commits. Time during which
+    /// batches were slow is added to it, and time during which they were quick is subtracted. A
+    /// high score makes the primary unfit to lead.
     slow_batch_score: Duration,
     /// When `slow_batch_score` was last updated.
     scored_at: Instant,
@@ -121,8 +124,10 @@ impl Fitness {
         if !has_fit_backup(cx, peers) || !peers.detector.has_majority(cx) {
             return None;
         }
-        // A batch that is slow to apply is slow everywhere, and the backups' verdicts are older than
-        // this replica's own. Resigning at once would end every view before it had answered anything.
+        // If this primary's state machine has only just become stuck, wait before resigning. A
+        // batch that is slow to apply here is slow on the backups too, but their gossip takes time
+        // to show that. If each primary resigned at once, every view would end before it had
+        // answered anything.
         let is_just_outpaced = self
             .outpaced_since
             .is_some_and(|since| cx.now - since < cx.tuning.outpaced_settle());
@@ -157,13 +162,14 @@ impl Fitness {
         applied.is_some() && !self.state_machine.has_stopped(cx)
     }
 
-    /// How long the state machine has been working toward one commit point.
+    /// How long the state machine has been trying to catch up with the commit point that it last
+    /// fell behind.
     pub fn apply_lag(&self, cx: &Context) -> Duration {
         let behind = self.state_machine.behind;
         behind.map_or(Duration::ZERO, |(_, since)| cx.now - since)
     }
 
-    /// Whether the state machine has lately been behind for a whole call timeout.
+    /// Whether, in the recent past, a committed batch has gone unapplied for a whole call timeout.
     pub fn was_overdue(&self, cx: &Context) -> bool {
         self.overdue_at
             .is_some_and(|at| cx.now - at < cx.tuning.overdue_memory())
@@ -205,7 +211,8 @@ impl Fitness {
         self.commit = commit.blocks;
     }
 
-    /// Compares the state machine with the backups'. Call it after `observe_progress`.
+    /// Records whether this replica's state machine is stuck while some backup reports being fit to
+    /// lead. Call it after `observe_progress`.
     pub fn observe_backups(&mut self, cx: &Context, peers: &Peers) {
         if self.state_machine.is_stuck(cx) && has_fit_backup(cx, peers) {
             self.outpaced_since.get_or_insert(cx.now);
@@ -214,9 +221,9 @@ impl Fitness {
         }
     }
 
-    /// Forgets the current run of late flushes. Call this while this replica leads a saturated
-    /// cluster. The fastest majority of disks then sets the commit rate, so the other disks finish
-    /// late even if they are healthy.
+    /// Forgets that recent log flushes finished after their batches had committed. Call this while
+    /// this replica leads a saturated cluster. The fastest majority of disks then sets the commit
+    /// rate, so the other disks finish late even if they are healthy.
     pub fn excuse_lateness(&mut self) {
         self.late_since = None;
     }
@@ -257,8 +264,9 @@ impl Fitness {
         if latency.is_zero() {
             return;
         }
-        // A quick batch lowers the score but does not reset it. On flapping links a few batches are
-        // quick between the stalls, and a reset would hide the problem.
+        // A quick batch lowers the score for slow batches but does not reset it. On links that keep
+        // failing and recovering, a few batches are quick between the stalls, and a reset would
+        // hide the problem.
         let elapsed = cx.now - self.scored_at;
         self.scored_at = cx.now;
         self.slow_batch_score = if latency > cx.tuning.slow_batch_latency() {

@@ -64,7 +64,8 @@ struct Peer {
     verified: [Option<BootId>; VERIFIED_BOOTS],
     /// When an unverified process may next be asked to echo this replica's boot ID.
     next_challenge_at: Instant,
-    /// When the peer was last heard claiming to be a member of this replica's founding.
+    /// When this peer last sent a message that showed it to be a member of the same founding as
+    /// this replica.
     matched_at: Option<Instant>,
 }
 
@@ -85,8 +86,8 @@ impl Peer {
 pub(crate) struct Founder {
     /// The membership that should be recorded in the superblock.
     membership: Membership,
-    /// The ledger and founding that the log blocks on this disk belong to. This is used only if the
-    /// disk has no superblock.
+    /// The ledger and founding that the log blocks on this disk belong to, as read from the blocks.
+    /// This is used only if the disk has no superblock.
     logged: LogOrigin,
     peers: [Peer; ReplicaId::LIMIT as usize],
     /// Whether the replica has left standby, and takes part in the protocol.
@@ -314,9 +315,10 @@ impl Founder {
         }
     }
 
-    /// The founding to propose or accept. Returns `None` until every peer has said, since this
-    /// replica started, that it belongs to no founding. Those replies also prove that no cluster
-    /// has run yet, so this replica cannot have acknowledged anything before it was formatted.
+    /// Returns the identity to propose or accept for a new cluster. Returns `None` until every peer
+    /// has said, since this replica started, that it belongs to no founding. Those replies also
+    /// prove that no cluster has run yet, so this replica cannot have acknowledged anything before
+    /// it was formatted.
     fn proposal(&self, cx: &Context) -> Option<Founding> {
         let is_unfounded = |&(peer, claim): &(ReplicaId, Claim)| {
             self.peers[peer.index()].is_fresh

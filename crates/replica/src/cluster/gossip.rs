@@ -17,7 +17,8 @@ pub(crate) struct Peers {
     /// The failure detector. Only gossip from the peers that it considers reachable is used.
     pub detector: FailureDetector,
     peers: [Peer; ReplicaId::LIMIT as usize],
-    /// The alarms in the last gossip that this replica sent.
+    /// The alarms (the urgent conditions, such as a full disk) in the last gossip that this replica
+    /// sent.
     sent_alarms: Alarms,
     /// When the next gossip is due.
     gossip_due_at: Instant,
@@ -53,7 +54,8 @@ impl Peers {
         peer.gossiped_at = cx.now;
     }
 
-    /// Whether gossip is due, as it always is when an alarm has changed.
+    /// Whether it is time to send gossip. A change in this replica's alarms makes gossip due at
+    /// once.
     pub fn is_gossip_due(&self, cx: &mut Context, alarms: Alarms) -> bool {
         cx.due(self.gossip_due_at) || alarms != self.sent_alarms
     }

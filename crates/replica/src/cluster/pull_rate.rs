@@ -15,9 +15,9 @@ pub(crate) struct PullRate {
     pulling: ReplicaSet,
     bad_periods: u32,
     chronic: bool,
-    /// How many times the loss of batches has been judged chronic. Each time, the threshold for the
-    /// next judgement rises. If every replica's links are equally bad, resigning does not help and
-    /// only adds view changes.
+    /// How many times this primary has concluded that its links keep losing batches. Each time,
+    /// more evidence is required for the next such conclusion. If every replica's links are equally
+    /// bad, resigning does not help and only adds view changes.
     chronic_count: u32,
     good_in_a_row: u32,
 }
@@ -63,8 +63,8 @@ impl PullRate {
 mod tests {
     use super::*;
 
-    /// Returns how many bad periods it takes for the losses to become chronic, and then lets
-    /// `good_after` good ones pass.
+    /// Returns how many gossip periods with lost batches it takes for `are_chronic` to become true.
+    /// Then lets `good_after` periods pass without losses.
     fn periods_until_chronic(pull_rate: &mut PullRate, good_after: u32) -> u32 {
         let mut bad = 0;
         while !pull_rate.are_chronic() {

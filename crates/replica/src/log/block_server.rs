@@ -32,8 +32,8 @@ pub(crate) struct BlockServer {
 
 enum Request {
     Blocks(RequestBlocks),
-    /// A pull, with the segment indexes and the hashes that are needed to verify the blocks in
-    /// `range`.
+    /// A peer's pull of the log blocks in `range`. The other fields supply the expected hashes with
+    /// which those blocks are verified as they are read.
     Log {
         view: View,
         range: Range<u64>,

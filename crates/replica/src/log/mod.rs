@@ -74,8 +74,8 @@ pub(crate) struct Log {
     /// The log files may hold *debris* between the head and this block index: damaged blocks, or
     /// the remains of an interrupted write.
     debris_end: u64,
-    /// Whether the last write failed. If so, its blocks may read back intact from the page cache
-    /// without being on the disk.
+    /// Whether the last log write failed. After a failure, the write's blocks may read back intact
+    /// from the page cache without being on the disk.
     failed: bool,
 }
 
@@ -83,9 +83,9 @@ pub(crate) struct Log {
 enum Uncommitted {
     Unchecked,
     Intact,
-    /// The last block of this range is damaged, so the hashes of the blocks before it are unknown.
-    /// This replica may have acknowledged the range, so the range is neither truncated nor trusted
-    /// until a view's log shows what belongs there.
+    /// The last block of this range is damaged. Each block holds the hash of the one before it, so
+    /// the rest of the range cannot be verified. This replica may have acknowledged the range, so
+    /// it is neither truncated nor trusted until a view's log shows what belongs there.
     Hole(Range<u64>, Damage),
 }
 
@@ -100,16 +100,16 @@ struct Install {
     /// two logs match up to it, and those blocks need not be copied.
     shortcut: Option<Head>,
     ancestry: Ancestry,
-    /// A head that is known to be in the view's log, for detecting a fork. When the matched prefix
-    /// is as long as this head, the head's hash is compared with the local log's.
+    /// A head from the view's log, kept to detect a fork. Once the local log has been matched up to
+    /// the same length, the two hashes must be equal.
     expected: Option<Head>,
 }
 
 /// Whether the view's log is known to extend this replica's committed log (rule 17).
 ///
-/// The protocol normally guarantees this. The exception is a disk taken from a copy of the cluster
-/// that has run on its own. So until a hash proves the ancestry, nothing is truncated, committed,
-/// acked or read.
+/// The protocol normally guarantees that it does. The exception is a disk taken from a copy of the
+/// cluster that has committed entries of its own. So until a comparison of hashes rules that out,
+/// nothing is truncated, committed, acked or read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Ancestry {
     Unproven,
@@ -517,8 +517,9 @@ impl Log {
         let mut blocks = Vec::new();
         let first_extends = self.recent[self.written].extends;
         for Recent { batch, extends, .. } in self.recent.range(self.written..) {
-            // New blocks never share a write with a repair. If that were interrupted, they would be
-            // in the repair file alone, and the log would seem to have lost them.
+            // Never put new blocks in the same write as blocks that repair a damaged range. Repairs
+            // are first saved in a separate file. If the write were interrupted, the new blocks
+            // could be in that file alone, and the log would seem to have lost them.
             if *extends != first_extends {
                 break;
             }
@@ -540,8 +541,8 @@ impl Log {
         if first.extends {
             return cx.write(cx.store.plan_write(&blocks), Purpose::Append(hashes));
         }
-        // Overwriting a damaged range first reads the old blocks and may save a copy of them, so it
-        // needs a job instead of a plain write.
+        // Overwriting a damaged range takes several steps: the old blocks are read first, and a
+        // copy of them may be saved. So it runs as a job, and not as a single `Write`.
         let after_failure = self.failed;
         cx.run(Lane::Log, "append", move |store| {
             Finished::Appended(store.repair(&blocks, after_failure).map(|()| hashes))

@@ -130,8 +130,9 @@ impl LogPuller {
         }
         let primary = cx.quorums.owner(view);
         let far = target.blocks - from > cx.tuning.long_pull_blocks();
-        // After the first failure of a long pull from a backup, ask the primary next. If this
-        // backup went on making no progress, the primary might resign for lack of acks.
+        // If this backup is far behind and its first pull from another backup has failed, ask the
+        // primary next. If this backup went on making no progress, the primary might resign for
+        // lack of acks.
         let may_ask_backups = if far {
             self.failures != 1
         } else {

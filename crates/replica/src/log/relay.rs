@@ -126,7 +126,8 @@ fn push(cx: &mut Context, to: ReplicaSet, batch: &Batch, wrap: impl FnOnce(Batch
 pub(crate) struct PendingRelays {
     /// Each expected batch's relay and when it was announced, by the index of its first block.
     batches: BTreeMap<u64, (ReplicaId, Instant)>,
-    /// A decaying maximum of how long relayed batches have taken to arrive.
+    /// An estimate of how long a relayed batch takes to arrive: the longest recent delay, with
+    /// older delays given less and less weight.
     usual: Duration,
     /// The relays that have timed out, and have passed nothing on since.
     failed: ReplicaSet,
@@ -136,8 +137,9 @@ impl PendingRelays {
     /// Records that a relay will bring the batch that starts at this block.
     pub fn add(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
         self.batches.insert(start, (relay, cx.now));
-        // Drop only the entries that are far behind `start`. An entry that has timed out is kept
-        // for a while, so that a late arrival is still measured and lengthens the timeout.
+        // Forget only the expected batches that are far behind `start`. One that has merely timed
+        // out is kept for a while, so that if it arrives late, its delay is still measured and
+        // lengthens the timeout.
         self.batches = self
             .batches
             .split_off(&start.saturating_sub(cx.tuning.max_lag_blocks()));

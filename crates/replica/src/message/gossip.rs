@@ -47,7 +47,8 @@ pub(crate) struct Gossip {
     pub archive: ArchiveGossip,
 }
 
-/// The conditions that are gossiped at once when they change.
+/// The urgent conditions in a replica's gossip. When one changes, the replica sends gossip at once
+/// instead of waiting for the next period.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Alarms {
     /// The sender has a damaged committed entry, and cannot find an intact copy anywhere.
@@ -62,8 +63,8 @@ pub(crate) struct Alarms {
     pub full: bool,
     /// The sender is replaying the log to recreate a table that no replica has.
     pub recomputing: bool,
-    /// The checkpoint that the sender is fetching, identified by its segment count. Peers keep that
-    /// checkpoint's tables until the sender has finished.
+    /// The checkpoint that the sender is fetching in a state transfer, identified by its segment
+    /// count. Peers do not delete that checkpoint's tables until the sender has finished.
     pub fetching: Option<u32>,
     /// The sender would make a poor primary.
     pub unfit_to_lead: bool,
@@ -85,7 +86,8 @@ pub(crate) struct ClockSample {
     pub ping: Ping,
     /// The sender's wall clock.
     pub wall: Timestamp,
-    /// The last ping from each peer, and the sender's wall clock when it arrived.
+    /// For each peer: the last [`Ping`] received from that peer, and the sender's wall clock at the
+    /// time that it arrived.
     pub echoes: [Option<(Ping, Timestamp)>; ReplicaId::LIMIT as usize],
 }
 
@@ -99,9 +101,10 @@ pub(crate) struct Ping {
 /// The timeouts that one replica asks for in its gossip, in microseconds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct WantedTimeouts {
-    /// The timeout that the sender needs, given the stalls and false alarms that it has seen. The
-    /// cluster adopts this value only when so many replicas ask for at least as much that every
-    /// majority includes one of them.
+    /// The timeout for a silent primary that the sender needs, given the silences that it has seen
+    /// from replicas that turned out to be alive. A few replicas with bad links must not raise the
+    /// timeout for everyone. So the cluster adopts a value only if the replicas that ask for at
+    /// least that much overlap every majority.
     pub as_observer: u64,
     /// The timeout that the sender needs, given its round trip to a majority, which only a primary
     /// can measure. The cluster adopts this value even if only one replica asks for it.
@@ -131,10 +134,11 @@ pub(crate) struct BucketGossip {
     /// Whether the sender can take its turn to upload: it has the data, and its calls to the bucket
     /// succeed promptly.
     pub is_fit: bool,
-    /// The epoch count of the base checkpoint that the sender is uploading in order to write its
-    /// epoch marker. It is `None` if there is no such upload, or the upload has stalled.
+    /// If the sender is uploading a whole epoch to this bucket, the number of epochs that the
+    /// bucket will then hold. It is `None` if there is no such upload, or the upload has stalled.
     pub uploading_epoch: Option<u32>,
-    /// The epoch count of the base checkpoint that the sender is reading back to verify it, if any.
+    /// If the sender is reading an uploaded epoch back to verify it, the number of epochs that will
+    /// then have been read back.
     pub reading: Option<u32>,
     /// How many epoch markers and read-back statements the sender has written. A change tells its
     /// peers to list the bucket's epoch markers again.
@@ -149,7 +153,7 @@ pub(crate) struct LogEnd {
     /// The position of the last entry in the bucket. It is used only for the status, and may be too
     /// low.
     pub position: Position,
-    /// A lower bound on the timestamps of the entries that the bucket lacks. It is used only for
+    /// The entries that the bucket lacks were all logged at or after this time. It is used only for
     /// the status.
     pub time: Timestamp,
 }

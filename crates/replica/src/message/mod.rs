@@ -90,9 +90,9 @@ pub(crate) enum Body {
     /// The answer to `RequestBlocks`.
     Blocks(Blocks),
 
-    /// Tells a distant replica which requests in the batch that ends at `head` are writes that it
-    /// forwarded. The primary sends this before the batch, so that the replica can answer those
-    /// callers from its own state machine. `frontend` is that replica's boot ID.
+    /// Sent by the primary to a distant replica, just before the batch that ends at `head`. It says
+    /// which of the batch's requests that replica forwarded, so that the replica can answer their
+    /// callers as soon as it has applied the batch itself. `frontend` is that replica's boot ID.
     BatchSlots {
         frontend: BootId,
         head: Head,
@@ -149,8 +149,8 @@ pub(crate) struct Blocks {
 /// What a replica says about its own disk, in an [`Announcement`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Claim {
-    /// The replica's disk is blank and belongs to no founding. The disk may have been wiped after
-    /// belonging to one, so the replica cannot help to found a new cluster.
+    /// The replica's disk is blank and belongs to no founding. It may once have held a ledger and
+    /// been wiped, so unlike a newly formatted disk, it cannot help to found a new cluster.
     Empty,
     Formatted,
     Proposed(Founding),
@@ -169,7 +169,8 @@ pub(crate) struct Announcement {
     pub wants_reply: bool,
 }
 
-/// The hash of one block of the sender's committed log, at the receiver's commit point.
+/// A reply to gossip, for detecting forks. It gives the hash that the sender's committed log has
+/// for the block at the receiver's commit point.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CommitHash {
     pub boot: BootId,
@@ -183,8 +184,8 @@ pub(crate) struct CommitHash {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CallId(pub u64);
 
-/// For some of a batch's requests: the request's index in the batch, and the call that waits for
-/// it.
+/// A list of pairs: the index of a request in a batch, and the call that is waiting for that
+/// request's answer.
 pub(crate) type SlotList = Vec<(u32, CallId)>;
 
 /// The bytes were not an intact message from this cluster.

@@ -200,9 +200,10 @@ impl Plan {
         let metadata = &step.evidence.metadata;
         let mut state = metadata.state;
         let log_view = report.founding.first_view();
-        // Mark a disk that has only part of the kept log as unsure of its head. It then counts in a
-        // view change only together with a disk that has the whole kept log. Otherwise a majority
-        // of partial disks could start a view that lacks the end of the log.
+        // If this disk has only part of the kept log, record that it may have acked up to the end
+        // of the kept log. A view change will then trust it only together with a disk that has the
+        // whole kept log. Otherwise a majority of such partial disks could start a view that lacks
+        // the end of the log.
         let max_acked_blocks = (step.head != report.kept).then_some(report.kept.blocks);
         let view = log_view.max(current.critical.hard_state.view);
         state.critical.hard_state = HardState {

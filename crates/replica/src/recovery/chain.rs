@@ -12,8 +12,8 @@ use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LedgerId, LogBlock};
 
 use super::survey::{Evidence, Link};
 
-/// How many damaged blocks before a wanted block are spliced together with it. They are needed if
-/// the wanted block's header is damaged in every copy.
+/// How many of the damaged blocks just before a wanted block are spliced along with it. If the
+/// wanted block's header is damaged in every copy, the header is rebuilt from those earlier blocks.
 const SPLICE_REACH: u64 = 24;
 
 /// A log's length in blocks and its last block's hash, which together identify the log.
@@ -65,7 +65,7 @@ impl BlockTree {
     /// The complete logs that extend `base`, including `base` itself.
     pub fn extensions(&self, base: Head) -> BTreeSet<Tip> {
         let mut complete = BTreeSet::from([tip(base)]);
-        // The links are in order of length, so each parent comes before its children.
+        // `links` is ordered by block index, so each block is visited after its parent.
         for (&child, link) in &self.links {
             if complete.contains(&parent(link)) {
                 complete.insert(child);

@@ -108,8 +108,9 @@ impl Plan {
             },
             None => Verdict::NotProven,
         };
-        // If the best log is not proven to hold every acknowledged entry, a longer log that extends
-        // it may have been acknowledged too. So keep extending it as far as possible.
+        // If too few disks survive to prove that the best log holds every acknowledged entry, then
+        // a longer log that extends it may have been acknowledged too. So extend it as far as the
+        // disks allow.
         let mut kept = best.head;
         while verdict == Verdict::NotProven
             && let Some(longer) = best_extension(&tree, &candidates, kept, kept.blocks + 1)
@@ -271,8 +272,8 @@ fn find_newest<'a>(disks: &Disks<'a>) -> Result<&'a Evidence, RecoveryError> {
 }
 
 /// The logs to choose from. Each superblock gives one candidate, and so does each intact block that
-/// ends a batch. A block's view can stand in for a superblock's log view, because a primary appends
-/// blocks only after the log that its view started from.
+/// ends a batch. Such a block is ranked as if its view were a log view. That is valid because a
+/// primary appends a block only after the whole log that its view started from.
 fn candidates(disks: &[&Evidence]) -> Vec<Candidate> {
     let recorded = disks.iter().map(|disk| &disk.metadata.state);
     let recorded = recorded.map(|state| Candidate {
@@ -305,8 +306,8 @@ fn best_extension(
     eligible.max_by_key(|candidate| candidate.rank()).copied()
 }
 
-/// Whether a disk's superblock shows that every committed entry which its replica acknowledged is
-/// in the best log.
+/// Whether a disk is a *witness*: its superblock shows that the best log contains every committed
+/// entry that the disk's replica acknowledged.
 fn is_covered(disk: &Evidence, best: Candidate, committed: Head) -> bool {
     let state = &disk.metadata.state;
     let most_blocks = match disk.metadata.superblock_status() {
@@ -387,9 +388,9 @@ fn is_prefix(prefixes: &BTreeMap<u64, Hash>, head: Head) -> bool {
 }
 
 impl Step {
-    /// Plans the change to one disk. Blocks before the commit point are never reported as dropped.
-    /// Each such block is either in the kept log, or lost its place to a committed block and so was
-    /// never acknowledged to a client.
+    /// Plans the change to one disk. Blocks before the commit point are never reported as dropped:
+    /// such a block is either in the kept log, or a different block was committed in its place, in
+    /// which case no client was ever told of it.
     fn new(disk: &Evidence, prefixes: &BTreeMap<u64, Hash>, committed: Head) -> Self {
         let batch_ends = disk
             .links

@@ -29,11 +29,11 @@ pub struct Report {
     /// The furthest point that any disk knows to be committed. Whatever the verdict, every
     /// acknowledged entry up to here is in the kept log.
     pub committed: Head,
-    /// The disks whose superblocks show that every committed entry which they acknowledged is in
-    /// the kept log.
+    /// The *witnesses*: the disks whose superblocks show that the kept log contains every committed
+    /// entry that they acknowledged.
     pub witnesses: ReplicaSet,
-    /// How many witnesses are needed for a proof. It is the smallest number of replicas that
-    /// overlaps every majority.
+    /// How many witnesses are needed to prove that no acknowledged entry is lost. It is the
+    /// smallest number of replicas that overlaps every majority.
     pub witnesses_needed: usize,
     /// Whether every acknowledged entry is in the kept log.
     pub verdict: Verdict,
@@ -61,8 +61,8 @@ pub enum Verdict {
         /// How many more witnesses there are than are needed.
         old_disks_tolerated: usize,
     },
-    /// Any entry after [`Report::committed`] that is not in the kept log may have been
-    /// acknowledged.
+    /// Too few disks survive for a proof. Entries after [`Report::committed`] may have been
+    /// acknowledged, and yet be missing from the kept log.
     NotProven,
 }
 

@@ -60,9 +60,9 @@ pub struct Survey {
     pub(super) cluster: Cluster,
     pub(super) replica: ReplicaId,
     pub(super) current: Evidence,
-    /// The disk's state from before a plan was applied to it, if the replica has installed no view
-    /// since. Planning from this state lets an interrupted recovery produce the same plan when it
-    /// is run again.
+    /// If a recovery plan has been applied to this disk, and the replica has installed no view
+    /// since, this is the disk's state from before the plan. Planning from that state lets an
+    /// interrupted recovery produce the same plan when it is run again.
     pub(super) original: Option<Evidence>,
 }
 
@@ -95,8 +95,9 @@ pub(super) struct Metadata {
     pub found_checkpoint: Option<Checkpoint>,
     /// The prune floor. History before it has been deleted from this disk, and is in the archive.
     pub floor: PruneFloor,
-    /// The generation of the latest recovery that left a backup file on this disk. See
-    /// [`Founding::generation`]. It is read only if the superblock names no founding.
+    /// The generation (recovery count) of the latest recovery that left a backup file on this disk.
+    /// See [`Founding::generation`]. It is read only if the superblock does not say which founding
+    /// the disk belongs to.
     pub marked_generation: u64,
     /// The highest view among the last blocks of the log. It is read only if the superblock names
     /// no founding. [`Evidence::scan`] could miss this view, since the scan starts at the
@@ -338,12 +339,12 @@ impl Metadata {
 }
 
 /// Whether the superblock's unreadable sectors were torn by a power cut while a recovery plan was
-/// being applied. If so, the sectors hide nothing but the superblock that the plan was writing, and
-/// running the plan again will rewrite them.
+/// being applied. If so, the only superblock that those sectors can have held is the one that the
+/// plan was writing, and running the plan again will rewrite it.
 fn is_plan_cut_short(disk: &dyn Disk, files: &[FileName], reading: &Reading) -> io::Result<bool> {
-    // Case 1: the newest readable superblock is the one that the plan wrote. Nothing later is
-    // hidden, because a promise of a later view would also have been written to the spare file, and
-    // the spare file is readable.
+    // Case 1: the newest readable superblock is the one that the plan wrote. The unreadable sectors
+    // cannot hide a newer one that matters: a superblock that promised a later view would also have
+    // been written to the spare file, which is readable.
     if let Ok((Superblock { state, .. }, _)) = Superblock::decode(reading)
         && state.critical.hard_state.view == state.critical.hard_state.log_view
         && reading

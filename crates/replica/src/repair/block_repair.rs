@@ -22,9 +22,9 @@ pub(crate) enum Cause {
     /// The block is in the log that this replica, as a candidate, has chosen in a view change. The
     /// block is kept only in memory.
     Candidacy,
-    /// The peer with this replica number and boot ID has lost the block. This replica may be able
-    /// to reach a replica that has the block and that the peer cannot reach. So it searches for one
-    /// round, and sends the peer what it finds. The block is kept only in memory.
+    /// The block is wanted on behalf of the peer with this replica number and boot ID, which has
+    /// lost it. This replica may be able to reach a copy that the peer cannot. So it searches for
+    /// one round, and sends the peer what it finds. The block is kept only in memory.
     ForPeer(ReplicaId, BootId),
 }
 
@@ -55,8 +55,8 @@ pub(super) struct BlockRepair {
     pub denied: ReplicaSet,
     /// How many rounds have failed.
     pub rounds: u32,
-    /// When the current run of inconclusive rounds began. A round is inconclusive if a majority
-    /// lacks the block, but some reachable peer has not answered.
+    /// When this search began to have inconclusive rounds, if its last round was one. A round is
+    /// inconclusive if a majority lacks the block, but some reachable peer has not answered.
     pub inconclusive_since: Option<Instant>,
     /// When the block was declared lost, because no reachable replica has it. A bucket that is not
     /// answering may still have it.
@@ -110,7 +110,8 @@ pub(crate) struct Examined {
     pub(super) block: BlockRef,
     intact: Option<Block>,
     damaged_copies: Vec<(u64, Bytes)>,
-    /// The position of the block's first entry, if the preceding block shows it.
+    /// The log position of the damaged block's first entry, if it can be worked out from the
+    /// preceding block.
     first: Option<Position>,
 }
 
@@ -172,9 +173,9 @@ impl BlockRepair {
         !matches!(self.stage, Stage::Writing | Stage::Fetched(_))
     }
 
-    /// Whether the search may continue without waiting for unresponsive peers. It may once a
-    /// majority lacks the block. But a candidate's search waits for every peer in its final round,
-    /// because failing would make the candidate ignore a voter's `DoViewChange`.
+    /// Whether the search may continue without waiting for unresponsive peers, which it may once a
+    /// majority has said that it lacks the block. The exception is the final round of a search by a
+    /// view change's candidate, since a failure there makes the candidate discard a voter's log.
     pub fn may_skip_unresponsive(&self, cx: &Context) -> bool {
         let is_final_round = self.cause == Cause::Candidacy && self.rounds > 0;
         self.majority_lacks_it(cx)
@@ -202,8 +203,8 @@ impl BlockRepair {
         } else if self.lost_at.is_some()
             && cx.now - self.last_ready_at > cx.tuning.local_reread_timeout()
         {
-            // Writes are halted until this block is found, so keep asking the peers even if the
-            // local disk hangs.
+            // The read of the local disk has hung. Writes are halted until this block is found, so
+            // go back to asking the peers instead of waiting for the read.
             self.stage = Stage::Paused(cx.now);
             self.reach = 0;
         }

@@ -55,8 +55,8 @@ pub(crate) struct Repairer {
     /// When the repairs must next be advanced, unless a response arrives sooner.
     review_at: Instant,
     summary: Summary,
-    /// Whether a lost table cannot be recomputed, because a peer has lost a log entry or this disk
-    /// is full.
+    /// Whether recomputing a lost table by replaying the log is impossible at present, because a
+    /// peer has lost a log entry or this disk is full.
     cannot_recompute: bool,
     /// Whether a repair's write has failed since the last time that no repair was pending. If so, a
     /// block may read back intact without being on the disk.
@@ -95,8 +95,8 @@ pub(crate) struct Summary {
     /// A lost block of a table, and when it was declared lost. Unlike a log block, it can be
     /// recomputed from the log.
     pub lost_derived: Option<(BlockRef, Instant)>,
-    /// The last block that this replica failed to fetch as a candidate, and the position of its
-    /// first lost entry.
+    /// The last block that this replica could not fetch when it was the candidate in a view change,
+    /// and the position of the block's first lost entry.
     pub unobtainable: Option<(BlockRef, Option<Position>)>,
 }
 
@@ -107,13 +107,13 @@ impl Summary {
     }
 }
 
-/// The state of a candidate's search for a block.
+/// The state of the search for a block that the candidate in a view change needs.
 pub(crate) enum Collected {
     /// Some peer has yet to answer.
     Pending,
     /// The block and any ancestors, newest first.
     Found(Vec<Block>),
-    /// No peer could supply it.
+    /// No peer could supply the block.
     Failed,
 }
 
@@ -130,7 +130,8 @@ impl Repairer {
         {
             repair.urgent |= cause != Cause::Gap { urgent: false };
             if let (Cause::Gap { .. }, Cause::Damage) = (repair.cause, cause) {
-                // The state transfer had fetched the block, and it has since been damaged.
+                // The search began because state transfer had not fetched the block yet. The block
+                // is now reported as damaged instead, so count it as damage.
                 repair.cause = cause;
                 cx.counters.found_damaged_blocks += 1;
                 cx.event(Event::Damaged(damage));
@@ -180,12 +181,13 @@ impl Repairer {
             .extend(unknown.map(|block| block.address));
     }
 
-    /// Searches for a block that a peer has lost, and that is beyond this replica's commit point.
+    /// Searches, on a peer's behalf, for a block that the peer has lost and that is beyond this
+    /// replica's commit point.
     ///
-    /// Without this, a primary that has lost a block could stay halted forever. Suppose that the
-    /// only replica with the block can reach the backups but not the primary. The backups cannot
-    /// pull the block from the primary, and the replica that has it will not serve their pulls
-    /// unless it knows that the block is committed.
+    /// Without this, a primary that has lost a block could stay halted forever. Suppose that only
+    /// one replica has the block, and that it can reach the backups but not the primary. The
+    /// backups cannot pull the block from the primary, which lacks it. Nor can they pull it from
+    /// that replica, which serves a pull only of blocks that it knows to be committed.
     pub fn search_for_peer(
         &mut self,
         cx: &mut Context,
@@ -233,8 +235,9 @@ impl Repairer {
                     cx.send(peer, Body::Blocks(response));
                     false
                 }
-                // Keep a failed search until its pause is over, so that a peer that asks often
-                // cannot make this replica search more often.
+                // Keep a failed search until the pause that follows a failed round is over. While
+                // it is kept, a repeated request from the peer starts no new search, which limits
+                // how often a peer can make this replica search.
                 Stage::Paused(until) => cx.now < *until,
                 _ => true,
             }
@@ -338,9 +341,9 @@ impl Repairer {
         self.review_at = cx.now + cx.tuning.heartbeat;
         cx.due(self.review_at);
         let buckets: Vec<_> = buckets.collect();
-        // If this replica is a candidate, also ask peers whose connections are reported closed,
-        // since such a report may be stale. Missing a peer matters more to a candidate: it ignores
-        // a voter's `DoViewChange` if no peer supplies that log's blocks.
+        // If this replica is a candidate in a view change, also ask the peers whose connections are
+        // reported closed, since such a report may be stale. A candidate must try harder: if no
+        // peer supplies the blocks of a voter's log, it has to discard that log.
         let is_candidate = self
             .wants
             .values()
@@ -509,9 +512,9 @@ impl Repairer {
         self.summarize();
     }
 
-    /// The hash of the committed block just before `block`, if that block is being repaired too.
-    /// Splicing `block` needs the hash, and cannot wait for the earlier block itself, which may
-    /// never be found.
+    /// The hash of the committed block just before `block`, if that earlier block is being repaired
+    /// too. Splicing `block` needs only the hash, which is known even if the earlier block is never
+    /// found.
     fn wanted_before(&self, block: BlockRef) -> Option<Hash> {
         let Address::Log(index) = block.address else {
             return None;

@@ -48,7 +48,8 @@ struct Outstanding {
     until: Instant,
 }
 
-/// The properties that searches must have in common for their blocks to go in one request.
+/// The properties of a request for blocks. Several searches can share one request only if they need
+/// the same properties.
 #[derive(Clone, Copy, PartialEq)]
 struct Kind {
     phase: RepairPhase,
@@ -153,8 +154,9 @@ impl BlockRequests {
         passed_over
     }
 
-    /// Closes a request that has been answered. If a requested block is still wanted at this point,
-    /// the response did not have it, so the peer is recorded as lacking it.
+    /// Closes a request that has been answered. Call it after the blocks in the response have been
+    /// handled. Any requested block that is still wanted was not in the response, so the peer is
+    /// recorded as lacking it.
     pub fn answered(
         &mut self,
         source_peer: ReplicaId,

@@ -161,8 +161,9 @@ impl Replica {
                 && self.peers.detector.has_majority(cx),
             archive_lost: self.archiver.loss().is_some(),
             full,
-            // Stop announcing a recomputation that is making no progress. Otherwise the peers would
-            // keep waiting for it instead of recomputing the table themselves.
+            // If this replica's replay of the log is stuck, stop telling the peers that it is
+            // recomputing a table. Otherwise they would keep waiting for it instead of recomputing
+            // the table themselves.
             recomputing: self.applier.is_recomputing()
                 && !self.applier.is_stuck(cx)
                 && !self.health.must_not_grow(cx),
@@ -175,8 +176,9 @@ impl Replica {
             loading: self.applier.is_loading(cx),
         };
         if !self.awaited_loaders().is_empty() {
-            // Restart the timer for how long there has been no view. Waiting for replicas to load
-            // their state is normal, and should not be reported as trouble.
+            // Restart the timer that measures how long there has been no active view. Waiting for
+            // replicas to load their state is normal, and should not be reported to the operator as
+            // a problem.
             self.active_since = cx.now;
         }
         self.halt = self.reason_to_halt();

@@ -116,9 +116,9 @@ impl Divergence {
         self.peers[peer.index()].differs.is_some()
     }
 
-    /// What the peer's process with this `boot` ID has recently said about this replica's commit
-    /// point. A peer normally replies only if this replica's commit point is before the peer's
-    /// checkpoint.
+    /// Whether the peer's committed log includes this replica's commit point, according to a recent
+    /// reply from the peer's process with this `boot` ID. Returns `None` if there is no such reply.
+    /// A peer normally replies only if this replica's commit point is before the peer's checkpoint.
     pub fn agreement(&self, cx: &Context, peer: ReplicaId, boot: BootId) -> Option<Agreement> {
         let (agreement, said_by, at) = self.peers[peer.index()].agreement?;
         (said_by == boot && is_recent(cx, at)).then_some(agreement)
@@ -186,9 +186,10 @@ impl Divergence {
         if let Some(ours) = ours {
             self.conclude(cx, comparison, ours);
         }
-        // Always reply if the hash came from gossip. This look-up was needed because the peer's
-        // commit point is before the local checkpoint. Such a peer may want a state transfer from
-        // this replica, and must first know that the checkpoint extends its own log.
+        // If the peer's hash came in its gossip, always send the local hash back. The hash had to
+        // be read from the disk, so the peer's commit point is before the local checkpoint. Such a
+        // peer may want a state transfer from this replica, and must first know that the checkpoint
+        // extends its own log.
         if let Source::Gossip { .. } = comparison.source {
             reply(cx, comparison, ours);
         }

@@ -62,8 +62,8 @@ pub struct Replica {
     /// The ID window as of the last poll, so that changes can be reported.
     reported_id_window: Option<WindowState>,
     divergence: Divergence,
-    /// Scrubs and state hashes that were requested during [`standby`], each with its
-    /// deadline.
+    /// The calls for a scrub or a state hash that arrived while this replica was on [`standby`],
+    /// each with its deadline.
     deferred: VecDeque<(Instant, CallToken, Call)>,
     stopped: Option<StopReason>,
     node: Node,
@@ -299,8 +299,8 @@ impl Replica {
     fn poll_parts(&mut self) {
         self.poll_archive();
         self.poll_repair();
-        // Send gossip before any ack. If this replica has found a lost entry, the primary then
-        // learns of the loss before an ack lets it commit more writes.
+        // Send gossip before the protocol sends any ack. If this replica has found that an entry is
+        // lost, the gossip then makes the primary halt writes before the ack lets it commit more.
         self.poll_condition();
         self.poll_log();
         self.poll_protocol();
@@ -379,9 +379,10 @@ impl Replica {
             return;
         }
         let starved = self.puller.is_starved(&self.cx);
-        // Take a checkpoint only from a peer whose log extends the local committed log (rule 17),
-        // since a state transfer overwrites the local log. A peer that cannot tell whether its log
-        // does is used only when there is no other way to catch up.
+        // A state transfer overwrites the local log, so take a checkpoint only from a peer whose
+        // log is known to extend the local committed log (rule 17). A peer that cannot check this,
+        // because its own history is incomplete, is used only when there is no other way to catch
+        // up.
         let is_ours = |peer, gossip: &Gossip| {
             let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
             let includes_ours = self.log.commit() == Head::GENESIS
@@ -415,7 +416,8 @@ impl Replica {
         self.cx.wake = self.cx.now;
     }
 
-    /// Polls the protocol repeatedly, until its effects no longer change its inputs.
+    /// Polls the protocol and carries out its effects. An effect can change the state of the log,
+    /// so this repeats until the effects make no further change.
     fn poll_protocol(&mut self) {
         if self.fetch.as_ref().is_some_and(|fetch| {
             fetch.is_hung(
@@ -640,9 +642,9 @@ impl Replica {
                 Unavailability::Reloading
             };
         }
-        // Report `CutOff`, which sends callers to another replica, only if the replicas that this
-        // one cannot hear are a majority. Do not report it until this replica has caught up after a
-        // restart, since it may not have had time to hear any peer.
+        // `CutOff` tells callers to try another replica. Report it only if the replicas that this
+        // one cannot hear are a majority, and so may be serving. Do not report it until this
+        // replica has caught up after a restart, since it may not have had time to hear any peer.
         if self.node.is_caught_up() && self.peers.detector.is_cut_off(&self.cx) {
             Unavailability::CutOff
         } else {
@@ -745,8 +747,8 @@ impl Replica {
         let cx = &mut self.cx;
         let applier = &mut self.applier;
         // Do not advance a state transfer until the superblock records that the head has moved to
-        // the new checkpoint. The transfer overwrites log blocks that the old superblock still
-        // refers to.
+        // the new checkpoint. The transfer overwrites log blocks, and after a crash the old
+        // superblock would still refer to those blocks.
         let is_skip_unrecorded = applier.checkpoints.gap.is_some()
             && self.superblock_writer.state().critical.truncations != self.log.truncations();
         if !self.health.must_not_grow(cx) && !is_skip_unrecorded {

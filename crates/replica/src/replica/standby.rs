@@ -55,9 +55,10 @@ impl Replica {
         false
     }
 
-    /// Returns the call if it can be dispatched now, and otherwise queues or rejects it. Only
-    /// scrubs and state hashes are queued here, with a deadline. They have no deadline elsewhere,
-    /// so they would otherwise wait forever on a replica that never leaves standby.
+    /// Returns the call if it can be dispatched now, and otherwise queues or rejects it. Only calls
+    /// for a scrub or a state hash are queued here, and they are given a deadline. Such calls
+    /// normally have no deadline, so they would wait forever on a replica that never leaves
+    /// standby.
     pub(super) fn defer(&mut self, token: CallToken, call: Call) -> Option<Call> {
         if self.unreadable.is_some() {
             self.cx.effects.push(Effect::Reply(
@@ -99,12 +100,13 @@ impl Replica {
         self.divergence
             .observe(&mut self.cx, from, &message.body, own);
         if self.divergence.has_diverged(from) {
-            // Marking the peer as unreachable also discards its earlier gossip.
+            // The peer's log has forked. Mark the peer as unreachable, so that its earlier gossip
+            // is no longer used either.
             self.peers.detector.disconnected(from);
             return false;
         }
-        // A stopped replica drops the message only here, after comparing hashes. Its replies to the
-        // comparison let its peers report why it stopped.
+        // A stopped replica ignores the message, but only after the comparison of hashes above. Its
+        // replies to that comparison let its peers report why it stopped.
         self.stopped.is_none()
     }
 
@@ -127,9 +129,9 @@ impl Replica {
             return;
         }
         let recorded = match self.superblock_writer.state().critical.membership {
-            // Treat a proposed founding that was read at startup as unrecorded until this process
-            // has written a superblock. The proposal may never have been flushed, and peers that
-            // hear it announced rely on its being durable.
+            // The superblock that was read at startup holds a proposed founding, but it may never
+            // have been flushed. Peers rely on an announced proposal being durable, so announce
+            // none until this process has flushed a superblock.
             Membership::Proposed(_) if !self.superblock_writer.has_flushed() => Membership::None,
             recorded => recorded,
         };

@@ -36,12 +36,14 @@ use crate::message::CallId;
 use crate::{QueueStatus, Tuning};
 
 /// A bank's transfers in flight may be up to this many times the unused part of the admission
-/// limit. So a single busy bank gets four fifths of the limit.
+/// limit. With a multiple of 4, a single busy bank uses four fifths of the limit, and one fifth
+/// stays free for other banks.
 const FREE_ROOM_MULTIPLE: usize = 4;
 
-/// A bank counts as *light* while its transfers in flight are fewer than the admission limit
-/// divided by this. That small share is enough for a bank without a backlog, since its requests go
-/// first at the primary and are soon answered.
+/// A bank counts as *light* while it has fewer than `limit / LIGHT_BANK_DIVISOR` transfers in
+/// flight, where `limit` is the admission limit. A light bank's small writes are admitted even
+/// slightly beyond the limit. So small a share is enough for a bank without a backlog, whose
+/// requests go first at the primary.
 const LIGHT_BANK_DIVISOR: usize = 16;
 
 /// Light banks may together exceed the admission limit by up to `limit / HEADROOM_DIVISOR`
@@ -116,7 +118,8 @@ impl Admission {
     }
 
     /// Releases the share of the admission limit held by a write that is no longer in flight. If
-    /// the primary `served` the write, the limit also rises, since it follows recent throughput.
+    /// the primary `served` the write, the limit also rises, because the limit is computed from the
+    /// number of transfers recently served.
     pub fn finish(&mut self, now: Instant, tuning: &Tuning, write: Admitted, served: bool) {
         self.pool(write).finish(now, tuning, write, served);
     }
@@ -265,9 +268,9 @@ impl Flow {
     }
 }
 
-/// An estimate of the sum of the amounts added during the last `span`. It keeps totals for the
-/// current and previous fixed periods of that length, and weights the previous total by its overlap
-/// with the sliding window.
+/// An estimate of the sum of the amounts added during a sliding window of length `span`. Time is
+/// divided into fixed periods of that length. The estimate is the current period's total, plus the
+/// part of the previous period's total that is still inside the window.
 #[derive(Default)]
 struct RecentTotal {
     period: u64,

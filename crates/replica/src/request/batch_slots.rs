@@ -37,9 +37,9 @@ impl BatchSlots {
         self.0.push_back((head, slots));
     }
 
-    /// Returns the answers for this frontend's writes in a batch that has just been applied. A
-    /// request that turned out to be a retry gets no answer here, since the primary looks up its
-    /// original answer.
+    /// Returns the answers for this frontend's writes in a batch that has just been applied. If a
+    /// request turned out to be a retry, it gets no answer here: the primary will look up its
+    /// original answer and send that.
     pub fn conclude(&mut self, head: Head, results: &[RequestResult]) -> Vec<(CallId, Receipt)> {
         let mut answers = Vec::new();
         while let Some((placed, slots)) = self

@@ -22,12 +22,13 @@ use crate::Tuning;
 use crate::log::Log;
 use crate::superblock::SuperblockWriter;
 
-/// The padding is averaged over about this many batches. Using an average spaces the batches
-/// evenly, which gives shorter waits than spacing each batch by its own padding.
+/// How many batches the moving average of padding covers, approximately. The gap between batches is
+/// computed from that average. Even gaps give shorter waits than gaps that depend on each batch's
+/// own padding.
 const SMOOTHING: usize = 8;
 
 /// The primary's disk counts as stalled once a log write has taken this many times its usual
-/// duration. The margin allows for a batch that must first wait for a superblock write.
+/// duration. The factor is above 2 because a batch may first have to wait for a superblock write.
 const STALL_FACTOR: u32 = 3;
 
 /// While the replication window is full, at most this many partly filled batches are sealed during

@@ -86,12 +86,13 @@ impl Size {
 
 /// A queue of requests that is served fairly between tenants.
 pub(crate) struct FairQueue<T> {
-    /// The newest requests, not yet sorted into `flows`. Sorting is put off until a caller asks
-    /// which request is next. Usually no caller does, because all the waiting requests are
-    /// [drained](Self::drain) together.
+    /// The newest requests, not yet sorted by tenant into `flows`. They are sorted only when a
+    /// caller asks which request is next. That is rare, because usually all the waiting requests
+    /// are [drained](Self::drain) together, in any order.
     unsorted: Vec<Waiting<T>>,
     flows: BTreeMap<Tenant, Flow<T>>,
-    /// Each flow, ordered by the tag (virtual finish time) of its next request.
+    /// The tenants that have requests waiting, ordered by the virtual time at which each tenant's
+    /// next request would finish.
     turns: BTreeSet<(u64, Tenant)>,
     clock: VirtualClock,
     items: usize,
@@ -337,8 +338,8 @@ impl<T> Flow<T> {
 #[derive(Default)]
 struct VirtualClock {
     now: u64,
-    /// Items that have been served but not yet added to the virtual time, because they are fewer
-    /// than the number of busy tenants.
+    /// Items that have been served but not yet added to the virtual time. One unit of virtual time
+    /// is one item for each busy tenant, and this is the remainder of that division.
     remainder: u64,
     /// The tenants whose requests the ideal server has yet to finish, each with the virtual time at
     /// which it will finish them.
@@ -384,8 +385,9 @@ impl VirtualClock {
         self.remainder = 0;
     }
 
-    /// Refunds the cost of a request that will not be served. Otherwise a bank whose requests had
-    /// been rejected for a while would stay at the back of the queue long after it had slowed down.
+    /// Gives a tenant back the virtual time that was charged for a request that will not be served.
+    /// Otherwise a bank whose requests had been rejected for a while would stay at the back of the
+    /// queue long after it had slowed down.
     fn refund(&mut self, tenant: Tenant, items: usize) {
         if let Some(finish) = self.busy.get_mut(&tenant) {
             *finish = finish.saturating_sub(items as u64);
@@ -455,8 +457,9 @@ mod tests {
         queue.pop_if(START, |_| true).unwrap()
     }
 
-    /// Serves a million items, replacing each request as it leaves. Returns the percentage served
-    /// for each bank and request size.
+    /// Takes requests from the queue until a million items have been served, and replaces each with
+    /// an identical one. Returns the percentage of the items that went to each pair of bank and
+    /// request size.
     fn shares(queue: &mut Queue) -> BTreeMap<(u64, usize), usize> {
         let mut served = BTreeMap::<_, usize>::new();
         let mut total = 0;

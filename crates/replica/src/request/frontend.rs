@@ -110,8 +110,8 @@ impl Frontend {
     }
 
     /// Marks the calls whose callers have disconnected, without answering them yet. The server
-    /// charges a call's memory to its bank until the reply, so a read must stay unanswered for as
-    /// long as it is queued and holding that memory.
+    /// counts a call's memory against its bank's quota until the reply. A queued read still holds
+    /// that memory, so answering it early would let the bank exceed its quota.
     pub fn cancel(&mut self, tokens: &BTreeSet<CallToken>) {
         for open in self.calls.iter_mut().flatten() {
             open.is_cancelled |= tokens.contains(&open.token);
@@ -335,8 +335,9 @@ impl Frontend {
                 write.in_flight = Some((admitted, cx.now));
                 outgoing.push((admitted.call, write.request.clone()));
             } else {
-                // Release the admission at once, because the call has already been answered. While
-                // it was queued, it timed out or an earlier primary's answer arrived.
+                // The call was answered while it was queued, either by a timeout or by an earlier
+                // primary. There is nothing to forward, so give back its share of the admission
+                // limit.
                 self.admission.finish(cx.now, &cx.tuning, admitted, false);
                 cx.wake = cx.now;
             }

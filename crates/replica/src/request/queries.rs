@@ -158,9 +158,9 @@ impl Lookup {
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::OtherContents))) => {
                 answers.add(origin, Err(Rejection::NumberUsed))
             }
-            // The request has run, but this state machine does not show it. So the state machine
-            // has been reloaded from a checkpoint, and its replay has not reached the original
-            // request yet.
+            // This look-up was started because the request was known to have run, yet the state
+            // machine does not show it. The state machine must have been reloaded from a checkpoint
+            // since then, and its replay has not reached the request yet.
             (Self::Retry(origin, _), Ok(Finding::Retry(RetryLookup::NeverRan))) => answers.add(
                 origin,
                 Err(Rejection::Unavailable(Unavailability::Reloading)),
@@ -353,9 +353,10 @@ impl QueryScheduler {
                         );
                         continue;
                     }
-                    // Report data loss only if the operator has accepted the loss. One answer from
-                    // a bucket does not prove that a block is lost, so otherwise the archiver is
-                    // asked to investigate.
+                    // Answer with data loss only if the operator has already accepted that this
+                    // epoch has losses. Otherwise answer "unavailable" and have the archiver
+                    // investigate, since one answer from a bucket does not prove that a block is
+                    // lost.
                     let is_missing = damage.flaw != Flaw::Unreachable;
                     let rejection =
                         if is_missing && checkpoints.is_loss_accepted(damage.block.address) {
@@ -411,9 +412,9 @@ impl Queue {
         }
     }
 
-    /// Takes the reads for another job, if fewer than `limit` jobs are running. When the next read
-    /// is small, only jobs of small reads count against the limit, so that small reads never wait
-    /// behind large ones, which can run for seconds.
+    /// Takes the reads for another job, if fewer than `limit` jobs are running. If the next read is
+    /// small, jobs of large reads are not counted. Large reads can run for seconds, and small reads
+    /// must not wait for them.
     fn next_job(
         &mut self,
         now: Instant,

@@ -37,7 +37,8 @@ pub(crate) struct Sequencer {
     queue: FairQueue<(Origin, Request)>,
     inflight: VecDeque<InflightBatch>,
     window: ReplicationWindow,
-    /// Whether a request has found the replication window full since room in it was last freed.
+    /// Whether the replication window is the bottleneck: a request has found no room in it, and no
+    /// room has been freed since.
     is_saturated: bool,
     /// Whether the replication window is closed to new requests until it is empty. This is set when
     /// a batch stays unapplied for longer than the call timeout.
@@ -46,7 +47,7 @@ pub(crate) struct Sequencer {
     rate_limits: RateLimits,
     timer: BatchTimer,
     expiries: Expiries,
-    /// The log length, in blocks, that must be applied before the next search for expired holds. A
+    /// The next search for expired holds waits until this many log blocks have been applied. A
     /// state machine that is further behind may not know that a hold has already been closed, and
     /// would expire it again.
     seek_from: u64,
@@ -69,7 +70,8 @@ pub(crate) struct PrimaryState<'a> {
     pub start: Head,
     pub head: Head,
     pub applied: Head,
-    /// How long the state machine has been working toward one commit point, in any view.
+    /// How long the state machine has been trying to catch up with the commit point that it last
+    /// fell behind. The time may have begun in an earlier view.
     pub apply_lag: Duration,
     pub time: Time,
     pub disk: DiskActivity,
@@ -96,9 +98,9 @@ struct InflightBatch {
 /// reliable timestamp then.
 #[derive(Clone, Copy)]
 enum Doubt {
-    /// Drop requests with holds, so that their frontends send them again. This lasts until the
-    /// given time, before which the disagreement may only mean that a peer's clock has not been
-    /// heard yet.
+    /// Requests with holds are dropped without an answer, so that their frontends send them again
+    /// later. This lasts until the given time. So short a disagreement may only mean that a peer's
+    /// clock has not been heard yet.
     Until(Instant),
     /// The disagreement has lasted too long. Requests with holds are rejected, so that they do not
     /// pile up in the frontends.
@@ -191,9 +193,10 @@ impl Sequencer {
                 frontend,
                 call,
             };
-            // Check whether the request has already run, unless it is a single transfer. The
-            // frontend has made the same check, and for a single transfer repeating it would cost
-            // more than occasionally logging a retry, which has no effect.
+            // If the request has already run, look up its original answer instead of logging it
+            // again. Skip this check for a single transfer. The frontend has already made it, and
+            // repeating it would cost more than occasionally logging a duplicate, which has no
+            // effect.
             if request.count() > 1
                 && state_machine.is_some_and(|state_machine| state_machine.has_run(request.id()))
             {
@@ -234,7 +237,9 @@ impl Sequencer {
     /// cause, so the requests are dropped without an answer and their frontends will send them
     /// again.
     pub fn shed(&mut self, cx: &mut Context, is_sealing: bool) {
-        // A backlog from earlier views may be the replay after a restart, which is not overload.
+        // If the window is closed only because batches from earlier views are still being applied,
+        // the cause may be the replay after a restart. That is not overload, so do not tell callers
+        // that it is.
         let is_sealing = is_sealing && !(self.is_draining && self.window.in_flight() == 0);
         let overdue = self.queue.shed(cx.now, cx.tuning.max_queue_delay);
         self.dismiss(
@@ -300,8 +305,8 @@ impl Sequencer {
             _ => Vec::new(),
         };
         if requests.is_empty() && expiries.is_empty() {
-            // Every request that was taken from the queue has been turned away. Poll again at once,
-            // for the requests queued behind them.
+            // Every request that was taken from the queue has been rejected or dropped, so there is
+            // no batch. Poll again at once, for the requests queued behind them.
             cx.wake = cx.now;
             return None;
         }
@@ -414,8 +419,9 @@ impl Sequencer {
     ) {
         let mut answers = Answers::default();
         for (head, results) in applied {
-            // Also remove any earlier batches, which a state transfer must have skipped. Those have
-            // no results, so their frontends will send their requests again.
+            // Remove this batch, and also any earlier batches that are still in flight. A state
+            // transfer must have skipped those, so they have no results, and their frontends will
+            // send their requests again.
             while let Some(inflight_batch) = self
                 .inflight
                 .pop_front_if(|inflight_batch| inflight_batch.head.blocks <= head.blocks)
@@ -455,8 +461,9 @@ impl Sequencer {
     }
 
     /// Frees the replication window's room for batches that a state transfer has skipped, since
-    /// those will never be reported as applied. `on_applied` would free the room too, but only when
-    /// a later batch is applied, and no later batch can be sealed while the window is full.
+    /// those will never be reported as applied. `on_applied` frees such room too, but only when a
+    /// later batch is applied. If the skipped batches fill the window, no later batch can be
+    /// sealed, and the primary would be stuck.
     fn forget_skipped(&mut self, cx: &mut Context, applied: Head) {
         while let Some(inflight_batch) = self
             .inflight
@@ -500,12 +507,13 @@ impl Sequencer {
         };
     }
 
-    /// Closes the window once a batch has gone unapplied for a whole call timeout, and opens it
-    /// again, with a slow start, when it is empty. The window's minimum size assumes a reasonably fast machine. On a
-    /// much slower one, every answer would come after its deadline, and the retries would keep the
-    /// window full for ever.
+    /// Protects a very slow machine from overload. If a batch has gone unapplied for a whole call
+    /// timeout, the replication window is closed until it is empty, and then reopens from a size of
+    /// one transfer. Without this, even the window's minimum size could make every answer miss its
+    /// deadline, and the retries would keep the window full for ever.
     ///
-    /// The batches of earlier views count too. Otherwise each new primary would add to the backlog.
+    /// Unapplied batches from earlier views count too. Otherwise each new primary would add to the
+    /// backlog.
     fn update_draining(&mut self, cx: &Context, primary: &PrimaryState) {
         let is_overdue = |batch: &InflightBatch| cx.now - batch.sealed_at > cx.tuning.call_timeout;
         self.is_draining |= self.inflight.front().is_some_and(is_overdue);
@@ -517,7 +525,8 @@ impl Sequencer {
         }
     }
 
-    /// The replication window's current limits, which are zero while it is draining.
+    /// The replication window's current limits. They are zero while the window is closed to let a
+    /// backlog drain (see `update_draining`).
     fn limits(&self, cx: &Context) -> Limits {
         if self.is_draining {
             Limits::CLOSED
@@ -610,8 +619,8 @@ impl Sequencer {
         let is_blocked = next.is_some_and(|(_, next)| !self.window.has_room(limits, next));
         self.is_saturated |= is_blocked;
         // When judging whether a batch would be full, count only the requests that have room in the
-        // window. Otherwise a long queue would always look full, and each small amount of freed
-        // room would get its own batch.
+        // window. Otherwise a long queue would always seem to make a full batch, and a tiny batch
+        // would be sealed whenever a little room was freed.
         let room = if self.is_saturated {
             0
         } else {

@@ -26,15 +26,15 @@ use mendlog_ledger::Request;
 use super::fair_queue::{Size, Tenant};
 use crate::Tuning;
 
-/// The time span that sizes the whole window. A relayed batch commits in one and a half round
-/// trips. Allowing twice that leaves room to catch up after a stall.
+/// The span of time from which the whole window's size is computed. A relayed batch commits in one
+/// and a half round trips. Allowing twice that leaves room to catch up after a stall.
 const WHOLE: Span = Span {
     round_trips: 3,
     processing: Duration::from_millis(30),
 };
-/// The time span that sizes one bank's share of the window for large requests. The span is just
-/// above a batch's real latency, so that the bank's measured throughput, and with it the share, can
-/// grow.
+/// The span of time from which one bank's share of the window for large requests is computed. The
+/// share is the measured throughput times this span. The span is just above a batch's real latency,
+/// which leaves the throughput a little room to grow.
 const ONE_BANK: Span = Span {
     round_trips: 2,
     processing: Duration::from_millis(10),
@@ -64,7 +64,9 @@ pub(super) struct ReplicationWindow {
     /// The highest recent throughput, in transfers a second.
     rate: Extreme<u64>,
     round_trip: Extreme<Duration>,
-    /// During a slow start, what stands in for `Tuning::min_window_transfers`.
+    /// The window's minimum size during a slow start, in transfers. It replaces
+    /// `Tuning::min_window_transfers` until it has grown back to that value. It is `None` at other
+    /// times.
     lowered_minimum: Option<usize>,
 }
 
@@ -125,7 +127,9 @@ impl ReplicationWindow {
         self.lowered_minimum = Some(1);
     }
 
-    /// Adjusts a slow start for a batch of `transfers` that took `latency` from sealing to applying.
+    /// During a slow start, raises the window's minimum size if a batch of `transfers` was applied
+    /// promptly, and lowers it otherwise. `latency` is the time from sealing the batch to applying
+    /// it.
     pub fn on_latency(&mut self, tuning: &Tuning, transfers: usize, latency: Duration) {
         let Some(minimum) = self.lowered_minimum else {
             return;
@@ -149,9 +153,9 @@ impl ReplicationWindow {
             Size::Small => self.in_flight < limits.all || self.small < limits.small_reserve,
             Size::Large => {
                 let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
-                // Count only half of this request against the limit, so that on average the window
-                // is exactly full. If no large request is in flight, count none of it, so that a
-                // request larger than the whole window can still be sealed.
+                // Let this request overshoot the limit by half its size, so that on average the
+                // window is exactly full. If no large request is in flight, let it overshoot by its
+                // whole size, so that a request larger than the window can still be sealed.
                 let overshoot = if self.large.is_empty() {
                     0
                 } else {
@@ -211,8 +215,8 @@ impl ReplicationWindow {
     }
 }
 
-/// A maximum or minimum over a sliding window of time. It keeps the best sample of the current
-/// period, and the best of the last period that had any samples.
+/// An approximate maximum or minimum of recent samples. It keeps the most extreme sample of the
+/// current period, and that of the last earlier period that had any samples.
 #[derive(Default)]
 struct Extreme<T> {
     began: Instant,

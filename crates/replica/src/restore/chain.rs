@@ -39,8 +39,8 @@ impl Target {
     }
 }
 
-/// A stretch of the log, recorded as the head at the end of each of its parts. (A part is the
-/// aligned range of blocks that one archive object can hold.) With these heads, each part can be
+/// A range of the archived log. The archive stores the log in *parts*, which are aligned ranges of
+/// blocks. This type records the log's head at the end of each part, so that each part can be
 /// fetched and verified without the others.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Chain {
@@ -49,7 +49,8 @@ pub(super) struct Chain {
     waypoints: Vec<Head>,
 }
 
-/// Consecutive blocks of a [`Chain`], within one part.
+/// Consecutive log blocks of a [`Chain`] that all lie in one archive part (the aligned range of
+/// blocks that one object can hold).
 #[derive(Clone, Copy)]
 pub(super) struct Run {
     pub first: u64,
@@ -127,7 +128,7 @@ impl Chain {
         }
     }
 
-    /// The chain's blocks from index `from` on, split by part.
+    /// The chain's blocks from index `from` on, with one [`Run`] for each archive part.
     pub fn runs(&self, from: u64) -> Vec<Run> {
         let starts = std::iter::once(&self.start).chain(&self.waypoints);
         let runs = starts

@@ -9,7 +9,8 @@ use mendlog_store::{Address, Block, BlockRef, Damage, Table};
 use super::RestoreError;
 use super::source::Source;
 
-/// Consecutive blocks of a table or of a segment's log, within one part.
+/// Consecutive blocks of a table or of a segment's log, which all lie in one archive part (the
+/// aligned range of blocks that one object can hold).
 #[derive(Clone)]
 pub(super) struct Extent {
     owner: Owner,
@@ -23,13 +24,13 @@ enum Owner {
 }
 
 impl Extent {
-    /// The extents of some tables.
+    /// Splits the blocks of these tables into extents.
     pub fn of_tables(source: &Source, tables: impl IntoIterator<Item = Table>) -> Vec<Self> {
         let split = |table: Table| Self::split(source, Owner::Table(table), 0..table.blocks());
         tables.into_iter().flat_map(split).collect()
     }
 
-    /// The extents of some segments' log.
+    /// Splits the log blocks of these segments into extents.
     pub fn of_log(source: &Source, segments: &[SegmentIndex]) -> Vec<Self> {
         let split = |it: &SegmentIndex| {
             Self::split(source, Owner::Log(*it), it.start.blocks..it.end.blocks)

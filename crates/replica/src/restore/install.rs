@@ -26,8 +26,8 @@ use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
 use crate::founding::Membership;
 use crate::superblock::{State, Superblock, read_own_superblock};
 
-/// The first bytes of a marker's plan. The same bytes are written to [`FLAG_BLOCK`] when the
-/// restore is finished.
+/// The first bytes of the plan in the marker file, which is the first file that a restore writes to
+/// a disk. The same bytes are written to [`FLAG_BLOCK`] when the restore is finished.
 const MAGIC: &[u8] = b"mendlog restore\n";
 /// The index of the block in the marker file that says that the restore is finished. The plan is in
 /// the blocks after it.
@@ -107,7 +107,7 @@ fn write_padded(disk: &dyn Disk, file: FileName, first_block: u64, bytes: &[u8])
 /// How far a restore has got on one disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
-    /// The disk is empty, apart perhaps from a torn marker.
+    /// The disk is empty, apart perhaps from a partly written marker file.
     Empty,
     Begun,
     /// The restore has finished on this disk, or a replica has already run on it.
@@ -140,9 +140,9 @@ impl Plan {
                 unclaimed.push(destination);
             }
         }
-        // Refuse to restore onto a new disk once the restored cluster has run. The disk would not
-        // show what its replica has acknowledged since the restore, so it would be as dangerous as
-        // an old copy of a disk.
+        // Once the restored cluster has run, refuse to restore another disk for it. That replica
+        // may since have acknowledged entries on a disk that was then lost. A freshly restored disk
+        // would not show them, so it would be as dangerous as an old copy of a disk.
         if !unclaimed.is_empty() && self.has_run(sources)? {
             return Err(RestoreError::HasRun);
         }
@@ -230,9 +230,9 @@ impl Plan {
         Ok(installed)
     }
 
-    /// The marker's file name, which is the name that `mendlog recover` uses for its backup file.
-    /// The name includes the incarnation, so a disk that later loses its superblock can still show
-    /// which incarnation it belongs to, and rejoin.
+    /// The name of the restore's marker file. `mendlog recover` uses the same name for its backup
+    /// file. The name includes the incarnation, so a disk that later loses its superblock can still
+    /// show which incarnation it belongs to, and rejoin.
     fn marker_file(&self) -> FileName {
         FileName::Recovery(self.founding.incarnation)
     }

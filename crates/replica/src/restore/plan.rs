@@ -55,10 +55,11 @@ pub struct Plan {
     pub base: Option<Checkpoint>,
     /// The position and time of the last entry that is kept.
     pub kept: Head,
-    /// How much of the kept log is already archived under the parent incarnation. The rest is
-    /// uploaded under the new incarnation.
+    /// The end of the part of the kept log that is already in the archive, under the incarnation
+    /// that is being restored from. The rest is uploaded under the new incarnation.
     pub fork: Head,
-    /// How many blocks the sources have beyond a hole in the log. They cannot be restored.
+    /// How many log blocks exist in the archive or on the disks, but come after a missing block.
+    /// They cannot be restored.
     pub stranded_blocks: u64,
     /// What the surviving disks added to the log. It is `None` if no disks were given, or if the
     /// archive alone reaches the target.
@@ -187,13 +188,13 @@ impl Plan {
         self.new_batches.last().map_or(self.kept, Batch::head)
     }
 
-    /// The blocks that no earlier incarnation has.
+    /// The log blocks that the restore itself creates.
     pub(super) fn new_blocks(&self) -> impl Iterator<Item = &LogBlock> {
         self.new_batches.iter().flat_map(Batch::blocks)
     }
 
-    /// The parent incarnation's log, split by part, from block `from` or from the base checkpoint,
-    /// whichever is later.
+    /// The kept log of the parent incarnation, with one [`Run`] for each archive part. It starts at
+    /// block `from` or at the base checkpoint, whichever is later.
     pub(super) fn runs(&self, from: u64) -> Vec<Run> {
         self.chain.runs(from.max(self.chain.start().blocks))
     }

@@ -95,8 +95,8 @@ impl Plan {
                 identity: Identity::read(archive.bucket())?,
             })?;
         }
-        // Check again for a rival restore. If two restores are published at the same time, at least
-        // one of them sees the other here.
+        // Check again whether another restore has been published. If two are published at the same
+        // time, at least one of them sees the other here.
         self.check_rivals(sources).map(drop)
     }
 

@@ -26,8 +26,8 @@ pub struct SalvageReport {
     /// How many disks are *witnesses*: their superblocks show that they acknowledged nothing beyond
     /// the log that was found.
     pub witnesses: u8,
-    /// How many witnesses are needed for a proof. It is the smallest number of replicas that
-    /// overlaps every majority.
+    /// How many witnesses are needed to prove that no acknowledged entry is lost. It is the
+    /// smallest number of replicas that overlaps every majority.
     pub witnesses_needed: u8,
     /// Whether every acknowledged entry is in the log that was found, assuming that no witness has
     /// been rolled back to an older copy of its disk. It is false if the archive shows that the

@@ -28,8 +28,8 @@ pub(super) const ATTEMPTS: usize = 3;
 /// tables being read.
 const CACHE_BLOCKS: usize = 6 * 1024;
 
-/// How many damaged blocks before a wanted block are spliced together with it. They are needed if
-/// the wanted block's header is damaged in every copy.
+/// How many of the damaged blocks just before a wanted block are spliced along with it. If the
+/// wanted block's header is damaged in every copy, the header is rebuilt from those earlier blocks.
 const SPLICE_REACH: u64 = 24;
 
 /// What the operator has given a restore to read from.
@@ -43,8 +43,9 @@ pub struct Sources {
 
 impl Sources {
     /// Leaves out any bucket that holds nothing. A [`Reader`] treats an empty bucket as
-    /// unavailable, in case it is an unmounted directory. With such a bucket included, no block
-    /// could ever be reported as missing.
+    /// unavailable, in case it is an unmounted directory, and reports a block as missing only if
+    /// every bucket is available. So with an empty bucket included, no block could ever be reported
+    /// as missing.
     pub fn without_unused_stores(&self) -> Result<Self, RestoreError> {
         let mut buckets = Vec::new();
         for bucket in &self.buckets {
@@ -292,8 +293,9 @@ impl Source {
                 hash,
             };
             while !candidates.contains_key(&name) {
-                // Ignore an outage in these bulk reads. If no source supplies the block, the final
-                // read by address and hash reports the outage.
+                // Try the next source's bulk read, and ignore an outage there. If no bulk read
+                // supplies the block, it is read by address and hash, and that read reports any
+                // outage.
                 let found = match guesses.next() {
                     Some(found) => found.unwrap_or_default(),
                     None => self

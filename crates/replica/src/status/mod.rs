@@ -145,8 +145,8 @@ pub struct MemoryStatus {
     pub block_caches: u64,
 }
 
-/// The bounds on the true time that the cluster's clocks give, in seconds ahead of this replica's
-/// own clock.
+/// The lower and upper bounds on the true time, as computed from all the replicas' clocks. Each is
+/// given in seconds ahead of this replica's own clock.
 #[derive(Clone, Copy, Debug)]
 pub struct ClockBounds {
     /// The lower bound on the time. A hold expires when this bound reaches the hold's deadline.

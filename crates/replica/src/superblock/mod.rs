@@ -50,11 +50,13 @@ pub(crate) struct State {
     pub hints: Hints,
 }
 
-/// The fields that could not be recovered from the log if the superblock were lost. Whenever one
-/// changes, the superblock is written to the spare file too ([`Change::Critical`]).
+/// The superblock's fields that could not be worked out from the log if the superblock were lost.
+/// Whenever one of them changes, the superblock is written to the spare file as well as the main
+/// file ([`Change::Critical`]).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Critical {
-    /// The protocol's promises: the view, the log view, and whether the replica counts as empty.
+    /// The protocol's durable state: the view, the log view, and whether the replica has lost its
+    /// earlier state.
     pub hard_state: HardState,
     /// How many times the log's head has been truncated, or moved forward by a state transfer. The
     /// log is not written again until the superblock has the new count.
@@ -90,9 +92,9 @@ pub(crate) struct Gap {
     pub from: u32,
     /// The segment after the last one that is missing.
     pub until: u32,
-    /// If nonzero, the log is also missing from the checkpoint up to this block index. This happens
-    /// when a replica recomputes a table from a checkpoint that precedes segments it has not
-    /// fetched.
+    /// If nonzero, the log is also missing from the checkpoint up to this block index. That happens
+    /// when a replica goes back to an older checkpoint to recompute a table, and does not have all
+    /// the log after that checkpoint.
     pub tail: u64,
 }
 

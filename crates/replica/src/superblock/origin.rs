@@ -25,9 +25,9 @@ const SAMPLED_BLOCKS: u64 = 8;
 /// How many log blocks one read covers (1 MiB).
 const STRIDE: usize = 256;
 
-/// How many of the newest log files that have an intact block are read to find the log's highest
-/// view. One file is not enough, since the last file may hold only blocks that a later view
-/// abandoned.
+/// How many log files, counting back from the newest and skipping those with no intact block, are
+/// read to find the log's highest view. One is not enough, since the last file may hold only
+/// leftover blocks from an earlier view.
 const NEWEST_FILES: usize = 2;
 
 /// What the files on a disk without a superblock show about which ledger and incarnation the disk
@@ -72,8 +72,9 @@ impl LogOrigin {
     }
 
     /// Reads one log file, and returns whether it has any intact block. Unreadable blocks are
-    /// skipped. That is safe, because missing a block can only make the log seem older than a
-    /// recovery, which keeps the disk from joining the recovered cluster.
+    /// skipped. Skipping errs on the safe side: it can only make the log's highest view seem lower,
+    /// and a disk whose log seems older than a recovery is not allowed to join the recovered
+    /// cluster.
     fn read_file(&mut self, disk: &dyn Disk, file: FileName, file_blocks: u32) -> io::Result<bool> {
         disk.check_access(file)?;
         let sampled = self.ledgers.len();

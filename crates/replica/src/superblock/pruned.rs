@@ -25,8 +25,8 @@ pub(crate) fn floor_on_disk(
 fn last_absent_epoch(store: &Store, files: &[FileName], checkpoint: Checkpoint) -> Option<Epoch> {
     let manifest = Manifest::read_listing(store, checkpoint).ok()?;
     let is_absent = |name| files.binary_search(&FileName::Table(name)).is_err();
-    // Count an epoch as pruned if its epoch table and any one of its segment indexes are gone.
-    // Other indexes may remain, since a power cut can undo the removal of recently deleted files.
+    // Count an epoch as pruned if its epoch table and any one of its segment indexes are gone. Not
+    // all the indexes need be gone, since a power cut can bring back recently deleted files.
     let is_gone = |epoch: &&Epoch| {
         is_absent(epoch.table.name) && epoch.span().map(SegmentIndex::table_name).any(is_absent)
     };

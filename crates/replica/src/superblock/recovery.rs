@@ -24,8 +24,8 @@ use crate::config::{FLUSH_ATTEMPTS, MAX_WRITE_BLOCKS};
 use crate::walk::last_block;
 use crate::{Cluster, Founding};
 
-/// The most blocks that a crash can leave beyond the newest superblock's head, which is the size of
-/// the largest single log write.
+/// The most log blocks that can have been written but not yet recorded in a superblock when a
+/// replica crashes. It is the size of the largest single log write.
 const UNRECORDED_BLOCKS: u64 = (MAX_WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
 /// How many blocks are read at a time.
 const STRIDE: u64 = 256;
@@ -72,9 +72,9 @@ impl Recovered {
         }
     }
 
-    /// Whether the replica would count as empty, with no bound on what it may have acknowledged.
-    /// This is false for a replica that has lost only the exact end of its log, and knows an upper
-    /// bound for it.
+    /// Whether the replica has lost its state, with no bound on what it may have acknowledged. This
+    /// is false for a replica that has lost only the exact end of its log, and knows an upper bound
+    /// for it.
     pub fn is_empty(&self) -> bool {
         self.state.critical.hard_state.lost_state
             && self.state.critical.hard_state.max_acked_blocks.is_none()
@@ -172,8 +172,9 @@ pub(crate) fn read_own_superblock(
     let is_stray = reading.owned_slots == 1 && has_other_owner;
     if let Some(stray) = reading.newest.as_ref().filter(|_| is_stray) {
         let rest = superblock::read_without(disk, stray.directory);
-        // Keep the first reading if ignoring that slot leaves no superblock while some slots are
-        // unreadable. The unreadable slots may belong to the other replica too.
+        // If the other slots hold no superblock and some are unreadable, do not ignore the foreign
+        // slot after all. The unreadable slots may name the other replica too, in which case the
+        // directory really is that replica's.
         if rest.newest.is_some() || rest.unreadable.is_empty() {
             reading = rest;
         }
@@ -215,8 +216,8 @@ fn without_another_foundings_superblock(
         return Ok(None);
     }
     let rest = superblock::read_without(disk, owner.directory);
-    // Fail if the second reading has discarded slots that were unreadable in the first. Those slots
-    // may hold the superblock that really belongs to this disk.
+    // Fail if ignoring the foreign superblock has also meant ignoring slots that could not be read.
+    // Those slots may hold the superblock that really belongs to this disk.
     if let Some(cause) =
         first_error(reading).filter(|_| rest.unreadable.len() < reading.unreadable.len())
     {
@@ -293,9 +294,10 @@ pub(crate) fn first_error(reading: &Reading) -> Option<String> {
 pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
     let absent_epoch = account_for_pruning(store, &mut state)?;
     let hard_state = state.critical.hard_state;
-    // The replica can have acked blocks beyond this superblock's head only if it had installed its
-    // current view. A replica acks only in a view that it has installed, and stops acking once it
-    // has promised a later view.
+    // A newer superblock may have been lost. The replica can have acked blocks beyond this
+    // superblock's head only if this superblock shows its current view as installed. Installing a
+    // view is a critical change, which is also written to the spare file, and a replica acks only
+    // in the view that it has installed.
     let may_have_acked_more =
         reading.doubt == Doubt::Growth && is_installed(hard_state) && !hard_state.lost_state;
 
@@ -342,9 +344,9 @@ fn is_installed(hard_state: HardState) -> bool {
 /// The head of the newest checkpoint on the disk that lies in the log between `recorded` and
 /// `head`.
 ///
-/// A checkpoint covers only committed entries, so its head can serve as the commit point. An old
-/// superblock's commit point could be much further back. That would be a problem because a
-/// candidate holds all of its log beyond the commit point in memory.
+/// A checkpoint covers only committed entries, so its head can serve as the commit point. The
+/// commit point in an old superblock could be much further back. If this replica became a
+/// candidate, it would then have to hold all of the log after that point in memory.
 fn checkpoint_within(store: &Store, recorded: Head, head: Head) -> io::Result<Option<Head>> {
     let files = store.disk().list()?;
     let mut heads = checkpoints_on_disk(store, &files).map(|checkpoint| checkpoint.head);
@@ -421,9 +423,10 @@ fn log_end(store: &Store, from: u64) -> io::Result<u64> {
 /// Whether a starting replica may move its head to the end of a batch that it has found beyond its
 /// superblock's head. `view` is the view in which the batch was written.
 fn may_adopt(hard_state: HardState, view: View) -> bool {
-    // A batch of a later view would raise the log view, which is forbidden in two cases. If the
-    // replica is marked empty, its upper bound on what it acked (`max_acked_blocks`) is valid only
-    // for its current log view. And a view from after a recovery belongs to another incarnation.
+    // Taking a batch of a later view would raise the log view, which is not allowed in two cases.
+    // If `lost_state` is set, the upper bound on what the replica acked (`max_acked_blocks`) is
+    // valid only for its current log view. And if the view comes after an offline recovery, the
+    // batch belongs to another incarnation.
     let is_same_incarnation =
         Founding::generation_of(view) == Founding::generation_of(hard_state.log_view);
     view == hard_state.log_view && is_installed(hard_state)

@@ -32,28 +32,30 @@ pub(crate) struct SuperblockWriter {
     writer: Writer,
     /// The sequence number of the last superblock that was written to the spare file too.
     spare: Option<u64>,
-    /// The state that is being written, or whose write has failed and will be retried.
+    /// The superblock state that is being written, or whose write has failed and will be retried.
     attempt: Option<(State, Change)>,
     busy: bool,
     writing_since: Instant,
     not_before: Instant,
     hints_at: Instant,
-    /// How many more writes to make even if nothing changes, in order to refresh damaged or stale
-    /// slots. Two writes in a row rewrite every slot.
+    /// How many more superblock writes to make even if the state does not change, in order to
+    /// overwrite damaged or out-of-date copies. Each write updates only some of the copies, and two
+    /// writes in a row update them all.
     forced_writes: u8,
     /// Whether this process has flushed a superblock. The superblock that was read at startup may
     /// never have been flushed, so the replica makes no promise until this is true.
     has_flushed: bool,
     check_at: Instant,
     checking: bool,
-    /// The totals from all finished checks of the superblock. A check counts as finished once any
-    /// damage that it found has been repaired.
+    /// The totals from all the finished checks, in which the superblock is read back from the disk.
+    /// A check counts as finished once any damage that it found has been repaired.
     pub checked: ScrubReport,
     found_damaged: Option<u64>,
 }
 
 impl SuperblockWriter {
-    /// A writer that starts by rewriting every slot with the superblock that was `found`.
+    /// Creates a writer whose first two writes replace every copy on the disk with the superblock
+    /// that was `found` at startup.
     pub fn new(found: Superblock, writer: Writer, now: Instant) -> Self {
         Self {
             durable: found,
@@ -89,8 +91,8 @@ impl SuperblockWriter {
         self.has_flushed.then_some(&self.state().critical)
     }
 
-    /// Whether a check has been requested, is running, or has found damage that is not repaired
-    /// yet.
+    /// Whether a check, in which the superblock is read back from the disk, has been requested, is
+    /// running, or has found damage that is not repaired yet.
     pub fn is_checking(&self) -> bool {
         self.check_at == Instant(0) || self.checking || self.found_damaged.is_some()
     }
@@ -109,7 +111,8 @@ impl SuperblockWriter {
         self.check_at = Instant(0);
     }
 
-    /// Whether a write is in flight, or has failed and left its slots in an unknown state.
+    /// Whether a superblock write is in flight, or has failed and so left the copies that it was
+    /// updating in an unknown state.
     pub fn is_writing(&self) -> bool {
         self.attempt.is_some()
     }
@@ -166,8 +169,8 @@ impl SuperblockWriter {
             );
             return cx.write(data, Purpose::Superblock(writer));
         }
-        // A superblock that also goes to the spare file takes several writes in sequence, so it
-        // needs a job.
+        // This change must be written to the spare file as well as the main file. That takes
+        // several writes in sequence, so it runs as a job and not as a single `Write`.
         cx.run(Lane::Superblock, "write superblock", move |store| {
             let result = superblock.write(store.disk(), &mut writer, change);
             Finished::SuperblockWritten(writer, result)
@@ -211,7 +214,8 @@ impl SuperblockWriter {
         self.conclude_check(cx);
     }
 
-    /// Takes the result of a check, and rewrites every slot if any is damaged or out of date.
+    /// Takes the result of reading the superblock's copies back from the disk. If any copy is
+    /// damaged, or is older than it should be, this schedules writes that replace them all.
     pub fn on_checked(&mut self, cx: &mut Context, writer: Writer, reading: &Reading) {
         self.busy = false;
         self.writer = writer;
@@ -230,7 +234,7 @@ impl SuperblockWriter {
         self.conclude_check(cx);
     }
 
-    /// Reports the damaged slots in a reading.
+    /// Reports each copy of the superblock that was found to be damaged when it was read back.
     pub fn note_damage(&mut self, cx: &mut Context, reading: &Reading) {
         reading
             .damaged
@@ -240,13 +244,14 @@ impl SuperblockWriter {
         self.found_damaged = Some(reading.damaged.len() as u64);
     }
 
-    /// How many slots are known to be damaged.
+    /// How many of the superblock's slots (the blocks that hold its copies) are known to be
+    /// damaged.
     pub fn damaged_blocks(&self) -> u64 {
         self.found_damaged.unwrap_or(0)
     }
 
-    /// Counts a finished check of the superblock, once any slots that it found damaged have been
-    /// rewritten.
+    /// Adds a read-back of the superblock to the scrub totals, once any copies that it found
+    /// damaged have been rewritten.
     fn conclude_check(&mut self, cx: &mut Context) {
         if let Some(damaged) = self.found_damaged.take_if(|_| self.forced_writes == 0) {
             cx.counters.repaired_blocks += damaged;
