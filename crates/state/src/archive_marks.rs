@@ -26,8 +26,8 @@ impl ArchiveMarks {
             Operation::Control(Control::Archived { epochs }) => {
                 self.archived_epochs = self.archived_epochs.max(epochs);
             }
-            // Cap the count at the epochs already archived. Otherwise an operator who gave a large
-            // number would also accept all future losses.
+            // Limit the accepted losses to the epochs that are already archived. Otherwise an
+            // operator who gave a large number would also accept all future losses.
             Operation::Control(Control::AcceptArchiveLoss { epochs }) => {
                 self.loss_accepted_epochs = self
                     .loss_accepted_epochs

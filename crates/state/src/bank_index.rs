@@ -42,8 +42,9 @@ impl Recipients {
             ),
             (Operation::Account(account), _) => match posting.outcome {
                 Outcome::Accepted | Outcome::DuplicateId => (ledger.bank_of(account.id), None),
-                // The account did not exist at this entry, even if a later entry in the same
-                // request has opened it.
+                // The account did not exist when this entry was applied, so no bank receives the
+                // entry through it. That holds even if a later entry in the same request has opened
+                // the account.
                 _ => (None, None),
             },
             (Operation::Control(_), _) => (None, None),
@@ -192,8 +193,8 @@ mod tests {
     #[test]
     fn every_range_is_found_in_an_index_whose_directory_has_several_leaves() {
         let rng = &mut fastrand::Rng::with_seed(1);
-        // Widely spaced bank numbers make the encoded differences between keys long, so that few
-        // keys fill many leaves.
+        // Use widely spaced bank numbers. The keys are delta-encoded, so each then takes many
+        // bytes, and a small number of keys is enough to fill several leaves.
         let mut keys = vec![BankKey::new(BankId(u32::MAX), 0, true)];
         keys.extend(
             (0..350_000).map(|offset| BankKey::new(BankId(rng.u32(1..)), offset, rng.bool())),

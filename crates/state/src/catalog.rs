@@ -14,7 +14,7 @@ use crate::index::{self, Key, Run};
 use crate::open_segment::OpenSegment;
 use crate::{Epoch, SegmentIndex};
 
-/// The segments, epochs and runs that make up history at one moment.
+/// The segments, epochs and index runs that hold the log's history at one moment.
 #[derive(Clone)]
 pub(crate) struct Catalog {
     pub geometry: Geometry,
@@ -35,8 +35,8 @@ pub(crate) struct Catalog {
     pub open_segments: Vec<Arc<OpenSegment>>,
 }
 
-/// The part of the ID index that covers some consecutive epochs, with its runs and segments oldest
-/// first.
+/// The part of the ID index that covers some consecutive epochs. Its runs and its in-memory
+/// segments are each listed oldest first.
 pub(crate) struct IndexPart<'a> {
     /// The runs of epochs that have left the ID window. These runs are stored only in the archive,
     /// and their filters are not in memory.
@@ -86,8 +86,9 @@ impl Catalog {
         }
     }
 
-    /// Drops the runs of epochs that have left the ID window. A run is dropped only after
-    /// [`Epoch::run`] refers to it, so that the run can still be found in the archive.
+    /// Drops from `runs` the index runs of epochs that have left the ID window. A run is dropped
+    /// only once it has been recorded in [`Epoch::run`], which is how it will later be found in the
+    /// archive.
     pub fn drop_forgotten_runs(&mut self) {
         let is_forgotten = |run: &&Run| {
             let number = run.segments().start / self.geometry.epoch_segments();

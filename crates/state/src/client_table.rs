@@ -175,8 +175,9 @@ impl ClientTables {
         Ok(ClientHistory(rows))
     }
 
-    /// Returns the work that writes the oldest pending flush as a table, compacting it with the
-    /// newest tables. Pass the resulting table to [`Self::install`].
+    /// Returns the work that writes the oldest pending flush of the in-memory client table to disk,
+    /// compacting it with the newest client tables there. Pass the resulting table to
+    /// [`Self::install`].
     pub fn write_next(&self, store: &Store) -> Option<BoxedWork<Table>> {
         let flush = self.pending.front()?;
         let mut name = TableName {
@@ -409,8 +410,9 @@ mod tests {
         }
     }
 
-    /// Client 0 is active throughout. Every other client appears in only one flush, and there are
-    /// enough such clients to need an index of two levels. Each epoch has two flushes.
+    /// Client 0 appears in every flush of the in-memory client table, and each epoch has two
+    /// flushes. Every other client appears in only one flush, and there are enough such clients for
+    /// the B-tree to need two index levels.
     #[test]
     fn every_row_is_found_in_a_few_reads_however_many_flushes_there_have_been() {
         const FLUSHES: u32 = 600;

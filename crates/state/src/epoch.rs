@@ -51,8 +51,8 @@ impl Epoch {
         self.table.name.first..self.table.name.end
     }
 
-    /// The boundary of deleted history (the prune floor) on a replica that has pruned all epochs
-    /// through this one.
+    /// The prune floor (the boundary below which history is deleted) of a replica that has pruned
+    /// this epoch and all earlier ones.
     pub fn floor_after(&self) -> PruneFloor {
         PruneFloor {
             segments: self.table.name.end,

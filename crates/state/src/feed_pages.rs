@@ -32,8 +32,9 @@ const MAX_SEGMENTS: usize = 16;
 /// from disk once for every bank that has an entry in the block.
 pub const WINDOW_POSITIONS: u64 = 1 << 16;
 
-/// A bank's page continues into the next window (see [`WINDOW_POSITIONS`]) if it has fewer entries
-/// than this, so that a bank with few entries needs few round trips.
+/// A page of a bank's feed normally stops at the next multiple of [`WINDOW_POSITIONS`]. It
+/// continues past that point if it has fewer entries than this, so that a bank with few entries
+/// needs few round trips.
 const MIN_ENTRIES: usize = 32;
 
 /// Reads up to `limit` entries of the whole log, all from one segment.

@@ -53,8 +53,9 @@ pub(crate) struct Listing {
 pub(crate) struct EpochRow {
     pub end: Head,
     pub table: Table,
-    /// The manifest of the checkpoint at the end of the epoch (its base checkpoint). In the base
-    /// checkpoint's own manifest this is `None`, because a manifest cannot contain its own hash.
+    /// The manifest of the checkpoint at the end of the epoch (its base checkpoint). It is `None`
+    /// if that is the very manifest that holds this row, because a manifest cannot contain its own
+    /// hash.
     pub base: Option<Table>,
     pub run: Option<Table>,
 }
@@ -138,8 +139,8 @@ impl Manifest {
             .chain(older)
     }
 
-    /// Estimates how many blocks are read to load the ledger. The last leaf of each account table
-    /// is not counted, as it may be nearly empty.
+    /// Estimates how many blocks are read to load the ledger from this checkpoint. The last leaf of
+    /// each account table is not counted, as it may be nearly empty.
     pub fn load_blocks(&self) -> u64 {
         self.snapshot.blocks()
             + self

@@ -32,8 +32,9 @@ pub(crate) struct OpenSegment {
     pub number: u32,
     pub start: Head,
     contents: RwLock<Contents>,
-    /// The segment's memtable. Once the segment is finished, the `Arc` is shared with the task that
-    /// writes the segment's run. Until then it is unshared, so keys can be inserted.
+    /// The segment's memtable. While the segment is open, nothing else holds the `Arc`, so keys can
+    /// be inserted through it. Once the segment is finished, the task that writes the segment's
+    /// index run shares it.
     keys: RwLock<Arc<Memtable>>,
 }
 
@@ -42,7 +43,8 @@ struct Contents {
     rows: Vec<Row>,
     /// The outcome records, in chunks of one leaf each, so that growing never copies much.
     records: Vec<Vec<OutcomeRecord>>,
-    /// The recipients of each entry, in chunks of the same size as `records`.
+    /// For each entry, the banks whose feeds include it. They are stored in chunks of the same size
+    /// as `records`.
     recipients: Vec<Vec<Recipients>>,
     annotations: Annotations,
     cycles: ClosedCycles,
@@ -172,7 +174,8 @@ impl OpenSegment {
         self.contents.read().end
     }
 
-    /// As [`SegmentIndex::log_blocks`], for blocks that are all in this segment.
+    /// Returns the address and hash of each of these log blocks, which must all be in this segment.
+    /// See [`SegmentIndex::log_blocks`].
     pub fn log_blocks(&self, indexes: Range<u64>) -> Vec<BlockRef> {
         let rows = &self.contents.read().rows;
         indexes
@@ -180,14 +183,15 @@ impl OpenSegment {
             .collect()
     }
 
-    /// As [`SegmentIndex::locate`].
+    /// Returns the log block that holds a position of this segment. See [`SegmentIndex::locate`].
     pub fn locate(&self, position: Position) -> BlockRef {
         let rows = &self.contents.read().rows;
         let nth = rows.partition_point(|row| row.first <= position) - 1;
         rows[nth].name(self.start.blocks + nth as u64)
     }
 
-    /// As [`SegmentIndex::records`].
+    /// Returns the outcome records of a range of this segment's entries. See
+    /// [`SegmentIndex::records`].
     pub fn records(&self, positions: Range<Position>) -> Vec<OutcomeRecord> {
         let records = &self.contents.read().records;
         let first = self.start.position + 1;
@@ -197,7 +201,8 @@ impl OpenSegment {
             .collect()
     }
 
-    /// As [`SegmentIndex::scan_bank`].
+    /// Visits the entries in a range of this segment that are in a bank's feed. See
+    /// [`SegmentIndex::scan_bank`].
     pub fn scan_bank<B>(
         &self,
         bank: BankId,
@@ -257,7 +262,8 @@ impl OpenSegment {
         })
     }
 
-    /// Returns the table's leaves that follow the outcomes, and how many of them hold annotations.
+    /// Encodes the leaves that follow the outcome records in the segment's table. Also returns how
+    /// many of those leaves hold annotations.
     fn encode_last_leaves(&self) -> (Vec<Vec<u8>>, u32) {
         let mut leaves = self.contents.read().annotations.encode();
         let annotation_leaves = leaves.len() as u32;

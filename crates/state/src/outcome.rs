@@ -11,9 +11,11 @@ use mendlog_ledger::{Link, Outcome, PackedLink, Posting, Side, StatementLink};
 const TAG_BITS: u32 = 4;
 /// The tag of an accepted entry. The rest of its record holds its two statement links.
 const ACCEPTED: u8 = 1;
-/// The tag of a refused entry. It has no links, so the whole second byte is free for its outcome.
+/// The tag of a refused entry. Such an entry is on no statement, so its record needs no links, and
+/// the record's second byte holds the outcome.
 const REFUSED: u8 = 2;
-/// The bits in a link: one for the side, and 45 for the position.
+/// How many bits a link to an account's previous transfer takes: one for the side (debit or
+/// credit), and 45 for the position.
 const LINK_BITS: u32 = 46;
 
 /// An entry's outcome and its two statement links, bit-packed.

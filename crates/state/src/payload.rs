@@ -10,12 +10,12 @@ use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
 
 /// The tag of an entry that is the next item of the same request as the previous entry.
 const FOLLOWING: u8 = 0;
-/// The tag of an entry that begins with its [`Label`].
+/// The tag of an entry that begins with a [`Label`], which names the entry's request.
 const NAMED: u8 = 1;
 /// The tag of an entry that the cluster wrote itself, such as an expiry.
 const OWN: u8 = 2;
-/// The tag of a control that begins with the serial number of its sender's certificate, and then
-/// its [`Label`].
+/// The tag of a control entry that begins with the serial number of its sender's certificate,
+/// followed by a [`Label`].
 const CERTIFIED: u8 = 3;
 /// The tag of an entry that begins with a [`KeySeed`]. The rest of the entry is an ordinary
 /// payload, with its own tag.
@@ -23,8 +23,9 @@ const SEEDED: u8 = 4;
 /// The most bytes that a certificate's serial number and a [`Label`] take together.
 const CERTIFIED_SIZE: usize = 20 + 5 + 16 + 10 + 2 + 2;
 
-/// The highest total [`weight`] of requests that is certain to fit in a batch of `MAX_BATCH_BLOCKS`
-/// blocks, along with `MAX_EXPIRIES` expiries. Any single request weighs less than this.
+/// If the total [`weight`] (an upper bound on encoded size) of some requests is at most this, they
+/// are certain to fit in a batch of `MAX_BATCH_BLOCKS` blocks, along with `MAX_EXPIRIES` expiries.
+/// Any single request weighs less than this.
 pub const MAX_BATCH_WEIGHT: usize = 1_500_000;
 /// The most expiries in one batch.
 pub const MAX_EXPIRIES: usize = 2_000;

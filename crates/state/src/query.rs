@@ -203,7 +203,7 @@ pub struct Returnable {
     pub remaining: u64,
 }
 
-/// The limits of one bank, or the defaults, at one position.
+/// The limits of one bank, or the default limits for all banks, as of one log position.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BankLimits {
     /// The bank that the limits apply to, or `None` for the defaults.
@@ -214,7 +214,7 @@ pub struct BankLimits {
     pub open_holds: u64,
 }
 
-/// The value of a limit, and where it comes from.
+/// The value of a limit, and whether the operator set it explicitly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LimitValue {
     /// Which limit.

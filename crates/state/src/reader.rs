@@ -88,7 +88,8 @@ pub(crate) struct LogReader<'a> {
     last_epoch: RefCell<Vec<SegmentIndex>>,
 }
 
-/// A range of more blocks than this is read sequentially, bypassing every cache.
+/// A range of more log blocks than this is read sequentially and bypasses every cache, so that it
+/// does not evict more useful blocks.
 const SHORT_STRETCH_BLOCKS: usize = 8;
 
 /// How many entries to prefetch at a time when reading from the archive. The segment table leaves
@@ -174,7 +175,8 @@ impl<'a> LogReader<'a> {
         Ok(found)
     }
 
-    /// Returns the outcome records of the entries at these positions, which need not be adjacent.
+    /// Returns the outcome records of the entries at these log positions, which need not be
+    /// adjacent.
     pub fn scattered_records(&self, positions: &[Position]) -> Result<Vec<OutcomeRecord>, Damage> {
         self.map_prefetched(positions, |position| self.record(position))
     }
@@ -356,7 +358,8 @@ impl<'a> LogReader<'a> {
         self.entries_with(wanted, Caching::PageCache)
     }
 
-    /// [`entries`](Self::entries), with a choice about the cache.
+    /// Like [`entries`](Self::entries), but the caller chooses whether the log blocks that are read
+    /// stay in the store's cache.
     pub fn entries_with(
         &self,
         wanted: &[(Position, Option<Outcome>)],
@@ -453,7 +456,8 @@ impl<'a> LogReader<'a> {
         Ok(())
     }
 
-    /// The epoch that holds a position, if the catalog no longer lists that epoch's segments.
+    /// The epoch that holds a position, if that epoch has been pruned and the catalog therefore no
+    /// longer lists its segments.
     fn pruned_epoch(&self, position: Position) -> Option<&Epoch> {
         let epochs = &self.catalog.epochs;
         let epoch = epochs.get(epochs.partition_point(|epoch| epoch.end.position < position));

@@ -236,8 +236,8 @@ impl SegmentIndex {
         Ok(records.into_iter().map(OutcomeRecord).collect())
     }
 
-    /// As [`LogReader::scan_bank`](crate::reader::LogReader::scan_bank), for positions in this
-    /// segment.
+    /// Visits the entries in a range of this segment that are in a bank's feed. See
+    /// [`LogReader::scan_bank`](crate::reader::LogReader::scan_bank).
     pub(crate) fn scan_bank<B>(
         &self,
         store: &Store,
@@ -281,7 +281,8 @@ impl SegmentIndex {
         (self.end.blocks - self.start.blocks).div_ceil(ROWS_PER_LEAF as u64)
     }
 
-    /// Reads part of an array of items of one size, which starts at `first_leaf`.
+    /// Reads some items from an array of fixed-size items that is stored in the table's leaves,
+    /// starting at `first_leaf`.
     fn items<const SIZE: usize>(
         &self,
         store: &Store,

@@ -117,8 +117,9 @@ pub(crate) fn page(
     } else if start.link == newest.link && skipped == 0 {
         Anchor::at(0, account_head.state.balance)
     } else {
-        // Find a known balance to start from. Prefer a transfer with a skip key on the page itself,
-        // which saves reading the skipped transfers.
+        // Running balances are computed from one known balance, and the balance is recorded at each
+        // transfer that has a skip key. Prefer such a transfer on the page itself, which saves
+        // reading transfers outside the page.
         let has_skip_key = |&nth: &usize| {
             start
                 .ordinal
@@ -235,7 +236,8 @@ impl Walk<'_> {
         let mut entries = self.reader.entries(&wanted.collect::<Vec<_>>())?;
         entries.reverse();
 
-        // A sum of changes may overflow, but each balance fits, so wrapping gives the right one.
+        // A running sum of the changes may overflow, but every true balance fits in an `i64`, so
+        // wrapping arithmetic gives the right balances.
         let changes = entries
             .iter()
             .zip(links)
@@ -265,7 +267,8 @@ impl Walk<'_> {
         Ok(entry.and_then(|entry| self.link_to(entry)))
     }
 
-    /// Whether a position has left the ID window, so that its skip keys are only in the archive.
+    /// Whether a position has left the ID window. The index entries for such a position, including
+    /// skip keys, are only in the archive.
     fn is_forgotten(&self, position: Position) -> bool {
         let catalog = self.reader.catalog;
         catalog
@@ -276,7 +279,8 @@ impl Walk<'_> {
     /// The account's oldest transfer that has a skip key and whose position is not below `bound`.
     fn first_skip_key_from(&self, newest: Line, bound: Position) -> Result<Option<Line>, Damage> {
         let mut candidates = 1..newest.ordinal / self.gap + 1;
-        // The epochs before the ID window that may still hold one of the candidate skip keys.
+        // The epochs that have left the ID window, and that may hold one of the skip keys that the
+        // search has not ruled out yet.
         let mut forgotten = 0..self.reader.catalog.horizon_epochs;
         let mut best = None;
         while !candidates.is_empty() {

@@ -96,8 +96,9 @@ pub(crate) fn write_table(
     let mut writer = TableWriter::new(store, name);
     let mut filled = false;
     steps(move || {
-        // Buffered leaves remain only after a failed write. Add no more leaves until they are
-        // written. Otherwise, while the disk is full, each retry would use more memory.
+        // The writer has buffered leaves here only if its last write failed. Add no more leaves
+        // until those are written. Otherwise, while the disk is full, each retry would use more
+        // memory.
         if !filled && writer.buffered() == 0 {
             filled = fill(&mut writer);
         }

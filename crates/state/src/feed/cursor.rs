@@ -16,10 +16,10 @@ use crate::{Answer, Found, Query};
 /// gRPC's 4 MiB.
 const MAX_PAGE: usize = 4096;
 
-/// The initial page size, in entries, and the smallest size that is normally requested. Only a
-/// bank's first page and pages from a slow disk are smaller. A waiting query reserves memory for a
-/// full page, and hundreds of feed subscribers may connect at once, so pages grow only when the
-/// previous page was well filled.
+/// The initial size of a feed's page, in entries, and normally also the smallest. Only a bank's
+/// first page and pages from a slow disk are smaller. Pages start small because a waiting query
+/// reserves memory for a full page, and hundreds of subscribers may connect at once. They grow only
+/// when the previous page was well filled.
 const MIN_PAGE: usize = 256;
 
 /// The size of the first page of a bank's feed, in entries. Each entry may cost several disk reads,

@@ -33,7 +33,8 @@ impl TailChunk {
         self.after + self.entries.len() as u64
     }
 
-    /// Returns whether the chunk ended at the applied position when it was read.
+    /// Returns whether the chunk ends at the last entry that had been applied when the chunk was
+    /// read.
     pub fn reaches_end(&self) -> bool {
         self.reaches_end
     }

@@ -1,5 +1,4 @@
-//! Builds a run, either by flushing a memtable or by compacting other runs. The code calls a
-//! compaction a *merge*.
+//! Builds a run, either by flushing a memtable or by compacting other runs.
 //!
 //! Both are k-way merges, since a memtable is first sorted in pieces. Each step does its I/O first
 //! (writing the previous step's output, and reading ahead), and only then consumes its inputs. So a
@@ -187,8 +186,9 @@ impl Merge {
             .enumerate()
             .filter(|(_, it)| it.ready().len() <= share)
         {
-            // Stagger the first reads. All inputs are consumed at the same rate, so otherwise a
-            // single step would have to read from all of them.
+            // Give each input's first read a different length. All inputs are consumed at the same
+            // rate, so with equal reads they would all run out together, and one step would have to
+            // read from all of them.
             let steps = if self.fences.is_empty() {
                 1 + nth % READ_STEPS
             } else {
@@ -197,8 +197,8 @@ impl Merge {
             source.read_ahead(store, share * steps + 1)?;
         }
 
-        // Choose the key to merge up to in this step. Every lower key has already been read into
-        // memory, and no source has more than `share` lower keys.
+        // Choose the key up to which this step merges. It is low enough that every lower key has
+        // already been read into memory, and that no input has more than `share` lower keys.
         let limit = self
             .sources
             .iter()

@@ -139,8 +139,8 @@ impl Filter {
         self.tiles[tile..tile + 2].iter().for_each(prefetch);
     }
 
-    /// Keeps the probes that pass the current plane. This is `Vec::retain` without its
-    /// unpredictable branch.
+    /// Keeps only the probes whose keys pass one plane of the ribbon filter, and so may still be
+    /// present. This does the job of `Vec::retain`, without that method's unpredictable branch.
     #[inline]
     fn keep_even(&self, probes: &mut Vec<Probe>) {
         let mut kept = 0;

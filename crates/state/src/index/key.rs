@@ -81,9 +81,9 @@ impl Key {
         }
     }
 
-    /// Sets all the bits of a bank's transfer key that depend on the bank. The result is the same
-    /// for all banks that use the same transfer ID, and is an upper bound on their keys. Other
-    /// kinds of key are unchanged.
+    /// Returns this key with all the bits that depend on the bank set to one. For a bank's transfer
+    /// key, the result is the same for all banks that use the same transfer ID, and is an upper
+    /// bound on their keys. Other kinds of key are unchanged.
     #[inline]
     fn without_bank(self) -> Self {
         let low = if self.kind == BANK_TRANSFER {
@@ -105,8 +105,9 @@ impl Key {
 /// A search key that matches one transfer ID in the namespace of any bank.
 #[derive(Clone, Copy, Debug)]
 pub struct AnyBankKey {
-    /// The highest key that can match. If a run has any matching key, then the filter shard that
-    /// covers `last` has at least one, so probing that shard is enough.
+    /// The highest key that can match. The matching keys are adjacent and have the same hash. So if
+    /// a run has any of them, the filter shard that covers `last` has at least one, and probing
+    /// only that shard is enough.
     pub(super) last: Key,
 }
 

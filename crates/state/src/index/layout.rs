@@ -23,9 +23,9 @@ type Record = [u64; 4];
 const RECORD_BYTES: usize = size_of::<Record>();
 const LEAF_RECORDS: usize = (BODY_SIZE - SHAPE_BYTES) / RECORD_BYTES;
 
-/// Returns how many planes a run's filter has. Each plane divides the false positive rate by 16.
-/// Short runs get an extra plane: every look-up probes them, yet they hold few keys, so the extra
-/// accuracy costs little memory.
+/// Returns how many planes (groups of four bits per slot) a run's filter has. Each plane divides
+/// the false positive rate by 16. Short runs get an extra plane: every look-up probes them, yet
+/// they hold few keys, so the extra accuracy costs little memory.
 pub(super) fn planes(name: TableName) -> usize {
     if name.end.saturating_sub(name.first) <= 16 {
         MAX_PLANES
@@ -185,7 +185,9 @@ impl Summary {
         }
     }
 
-    /// Returns the record indexes at which the fences, the shards and the tiles end.
+    /// A summary is a sequence of records: the fence pointers, then the filter's shard headers, and
+    /// then the filter's tiles. Returns the record index at which each of those three sections
+    /// ends.
     fn ends(&self) -> [usize; 3] {
         let (fences, (shards, tiles)) = (self.shape.pair_leaves().div_ceil(4), self.filter.size());
         [fences, fences + shards, fences + shards + tiles]

@@ -23,9 +23,9 @@ pub struct Memtable {
     len: usize,
     /// A hash index from a tag, which is a short hash of a key, to the first pair with that tag.
     index: Index,
-    /// The second and later pairs with each tag. They are kept outside `index` because [`Index`]
-    /// can hold only one page of slots with the same tag. Any number of keys may share a tag, since
-    /// all banks that use one transfer ID get the same tag.
+    /// The second and later pairs whose keys have the same tag (short hash). They are kept outside
+    /// `index` because [`Index`] limits how many slots may share a tag. There is no such limit
+    /// here, since all the banks that use one transfer ID get the same tag.
     collisions: BTreeMap<Tag, Vec<Slot>>,
 }
 

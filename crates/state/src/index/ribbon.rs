@@ -21,8 +21,9 @@ const TILE_SLOTS: usize = 64;
 #[repr(align(32))]
 pub(super) struct Tile(pub(super) [u64; COLUMNS]);
 
-/// Returns how many tiles each plane needs for `keys` keys. With fewer spare slots, overloaded
-/// regions would raise the false positive rate.
+/// Returns how many tiles each plane of the filter needs for `keys` keys. The result includes some
+/// spare slots. With fewer, parts of the filter would be overloaded, which would raise the false
+/// positive rate.
 pub(super) const fn tiles_for(keys: usize, planes: usize) -> usize {
     let slots_in_hundredths = keys * (102 + 3 * planes);
     slots_in_hundredths.div_ceil(100 * TILE_SLOTS) + 1

@@ -18,9 +18,9 @@ use mendlog_store::Geometry;
 pub type Span = Range<u32>;
 
 /// The largest output, in segments, of a compaction that may start as soon as its inputs are
-/// complete. During a compaction, the filters of both the inputs and the output are in memory. A
-/// larger compaction is delayed until its output is a small part of the whole index, so that this
-/// extra memory is a small part too.
+/// complete. A compaction needs extra memory, because the filters of both its inputs and its output
+/// are loaded. So a larger compaction is delayed until the whole index is several times as large as
+/// its output.
 const MAX_UNDELAYED_COMPACTION_SEGMENTS: u64 = 128;
 
 /// One compaction, which merges several consecutive runs into one.
@@ -141,9 +141,9 @@ impl Group {
     /// The segment count at which the compaction that produces this run may start.
     fn start(self) -> u64 {
         let end = self.first + self.size;
-        // Delay the compactions that produce long runs, to limit their share of memory. The first
-        // starts when the log is four times as long as its output. The following compactions start
-        // at twice the usual rate, until the delay has shrunk to zero.
+        // Delay the compactions that produce long runs, so that their extra memory is small
+        // compared with the whole index. The first starts when the log is four times as long as its
+        // output. Later ones start at twice the usual rate, until the delay has shrunk to zero.
         if self.size > MAX_UNDELAYED_COMPACTION_SEGMENTS {
             end.max(4 * self.size + self.first / 2)
         } else {

@@ -80,10 +80,11 @@ impl<'a> Unloaded<'a> {
         Ok(found)
     }
 
-    /// The first leaf that has a key with this high word or a higher one.
+    /// Returns the first leaf that has a key whose high 64 bits are at least the given value.
     fn first_leaf_reaching(&self, high: u64) -> Result<usize, Damage> {
         let mut leaves = 0..self.shape.pair_leaves();
-        // Bounds on the high words of the keys in `leaves`.
+        // `words` bounds the high 64 bits of the keys in `leaves`. The interpolation uses these
+        // bounds to guess a leaf.
         let mut words = 0..=u64::MAX;
         let mut guesses = 0;
         while !leaves.is_empty() {

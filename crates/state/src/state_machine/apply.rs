@@ -32,13 +32,13 @@ use crate::{Resolved, StateMachine};
 /// to the geometry's limit. So even a small ledger has segments, runs and checkpoints, and bugs in
 /// that code show up early instead of only at scale.
 const FIRST_SEGMENT_BLOCKS: u64 = 64;
-/// The memory budget for caching the newest index runs, in bytes for each account. Retries,
-/// duplicates and look-ups usually concern recent IDs, and a duplicate that misses the cache costs
-/// a disk read on every replica. The overall memory target is 128 bytes for each account, of which
-/// the account's record and indexes use 87.
+/// The memory budget for caching the newest index runs, in bytes per account in the ledger. The
+/// cache is worthwhile because retries, duplicates and look-ups usually concern recent IDs, and a
+/// duplicate that misses the cache costs a disk read on every replica. The budget fits within the
+/// overall target of 128 bytes per account, of which the account's record and indexes use 87.
 const FRESH_RUN_BYTES: usize = 16;
-/// How many operations are prefetched together across small requests. For a request with at least
-/// this many operations, the ledger does its own prefetching.
+/// The memory for a batch's operations is prefetched this many operations at a time, across small
+/// requests. For a request with at least this many operations, the ledger does its own prefetching.
 const PREFETCH_WINDOW: usize = 32;
 
 /// The answer to a write request: where its entries are in the log, and their outcomes.
@@ -65,9 +65,10 @@ struct Results {
     request_results: Vec<RequestResult>,
     records: Vec<OutcomeRecord>,
     recipients: Vec<Recipients>,
-    /// The index keys to add, other than transfer IDs. There are three kinds: the skip keys from
-    /// which statements start, the keys of entries that close holds from earlier segments, and the
-    /// IDs of requests that a retry could not find through the request's first transfer ID.
+    /// The keys to add to the ID index, other than transfer IDs. There are three kinds: the skip
+    /// keys at which a page of a statement can start, the keys of entries that close holds from
+    /// earlier segments, and the IDs of requests that a retry could not find through their first
+    /// transfer's ID.
     keys: Vec<(Key, Position)>,
     annotations: Annotations,
     /// The last position before the open segment.
@@ -107,8 +108,9 @@ impl StateMachine {
         if !is_quick {
             return None;
         }
-        // `refresh` takes a read lock on the client table. That cannot block, since only `apply`
-        // takes the write lock.
+        // This function must not block, and `refresh` takes a read lock on the client table. That
+        // is safe because only applying takes the write lock, and batches are applied one at a
+        // time.
         let search_result = self.refresh(&catalog, batch).ok()?;
         let locks = (self.0.state.try_write()?, self.0.clients.try_write()?);
         Some(self.execute(&catalog, &batch.decoded, search_result, Some(locks)))
@@ -165,8 +167,9 @@ impl StateMachine {
         }
         let ends_segment = self.ends_segment(open, head);
         if ends_segment {
-            // Flush the client table while holding the state's lock, so that every replica computes
-            // the same state hash at this position.
+            // Flush the client table before releasing the state's lock. The flush changes the state
+            // hash, so otherwise a replica's hash at this position would depend on whether it was
+            // computed before or after the flush.
             self.flush_clients_if_due(open.number + 1, horizon);
         }
         let stats = Stats::at(&state.ledger, state.archive);
@@ -192,10 +195,10 @@ impl StateMachine {
         head.blocks - open.start.blocks >= limit.min(FIRST_SEGMENT_BLOCKS << open.number.min(32))
     }
 
-    /// Whether an earlier search is still valid and covers every segment that is on disk, so that
-    /// only in-memory segments remain to be searched. A search becomes invalid when the start of
-    /// the ID window moves, when the client table is flushed, or when a state transfer replaces the
-    /// state machine.
+    /// Whether the search that was made when the batch was resolved is still valid, and covers
+    /// every segment that is on disk. If so, only in-memory segments remain to be searched. A
+    /// search becomes invalid when the start of the ID window moves, when the client table is
+    /// flushed, or when a state transfer replaces the state machine.
     fn is_current(&self, catalog: &Catalog, search_result: &IdSearchResult) -> bool {
         search_result.state_machine.as_ptr() == Arc::as_ptr(&self.0)
             && search_result.segments >= catalog.written()
@@ -407,8 +410,8 @@ impl StateMachine {
 }
 
 impl Results {
-    /// Records the postings of one request or expiry: their outcome records, index keys and
-    /// annotations, and the request's receipt.
+    /// Records the results (postings) of one request or expiry: the outcome records, the index
+    /// keys, the annotations, and the request's receipt.
     fn add(
         &mut self,
         group: &Group,

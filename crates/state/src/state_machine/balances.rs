@@ -15,13 +15,14 @@ use crate::StateMachine;
 
 /// How many accounts or entries a query reads before it releases the lock for `apply`.
 pub(crate) const ITEMS_PER_TURN: usize = 256;
-/// A change tracker stops collecting at this many accounts, since reading all the requested
-/// accounts again is then just as fast.
+/// The most changed accounts that a tracker collects. With more changes than this, rereading all
+/// the requested accounts is just as fast as rereading the changed ones.
 const TOO_MANY: usize = 2 * MAX_ITEMS;
 
 type ChangedAccounts = Mutex<Vec<AccountId>>;
 
-/// The change trackers of all large reads that are in progress.
+/// One change tracker for each large read of accounts that is in progress. A tracker collects the
+/// accounts that batches change during the read.
 #[derive(Default)]
 pub(crate) struct ChangeTrackers(Mutex<Vec<Weak<ChangedAccounts>>>);
 

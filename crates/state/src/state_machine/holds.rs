@@ -35,9 +35,10 @@ impl StateMachine {
         let entries = self.visible_entries(caller, entries);
         let holds: Vec<PlacedHold> = entries.iter().filter_map(placed_hold).collect();
 
-        // Find the holds that are closed now, although batches may have been applied since
-        // `position`. A hold that is open now was also open at `position`. A hold that was closed
-        // after `position` is reported as open, because `closing_entries` ignores later entries.
+        // Find which holds are closed now. More batches may have been applied since `position`, but
+        // the answer is still right for `position`. A hold that is open now was also open then. A
+        // hold that was closed after `position` is reported as open, because `closing_entries`
+        // ignores later entries.
         let mut closed = Vec::new();
         for holds in holds.chunks(ITEMS_PER_TURN) {
             self.with_ledger(|ledger| {

@@ -51,10 +51,10 @@ fn horizon_after(catalog: &Catalog, window: WindowState, epochs: u32) -> Option<
     Some(window.horizon_after(epochs, end.position, end.time))
 }
 
-/// Whether a proposed start of the ID window is valid. The start must be the end of an epoch that
-/// may leave the window, and its time must be at or after the `created_at` date of every earlier
-/// transfer. The time is rechecked here because a transfer that was logged after the proposal may
-/// have raised [`WindowState::date_lead`].
+/// Whether a proposed start of the ID window is valid. It must be the end of an epoch that may
+/// leave the window. Its time must also be at or after the `created_at` date of every transfer that
+/// leaves, so that a resent one is refused as too old. The time is rechecked here because a
+/// transfer that was logged after the proposal may have raised [`WindowState::date_lead`].
 pub(crate) fn is_sound(
     proposed: Horizon,
     catalog: &Catalog,

@@ -51,8 +51,9 @@ impl StateMachine {
         counts
     }
 
-    /// Returns true if a request from this client has certainly run. It does not block, so it may
-    /// wrongly return false if the client table is locked, or if the client is no longer in memory.
+    /// Returns true if some request from this client is known to have run. This does not block, so
+    /// it may wrongly return false if the client table is locked, or if the client is no longer in
+    /// memory.
     pub fn knows_client(&self, id: RequestId) -> bool {
         self.0
             .clients

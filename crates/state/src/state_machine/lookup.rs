@@ -142,7 +142,8 @@ fn epochs_during(
         .collect()
 }
 
-/// For each ID, the position of one sender's entry in these epochs.
+/// For each transfer ID, the position of the entry in these epochs with which the given sender used
+/// that ID, if there is one.
 fn owners(
     reader: &LogReader,
     epochs: Range<u32>,

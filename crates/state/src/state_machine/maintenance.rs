@@ -70,7 +70,8 @@ pub struct MaintenanceTask {
 pub(crate) struct Maintenance {
     pub catalog: Arc<Catalog>,
     geometry: Geometry,
-    /// Runs that have been compacted away, but that a checkpoint still to be written may list.
+    /// Index runs that a compaction has replaced, but that a checkpoint which is still being
+    /// written may list.
     retired: Vec<Table>,
     /// How many flush tasks have been handed out. Each segment has two: one for its run and one for
     /// its table.
@@ -80,8 +81,8 @@ pub(crate) struct Maintenance {
     flushed: BTreeMap<u32, FlushResults>,
     /// The output run of each compaction that is under way.
     compacting: Vec<Span>,
-    /// The highest segment count for which all the runs that a checkpoint would list have been
-    /// written. If this is below the number of written segments, a compaction is overdue.
+    /// The highest segment count at which a checkpoint would need no index run that is still
+    /// unwritten. If this is below the number of written segments, a compaction is overdue.
     compacted_through: u32,
     /// The account tables that are on disk.
     account_tables: Vec<Table>,
@@ -129,7 +130,7 @@ struct PendingCheckpoint {
     snapshot: Option<Table>,
     /// Whether the task that writes the manifest has been handed out.
     is_listing: bool,
-    /// Whether another checkpoint has fallen due since this one began.
+    /// Whether this checkpoint is taking so long that the next one has already fallen due.
     late: bool,
 }
 
@@ -158,8 +159,9 @@ impl StateMachine {
     /// task must therefore never wait for `apply`, or the two would deadlock.
     pub fn backlog(&self) -> usize {
         let maintenance = self.0.maintenance.lock();
-        // Late compactions, account tables and checkpoints raise the backlog only to 1. They are
-        // worth speeding up, but they hold too little memory to justify stopping payments.
+        // An overdue compaction, account table or checkpoint raises the backlog to 1, which speeds
+        // the tasks up. It never raises the backlog to 2, which would stop payments, because those
+        // tasks hold little memory while they wait.
         let late = maintenance.compacted_through < maintenance.catalog.written()
             || maintenance.account_tables.len() + 1 < maintenance.account_tables_full as usize
             || maintenance
@@ -375,8 +377,8 @@ impl StateMachine {
             .filter(|pending| !pending.is_listing)?;
         let segments = pending.segments;
         let snapshot = pending.snapshot?;
-        // Wait for the runs that have left the ID window too, because the manifest names them in
-        // its list of epochs.
+        // The manifest can be written only when all its index runs exist. That includes the runs of
+        // epochs that have left the ID window, because the manifest names each epoch's run.
         let geometry = maintenance.geometry;
         let mut runs =
             schedule::runs_after(maintenance.checkpointed_horizon_epochs, segments, geometry)
@@ -464,9 +466,9 @@ impl StateMachine {
         let store = self.0.store.clone();
         let catalog = self.catalog();
         let geometry = store.geometry();
-        // List an epoch's run only when the compaction schedule says that it is due, even if this
-        // replica finished the run earlier. Replicas finish compactions at different times, and
-        // their manifests must be identical.
+        // List an epoch's single compacted run only from the point at which the compaction schedule
+        // calls for it, even if this replica finished the run earlier. Replicas finish compactions
+        // at different times, and their manifests must be identical.
         let row = |epoch: &Epoch| EpochRow {
             end: epoch.end,
             table: epoch.table,
@@ -591,8 +593,9 @@ impl Maintenance {
         self.revise_catalog(|catalog| catalog.clients.pending.push_back(Arc::new(flush)));
     }
 
-    /// Records the current client tables in each pending checkpoint whose client flushes have now
-    /// all been written.
+    /// Gives the current list of client tables to each checkpoint in progress that does not have
+    /// its list yet, once every flush of the client table that the checkpoint covers has been
+    /// written.
     fn note_client_tables(&mut self) {
         let clients = &self.catalog.clients;
         let next_flush = clients.pending.front().map(|flush| flush.segments);

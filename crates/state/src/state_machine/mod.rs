@@ -126,8 +126,8 @@ impl Stats {
 pub(crate) struct State {
     pub ledger: Ledger,
     pub position: Position,
-    /// The point in the log at which a checkpoint last fell due, whether this replica wrote that
-    /// checkpoint or skipped it.
+    /// The point in the log at which the last checkpoint was scheduled, whether this replica wrote
+    /// that checkpoint or skipped it. The next checkpoint is scheduled from this point.
     pub last_due: CheckpointMark,
     pub archive: ArchiveMarks,
 }
@@ -374,8 +374,8 @@ impl StateMachine {
             let catalog = self.catalog();
             let result = read(&catalog);
             // Do not retry if the archive was unreachable. A call to a hung archive takes so long
-            // to time out that the catalog has always changed by then, so the retries would never
-            // end.
+            // to time out that the catalog has always changed in the meantime, so the retries would
+            // never end.
             let is_final = result
                 .as_ref()
                 .map_or_else(|damage| damage.flaw == Flaw::Unreachable, |_| true);

@@ -67,8 +67,9 @@ pub(crate) struct Group {
     pub operations: Range<usize>,
 }
 
-/// A request that the in-memory client table cannot classify as new or repeated: the index of its
-/// [`Group`], its ID, and where on disk to look.
+/// A request that the in-memory client table cannot classify as new or repeated, so that the disk
+/// must be searched. The fields are the index of its [`Group`], its ID, and what the client table
+/// did know.
 type Unsure = (usize, RequestId, Seen);
 
 /// The result of searching history for a batch's transfer IDs and request IDs, as far as the search
@@ -83,8 +84,8 @@ pub(crate) struct IdSearchResult {
     /// How many epochs had left the ID window when the search was made. The search must be repeated
     /// if this changes.
     pub horizon: u32,
-    /// The segment count at the last flush of the client table before the search. The search must
-    /// be repeated after another flush.
+    /// How many segments the log had when the in-memory client table was last flushed to disk
+    /// before the search. The search must be repeated after another flush.
     pub clients_flushed_through: u32,
     /// Maps a group's index to its client's highest request number in the client tables on disk.
     /// Only groups whose clients had to be looked up on disk are included.
@@ -158,8 +159,8 @@ impl StateMachine {
     ) -> Result<IdSearchResult, E> {
         let groups = &decoded.groups;
         let mut repeated = vec![false; decoded.groups.len()];
-        // Find the repeated requests. `apply` checks again, but checking here does the disk reads
-        // early, and lets the code below skip repeated requests.
+        // Find the requests that have already run. `apply` checks again, but checking here gets the
+        // disk reads done early, and lets the code below skip those requests.
         let mut highest_flushed = BTreeMap::new();
         let mut unsure = Vec::new();
         for (nth, id, seen) in Self::mark_used(clients, groups, &mut repeated) {
@@ -236,8 +237,8 @@ impl StateMachine {
         unsure
     }
 
-    /// Sets `repeated` for each of the `unsure` groups whose request ID `look_up` finds in the
-    /// index.
+    /// Looks up the request ID of each `unsure` group in the ID index, with `look_up`. Sets
+    /// `repeated` for each group whose ID is found there.
     pub(crate) fn mark_spilled<E>(
         unsure: &[Unsure],
         repeated: &mut [bool],

@@ -140,9 +140,9 @@ mod tests {
     use super::*;
     use crate::seal;
 
-    /// `apply` first marks a request as used, and then advances the position. A look-up that saw
-    /// the mark but searched only up to the old position would not find the request, and would
-    /// wrongly report `OtherContents`.
+    /// A regression test for a race. `apply` first marks a request as used, and then advances the
+    /// position. A look-up that saw the mark but searched only up to the old position would not
+    /// find the request, and would wrongly report `OtherContents`.
     #[test]
     #[allow(
         clippy::disallowed_methods,

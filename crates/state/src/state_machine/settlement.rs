@@ -81,8 +81,9 @@ impl StateMachine {
         let Some(mut returnable) = found else {
             return Ok((position, Found::Returnable(None)));
         };
-        // Nothing remains to be returned of a payment that is too old. Check that here, because the
-        // ledger no longer keeps the total returned for such a payment.
+        // If the payment is too old to return, report that nothing remains. The ledger no longer
+        // keeps the total returned for such a payment, so without this check the whole amount would
+        // seem to remain.
         let last = self.read(position, |reader| entry_at(reader, position))?;
         if last.is_none_or(|last| returnable.original.is_too_old(last.time)) {
             returnable.remaining = 0;

@@ -24,13 +24,13 @@ use super::{Shared, State};
 use crate::Manifest;
 use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
 
-/// The values of a leaf's first byte, which says whether the leaf continues the ledger's stream or
-/// the client table's.
+/// The values of a snapshot leaf's first byte, which says whether the leaf holds part of the ledger
+/// or part of the client table.
 const LEDGER: u8 = 0;
 const CLIENTS: u8 = 1;
 
-/// The scan budget in bytes for one slice of a snapshot. A slice holds the ledger's lock for about
-/// 0.1 ms.
+/// The most bytes of the ledger that a snapshot scans each time that it takes the ledger's lock.
+/// One such slice holds the lock for about 0.1 ms.
 const SLICE_BYTES: usize = 48 << 10;
 const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
 
@@ -38,8 +38,9 @@ const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
 const LOG_PER_SNAPSHOT: u64 = 8;
 /// A snapshot smaller than this many bytes is due as soon as the log has grown by its size.
 const CHEAP_SNAPSHOT: u64 = 4 << 20;
-/// A number of entries that takes about five seconds to replay. Once the log has grown by this
-/// many, a checkpoint falls due sooner.
+/// A number of entries that takes about five seconds to replay. Once the log has grown by this many
+/// since the last checkpoint, the next is scheduled sooner than [`LOG_PER_SNAPSHOT`] alone would
+/// require, to keep restarts short.
 const LONG_REPLAY: u64 = 10_000_000;
 
 /// A point at which a checkpoint could be taken: the end of a segment, and the estimated size in
@@ -65,8 +66,9 @@ impl CheckpointMark {
     /// snapshots are a small part of all writes. With very many accounts, that much log would take
     /// too long to replay, so a checkpoint is due sooner (see [`LONG_REPLAY`]).
     pub fn is_due_after(self, last: Self) -> bool {
-        // Use the smaller size. While accounts are being opened the snapshot can grow faster than
-        // the log, and a checkpoint would then never be due.
+        // Use the smaller of the current and previous snapshot sizes. While accounts are being
+        // opened, the snapshot can grow faster than the log, so by its current size a checkpoint
+        // would never be due.
         let size = self.size.min(last.size);
         let log = (self.head.blocks - last.head.blocks) * BLOCK_SIZE as u64;
         if self.head.position - last.head.position >= LONG_REPLAY {
@@ -80,7 +82,7 @@ impl CheckpointMark {
     }
 }
 
-/// Returns the client table's limits for this cluster's geometry.
+/// Returns the limits on the size of the in-memory client table, for this cluster's geometry.
 pub(crate) fn client_limits(store: &Store) -> ClientLimits {
     let clients = store.geometry().clients as usize;
     let ranges = store.geometry().client_ranges;
@@ -174,7 +176,8 @@ impl Scan {
             state.ledger.end_scan(id);
             self.ledger = None;
         }
-        // Unlock fairly, or this thread could retake the lock before a waiting `apply` wakes up.
+        // Hand the lock directly to any waiting thread. With an ordinary unlock, this thread could
+        // retake the lock before a waiting `apply` wakes up.
         RwLockWriteGuard::unlock_fair(state);
         (LEDGER, ended)
     }

@@ -98,8 +98,8 @@ fn a_large_ledger_checkpoints_once_the_log_has_grown_by_its_size_while_payments_
         .count();
     assert!((2..=5).contains(&made), "{made} checkpoints in 60 segments");
 
-    // Now each snapshot is written long after it fell due, and some are skipped. That must not
-    // change where the others are taken.
+    // In this second run each snapshot is written long after it was scheduled, and some checkpoints
+    // are skipped. The remaining checkpoints must be at the same positions as in the first run.
     let expected = rig.checkpoints.clone();
     for lag in [7, 41] {
         for (nth, batch) in (1..).zip(rig.reopen(start, 2).unwrap()) {

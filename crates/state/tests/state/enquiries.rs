@@ -14,7 +14,8 @@ const PAYER: BankId = BankId(2);
 const PAYEE: BankId = BankId(3);
 const STRANGER: BankId = BankId(1);
 
-/// Checks the state of every position as a hold, and reads by time at some entries' times.
+/// Queries the state of a hold at every log position, whether or not a hold was placed there, and
+/// runs reads by time at the times of some entries. Compares the answers with the model.
 pub fn check_enquiries(rig: &Rig, traffic: &mut Traffic) {
     let log = &rig.model.log;
     let everything = (0..log.len() as u64 + 2).map(Position).collect();
@@ -53,7 +54,8 @@ fn post(id: u128, hold: u128) -> Operation {
     })
 }
 
-/// Accounts 1 to 6, then at positions 7 to 9 a hold that is open, one that is closed, and its post.
+/// Creates a rig with accounts 1 to 6. Position 7 is a hold that is still open, position 8 is
+/// another hold, and position 9 is the post that closes the second hold.
 fn with_two_holds() -> Rig {
     let mut rig = Rig::new(TINY);
     rig.commit(&[request(1, 1, (1..=6).map(account))]);

@@ -74,8 +74,8 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
     });
     batches.iter().for_each(|batch| rig.replay(batch).unwrap());
     for _ in 0..60 {
-        // Resolve several batches ahead. Maintenance then writes the segment that was open when a
-        // batch was resolved, so `apply` must search the disk again.
+        // Resolve several batches before applying any. Maintenance then flushes the segment that
+        // was in memory when they were resolved, so `apply` must repeat its search on the disk.
         let batches = [(); 3].map(|()| rig.seal(&traffic.requests()));
         let mut resolved = Vec::new();
         for batch in batches {
@@ -111,7 +111,8 @@ fn with_every_block_damaged_each_call_names_one_until_it_can_give_the_right_answ
     ];
     assert!(repaired.contains(&None) && kinds.iter().all(|&kind| repaired.contains(&Some(kind))));
 
-    // Everything written meanwhile must match what an undamaged state machine writes.
+    // Replay the whole log with no damage. The rig checks that the checkpoints are identical to
+    // those that were written while blocks were being damaged.
     for batch in rig.reopen(None, 3).unwrap() {
         rig.replay(&batch).unwrap();
         rig.finish_maintenance();

@@ -132,7 +132,8 @@ fn the_first_page_is_never_from_the_tail_which_may_be_behind() {
         read_history(&rig.state_machine, &mut cursor).entries.len(),
         1
     );
-    // The cursor is ahead of the tail now, and stays where it is.
+    // The cursor is now ahead of the newest entry in the tail, so reading the tail must not move
+    // it.
     assert_eq!(
         cursor.read_tail(&tail),
         Some(Page {

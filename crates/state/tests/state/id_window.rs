@@ -30,7 +30,8 @@ const WINDOW: IdWindow = IdWindow {
 /// The ID of the client that sends requests only to make the log grow.
 const FILLER: u128 = 1000;
 
-/// A rig that removes the files that it does not need, after copying the runs to an archive.
+/// A test harness that deletes the files that its state machine no longer needs, after copying the
+/// index runs to a simulated archive.
 struct Archived {
     rig: Rig,
     archive: Store,
@@ -86,8 +87,8 @@ impl Archived {
         self.rig.replay(&batch).unwrap();
     }
 
-    /// Logs that every epoch that has ended is archived, whether or not its files have been
-    /// written.
+    /// Logs an `Archived` entry that covers every epoch that has ended, whether or not that epoch's
+    /// files have been written.
     fn log_archived(&mut self) {
         let geometry = self.rig.store.geometry();
         let epoch_blocks = u64::from(geometry.segment_blocks * geometry.epoch_segments());
@@ -124,8 +125,8 @@ impl Archived {
         self.rig.commit(&[request(FILLER, self.filler, [filling])]);
     }
 
-    /// Commits filler requests until the horizon could move past everything logged so far, and
-    /// returns that horizon.
+    /// Commits filler requests until the start of the ID window could move past everything logged
+    /// so far, and returns that new start.
     fn age(&mut self) -> Horizon {
         let position = self.rig.head().position;
         loop {
@@ -252,7 +253,8 @@ fn a_batch_that_was_resolved_before_the_horizon_moved_is_judged_by_the_new_one()
     let mut archived = Archived::new(GEOMETRY);
     archived.outcome(1, 5, transfer(1, 1, 2));
     let mut horizon = archived.age();
-    // Keep the end of a segment from coming between resolving and applying.
+    // Add a block if necessary, so that no segment ends between resolving the next batch and
+    // applying it.
     if archived.rig.head().blocks % 2 == 1 {
         archived.fill();
         horizon = archived.next_horizon().unwrap();
@@ -305,7 +307,8 @@ fn an_owner_before_the_horizon_does_not_hide_the_one_after_it() {
     let mut archived = Archived::new(GEOMETRY);
     archived.outcome(1, 1, transfer(7, 1, 2));
     let horizon = archived.age();
-    // No maintenance follows, so the old run is still loaded.
+    // No maintenance runs after this entry, so the index run of the epoch that leaves the ID window
+    // is still in memory.
     archived.commit_control(Control::MoveHorizon(horizon));
 
     assert_eq!(archived.outcome(1, 2, transfer(7, 1, 2)), Outcome::Accepted);
@@ -361,7 +364,8 @@ fn a_hold_owns_its_id_for_as_long_as_it_is_open() {
     archived.forget();
     archived.restart();
 
-    // In one batch: the ID is free from the request after the one that closes the hold.
+    // All of this happens in one batch. The hold's ID becomes free for reuse in the request that
+    // follows the one that closes the hold.
     let void = Transfer {
         kind: TransferKind::Void {
             reason: mendlog_ledger::Reason::NONE,
@@ -437,9 +441,9 @@ fn the_horizon_moves_only_to_the_end_of_an_archived_epoch() {
     }
 }
 
-/// Draws a request, and usually gives it another request ID: a new client's, or one with a rising
-/// number. Random numbers would nearly all be below their clients' request floors. Some of the
-/// transfers also get a date.
+/// Draws a random request, and usually replaces its request ID with either a new client's or one
+/// with a rising number. A random request number would nearly always be refused, for being below
+/// one that has left the ID window. Some of the transfers are also given a `created_at` date.
 fn draw_request(traffic: &mut Traffic, now: Timestamp) -> Request {
     let drawn = traffic.request();
     let rng = &mut traffic.rng;
@@ -469,8 +473,9 @@ fn draw_request(traffic: &mut Traffic, now: Timestamp) -> Request {
     Request::new(id, &drawn.operations().map(with_date).collect::<Vec<_>>()).unwrap()
 }
 
-/// Batches are resolved well ahead, maintenance lags at random, and the replica restarts. Applying
-/// never has the archive, and a second run at another pace must make the same checkpoints.
+/// In this test, batches are resolved long before they are applied, maintenance lags at random, and
+/// the replica restarts. Applying is given no access to the archive. A second run with different
+/// timing must produce the same checkpoints.
 #[test]
 fn outcomes_and_checkpoints_do_not_depend_on_timing_while_the_horizon_moves() {
     for seed in 0..12 {

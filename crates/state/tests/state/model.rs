@@ -14,7 +14,8 @@ use mendlog_state::{Entry, Found, HoldStatus, Query, Receipt, RequestResult, Ret
 pub struct Model {
     ledger: Ledger,
     pub log: Vec<Entry>,
-    /// The last entry that came to own each ID.
+    /// For each sender and transfer ID, the position of the entry that most recently claimed the
+    /// ID.
     ids: BTreeMap<(Caller, TransferId), Position>,
     opened_at: BTreeMap<AccountId, Position>,
     requests: BTreeMap<RequestId, (Request, Receipt)>,
@@ -144,7 +145,8 @@ impl Model {
         }
     }
 
-    /// A page of the log covers `limit` positions, or as many as there are.
+    /// Answers a query from the model. A page of the log covers `limit` positions, or fewer if the
+    /// log ends sooner.
     pub fn query(&self, caller: Caller, query: &Query) -> Found {
         let may_see = |id| {
             caller == Caller::Operator || self.ledger.bank_of(id).map(Caller::Bank) == Some(caller)

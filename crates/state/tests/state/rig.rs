@@ -142,7 +142,8 @@ impl Rig {
         while self.step_task(&mut Rng::with_seed(0)).unwrap() {}
     }
 
-    /// Records a checkpoint. If the same one was made before, it must be identical.
+    /// Records a checkpoint that has been written. Asserts that it is identical to any earlier
+    /// checkpoint at the same position.
     fn keep(&mut self, Manifest { checkpoint, .. }: Manifest) {
         assert_eq!(
             *self
@@ -219,7 +220,8 @@ impl Rig {
         Ok(())
     }
 
-    /// Checks a query, a retry, and a new request whose ID may have been used.
+    /// Compares the state machine with the model on one random query, one retry, and one new
+    /// request whose ID may already have been used.
     pub fn spot_check(&self, traffic: &mut Traffic) {
         self.check_query(traffic.caller(), &traffic.query(self.model.log.len()))
             .unwrap();
