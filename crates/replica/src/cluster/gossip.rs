@@ -5,6 +5,8 @@
 //! never depends on gossip being fresh or true. The message is defined in `message/gossip.rs`.
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_state::Epoch;
+use mendlog_store::PruneFloor;
 
 use crate::PeerStatus;
 use crate::cluster::failure_detector::{FailureDetector, is_recent};
@@ -96,6 +98,21 @@ impl Peers {
             .chain(self.offered)
             .flatten()
             .collect()
+    }
+
+    /// Each peer's prune floor, by replica number. `epochs` lists the epochs that this replica
+    /// knows of. A floor beyond the last of those epochs is reported as the end of that epoch.
+    pub fn prune_floors(
+        &self,
+        cx: &Context,
+        epochs: &[Epoch],
+    ) -> [PruneFloor; ReplicaId::LIMIT as usize] {
+        let mut floors = [PruneFloor::default(); _];
+        for (peer, gossip) in self.gossip(cx) {
+            let pruned = &epochs[..epochs.len().min(gossip.pruned_epochs as usize)];
+            floors[peer.index()] = pruned.last().map(Epoch::floor_after).unwrap_or_default();
+        }
+        floors
     }
 
     /// The status of each peer that has sent gossip.

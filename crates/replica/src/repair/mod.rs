@@ -25,6 +25,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use mendlog_base::{Hash, Head, Instant, Position, ReplicaId};
+use mendlog_state::Epoch;
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
 
@@ -328,11 +329,13 @@ impl Repairer {
     }
 
     /// Advances every repair: expires requests, rereads the local disk, and sends new requests.
+    /// `epochs` lists the checkpoint's epochs, which show which blocks each peer has pruned.
     pub fn poll<'a>(
         &mut self,
         cx: &mut Context,
         peers: &mut Peers,
         primary: Option<ReplicaId>,
+        epochs: &[Epoch],
         buckets: impl Iterator<Item = BucketSource<'a>>,
     ) {
         if self.wants.is_empty() || !cx.due(self.review_at) {
@@ -383,6 +386,7 @@ impl Repairer {
                 slow: peers.detector.slow(cx),
                 unresponsive: peers.detector.unresponsive(cx),
                 primary,
+                floors: peers.prune_floors(cx, epochs),
             },
         ) {
             self.review_at = cx.now;

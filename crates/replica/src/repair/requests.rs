@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet};
-use mendlog_store::{Address, BlockRef};
+use mendlog_store::{Address, BlockRef, PruneFloor};
 
 use super::block_repair::{BlockRepair, RepairPhase, Stage};
 use crate::cluster::failure_detector::FailureDetector;
@@ -38,6 +38,16 @@ pub(super) struct RepairPeers {
     pub slow: ReplicaSet,
     pub unresponsive: ReplicaSet,
     pub primary: Option<ReplicaId>,
+    /// Each peer's prune floor, according to its gossip.
+    pub floors: [PruneFloor; ReplicaId::LIMIT as usize],
+}
+
+impl RepairPeers {
+    /// The reachable peers that say that they have pruned the block at `address`.
+    fn that_pruned(&self, address: Address) -> ReplicaSet {
+        let has_pruned = |peer: &ReplicaId| self.floors[peer.index()].covers(address);
+        self.reachable.iter().filter(has_pruned).collect()
+    }
 }
 
 struct Outstanding {
@@ -55,6 +65,8 @@ struct Kind {
     phase: RepairPhase,
     urgent: bool,
     tried: ReplicaSet,
+    /// The peers that say that they have pruned the block.
+    pruned_by: ReplicaSet,
     ancestors: u16,
     /// Whether unresponsive peers need not be waited for.
     skips_unresponsive: bool,
@@ -62,7 +74,12 @@ struct Kind {
 
 impl Kind {
     /// The kind of request that a search needs, or `None` if the search is not ready to ask a peer.
-    fn of(cx: &Context, repair: &BlockRepair) -> Option<Self> {
+    fn of(
+        cx: &Context,
+        block: BlockRef,
+        repair: &BlockRepair,
+        sources: &RepairPeers,
+    ) -> Option<Self> {
         let Stage::ToAsk(phase) = repair.stage else {
             return None;
         };
@@ -75,6 +92,7 @@ impl Kind {
             phase,
             urgent: repair.urgent,
             tried: repair.tried,
+            pruned_by: sources.that_pruned(block.address),
             ancestors,
             skips_unresponsive: repair.may_skip_unresponsive(cx),
         })
@@ -123,7 +141,9 @@ impl BlockRequests {
         let mut passed_over = false;
         let mut waiting: Vec<(Kind, BlockRef, &mut BlockRepair)> = wants
             .iter_mut()
-            .filter_map(|(&block, repair)| Some((Kind::of(cx, repair)?, block, repair)))
+            .filter_map(|(&block, repair)| {
+                Some((Kind::of(cx, block, repair, &sources)?, block, repair))
+            })
             .collect();
         for alike in waiting.chunk_by_mut(|a, b| a.0 == b.0) {
             let kind = alike[0].0;
@@ -240,6 +260,9 @@ impl BlockRequests {
     /// Picks the peer to ask next, among those not yet tried. Peers that are responsive and
     /// recently heard from come first, and backups come before the primary. Among equals, the least
     /// busy is chosen.
+    ///
+    /// A peer that has pruned the block is asked after the responsive peers that have not. It is
+    /// still asked, because gossip alone must not make a block count as lost.
     fn choose(&self, cx: &Context, kind: Kind, sources: RepairPeers) -> Option<ReplicaId> {
         let RepairPeers {
             reachable,
@@ -247,12 +270,14 @@ impl BlockRequests {
             slow,
             unresponsive,
             primary,
+            ..
         } = sources;
         let untried = reachable.minus(kind.tried);
         let rank = |peer: ReplicaId| {
             let is_primary = Some(peer) == primary;
             (
                 unresponsive.contains(peer),
+                kind.pruned_by.contains(peer),
                 !punctual.contains(peer),
                 is_primary && !kind.urgent,
                 slow.contains(peer),

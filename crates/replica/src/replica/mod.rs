@@ -360,7 +360,9 @@ impl Replica {
                 archive,
                 is_healthy,
             });
-        self.repairer.poll(cx, &mut self.peers, primary, buckets);
+        let epochs = self.applier.checkpoints.epochs();
+        self.repairer
+            .poll(cx, &mut self.peers, primary, epochs, buckets);
         self.applier.poll_check(cx, &self.repairer);
         self.block_server.poll(cx);
     }

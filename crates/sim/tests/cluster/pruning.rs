@@ -8,8 +8,8 @@ use std::time::Duration;
 use mendlog_base::{Position, ReplicaId};
 use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection};
 use mendlog_sim::{
-    BlockLocation, Cluster, Corruption, Paid, Setup, is_superblock, millis, replicas, seconds,
-    transfer,
+    BlockLocation, Cluster, Corruption, Messages, Paid, Setup, is_superblock, millis, replicas,
+    seconds, transfer,
 };
 use mendlog_store::{FileName, TableKind, TableName};
 
@@ -282,6 +282,21 @@ fn an_empty_replica_catches_up_from_its_peers_floor_without_the_archive() {
         .assert_holds(paid)
         .assert_repairs();
     assert_nothing_was_taken_for_damage(&cluster);
+}
+
+#[test]
+fn history_that_only_the_primary_still_has_is_not_requested_from_each_backup_first() {
+    let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
+    cut_off_from_archive(&mut cluster, [A]).crash([F]).wipe([F]);
+    let paid = pass_epochs(&mut cluster, 12).commit(transfer(1, 2, 100));
+    prune(&mut cluster, B..=E, paid.position);
+
+    let requests = Messages::of("request-blocks").from([F]);
+    cluster.tap(requests.clone()).start([F]).assert_converges();
+    assert!(has_first_file(&cluster, F));
+    let to_primary = cluster.held(&requests.clone().to([A]));
+    let to_backups = cluster.held(&requests.to(B..=E));
+    assert!(to_backups < to_primary, "{to_backups} against {to_primary}");
 }
 
 #[test]
