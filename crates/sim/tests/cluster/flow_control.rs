@@ -146,6 +146,23 @@ fn a_new_primary_does_not_add_to_an_overdue_backlog_that_it_inherits() {
 }
 
 #[test]
+fn a_backup_whose_state_machine_was_lately_overdue_begins_its_view_with_a_small_window() {
+    let mut cluster = six();
+    let usual = cluster.status(A).flow.window_limit;
+    let overdue = send(cluster.stall(ALL, Lane::Apply), B, 1, 1_000);
+    assert!(cluster.response(overdue).is_err());
+    cluster.run_for(seconds(1)).unstall(ALL, Lane::Apply);
+
+    let primary = cluster.run_for(millis(100)).crash([A]).primary();
+    let window = cluster
+        .run_for(millis(100))
+        .status(primary)
+        .flow
+        .window_limit;
+    assert!(window < usual / 100, "{window} against {usual}");
+}
+
+#[test]
 fn time_without_a_primary_does_not_count_as_overload() {
     let mut cluster = six();
     cluster.crash([A, B, C]);
