@@ -95,7 +95,8 @@ impl Passes {
         }
     }
 
-    /// Abandons all passes, because the bucket has been emptied or replaced since they began.
+    /// Abandons all passes, because the bucket has been emptied or replaced since they began. A
+    /// requested scrub starts again from the first epoch.
     pub fn reset(&mut self) {
         for slot in &mut self.slots {
             *slot = Slot {
@@ -105,6 +106,9 @@ impl Passes {
         }
         self.to_patch = None;
         self.missing = None;
+        if self.is_scrub_requested {
+            self.scrubbed = Some(0);
+        }
     }
 
     /// Starts a scrub of the whole archive, from the first epoch.
@@ -357,20 +361,26 @@ impl Passes {
         if current.is_some() || !is_due {
             return;
         }
-        let verified = epoch_markers.verified();
+        // A requested scrub also covers the epoch markers that are not verified yet. A read-back
+        // that is under way may have checked a block before the block was damaged.
+        let last = if self.is_scrub_requested {
+            epoch_markers.uploaded()
+        } else {
+            epoch_markers.verified()
+        };
         let after = self
             .scrubbed
-            .unwrap_or_else(|| (draw(cx, 0) % (u64::from(verified) + 1)) as u32);
+            .unwrap_or_else(|| (draw(cx, 0) % (u64::from(last) + 1)) as u32);
         let next = epoch_markers
             .after(after)
             .next()
-            .filter(|&(epochs, _)| epochs <= verified);
+            .filter(|&(epochs, _)| epochs <= last);
         let (pass, epochs_covered) = if let Some((epochs, _)) = next {
             let from = epoch_markers.before(epochs);
             self.scrubbed = Some(epochs);
             (self.pass(cx, replica, from, epochs), epochs - from)
         } else {
-            let start = replica.epochs()[..verified as usize]
+            let start = replica.epochs()[..last as usize]
                 .last()
                 .map_or(0, |epoch| epoch.end.blocks);
             self.scrubbed = Some(0);
@@ -381,7 +391,7 @@ impl Passes {
             )
         };
         self.slots[Goal::Scrub as usize].pass = Some(pass);
-        let share = f64::from(epochs_covered) / f64::from(verified + 1);
+        let share = f64::from(epochs_covered) / f64::from(last + 1);
         self.scrub_at = cx.now
             + cx.tuning
                 .archive_scrub_rest(share, cx.quorums.everyone().len());

@@ -447,6 +447,24 @@ fn the_scrub_finds_and_repairs_damage_to_old_objects() {
 }
 
 #[test]
+fn a_requested_scrub_covers_an_epoch_that_only_one_replica_has_read_back() {
+    let mut cluster = with_epochs(1);
+    let bucket = cluster.bucket(0);
+    bucket.service().hangs_for = replicas(cluster.all_but([B]));
+    cluster
+        .commit_blocks(18)
+        .run_until("B has read an epoch back", |_| {
+            !bucket.keys("read-by").is_empty()
+        });
+    assert!(bucket.corrupt("/tables/") > 0);
+
+    cluster.scrub(B);
+    cluster.run_until_event(B, "repairs the bucket", |event| {
+        matches!(event, Event::BucketRepaired { .. })
+    });
+}
+
+#[test]
 fn a_hole_in_the_log_since_the_last_epoch_marker_is_filled_without_waiting_for_the_epoch_to_end() {
     let mut cluster = with_buckets(1);
     pay_for(&mut cluster, seconds(2));
