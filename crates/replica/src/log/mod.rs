@@ -92,6 +92,9 @@ enum Uncommitted {
 /// The progress of matching the local log to the log of one view.
 struct Install {
     view: View,
+    /// This replica's log view when the matching began. The replica had acknowledged no block that
+    /// was written in a later view.
+    log_view: View,
     matched: Head,
     /// The head of the log that the view started from. This is cleared once the local log matches
     /// that far, and any local blocks beyond it have been truncated.
@@ -330,11 +333,19 @@ impl Log {
     /// Starts matching the local log to the log of `view` (rule 9). Every view's log contains all
     /// committed entries, so matching starts at the commit point. `start` is the log that the view
     /// started from, and `installed` says whether the local log is already known to be a log of
-    /// this view.
-    pub fn begin_install(&mut self, cx: &mut Context, view: View, start: Head, installed: bool) {
+    /// this view. `log_view` is the last view whose log this replica has installed.
+    pub fn begin_install(
+        &mut self,
+        cx: &mut Context,
+        view: View,
+        log_view: View,
+        start: Head,
+        installed: bool,
+    ) {
         let shortcut = Some(if installed { self.head } else { start });
         self.install = Some(Install {
             view,
+            log_view,
             matched: self.commit,
             start: (!installed).then_some(start),
             shortcut,
@@ -425,8 +436,8 @@ impl Log {
             Ancestry::Disproven => return false,
             ancestry => *ancestry = Ancestry::Proven,
         }
-        // Truncate only if a local block's hash is known and differs. A damaged local block is not
-        // a reason to truncate, since that could drop an acknowledged entry.
+        // Truncate if a local block's hash is known and differs. A damaged local block is not
+        // by itself a reason to truncate, since that could drop an acknowledged entry.
         let differs = |name: BlockRef| {
             self.tail
                 .name(name.address.index())
@@ -434,6 +445,7 @@ impl Log {
         };
         let straddles_head = (batch.start() + 1..batch.head().blocks).contains(&self.head.blocks);
         if straddles_head
+            || self.supersedes_hole(batch)
             || batch
                 .blocks()
                 .iter()
@@ -475,6 +487,21 @@ impl Log {
             .matched = batch.head();
         self.advance(cx);
         true
+    }
+
+    /// Whether `batch` starts at a block of a hole whose hash is unknown, and was written in a view
+    /// later than this replica's log view.
+    ///
+    /// This replica cannot have acknowledged such a batch or anything that follows it in the view's
+    /// log, so the hole may be truncated. If the hole were overwritten in place instead, a crash
+    /// could leave blocks of two different logs below the head, and they would look like damage.
+    fn supersedes_hole(&self, batch: &Batch) -> bool {
+        let (Uncommitted::Hole(hole, _), Some(install)) = (&self.uncommitted, &self.install) else {
+            return false;
+        };
+        hole.contains(&batch.start())
+            && self.tail.name(batch.start()).is_none()
+            && batch.stamp().view > install.log_view
     }
 
     /// Moves the head forward to a peer's checkpoint, for a state transfer. This loses nothing:

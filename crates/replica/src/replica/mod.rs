@@ -570,7 +570,8 @@ impl Replica {
         if let Some(fetch) = self.fetch.as_ref().filter(|_| primary == cx.me) {
             self.log.mark_hole(cx, fetch.borrowed());
         }
-        self.log.begin_install(cx, view, start, installed);
+        let log_view = self.node.hard_state().log_view;
+        self.log.begin_install(cx, view, log_view, start, installed);
         self.repairer.forget_unobtainable();
         self.puller = LogPuller::default();
         cx.counters.views += 1;

@@ -267,3 +267,50 @@ fn an_interrupted_repair_of_an_uncommitted_block_leaves_no_new_damage_after_it()
     assert_eq!(damage.len(), 1, "{damage:?}");
     cluster.assert_converges().assert_repairs();
 }
+
+/// Starts F while its log cannot be read, so that its uncommitted blocks become a hole. F then
+/// pulls the view's log, and crashes after it has written its superblock but before any log write.
+fn crash_while_filling_a_hole(cluster: &mut Cluster) -> &mut Cluster {
+    let pulled = || Messages::of("pulled").to([F]);
+    let outage = Outage::Reads {
+        files: Files::Log,
+        failures: u32::MAX,
+        succeeds_one_in: u64::MAX,
+    };
+    cluster
+        .outage([F], Some(outage))
+        .hold(pulled())
+        .start([F])
+        .run_until_held(pulled())
+        .outage([F], None)
+        .stall([F], Lane::Log)
+        .release(pulled())
+        .run_for(seconds(1))
+        .crash([F])
+        .unstall([F], Lane::Log)
+}
+
+#[test]
+fn a_crash_while_a_later_views_blocks_replace_a_hole_leaves_no_damage() {
+    let mut cluster = six();
+    for amount in 1..=4 {
+        cluster.write_uncommitted(A, [F], transfer(1, 2, amount));
+    }
+    // Another view commits a different block, and a third view starts from that shorter log.
+    cluster.crash([A, F]).heal().commit_blocks(1);
+    let primary = cluster.primary();
+    cluster.reboot([primary]).primary();
+
+    crash_while_filling_a_hole(&mut cluster).assert_verifies(F);
+    cluster.heal().start([A, F]).assert_converges();
+}
+
+#[test]
+fn a_hole_that_may_have_been_acknowledged_stays_in_the_log_until_it_is_rewritten() {
+    let mut cluster = six();
+    let acknowledged = cluster.write_uncommitted(A, [F], transfer(1, 2, 7));
+    cluster.crash([F]).heal().commit_blocks(1);
+
+    crash_while_filling_a_hole(&mut cluster);
+    assert!(cluster.inspect(F, acknowledged.position).is_some());
+}
