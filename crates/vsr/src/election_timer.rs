@@ -198,10 +198,11 @@ impl ElectionTimer {
 /// Whether this replica's log is so far behind `commit` that a replica which already has those
 /// blocks should lead instead.
 pub(crate) fn is_too_far_behind(common: &Common, log_state: &LogState, commit: Head) -> bool {
-    commit.blocks
-        > log_state
-            .durable
-            .head
-            .blocks
-            .saturating_add(common.timing.max_lag_blocks)
+    // Fetching pruned blocks from the archive is slow, and no view change should depend on it.
+    let max_lag = if log_state.may_lack_pruned_blocks {
+        0
+    } else {
+        common.timing.max_lag_blocks
+    };
+    commit.blocks > log_state.durable.head.blocks.saturating_add(max_lag)
 }

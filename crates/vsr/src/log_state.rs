@@ -61,6 +61,9 @@ pub struct LogState {
     /// Whether the replica would make a poor primary at present, so that others should campaign
     /// first.
     pub unfit_to_lead: bool,
+    /// Whether a peer has pruned blocks that this replica may not have. As a candidate, this
+    /// replica might have to fetch those blocks from the archive.
+    pub may_lack_pruned_blocks: bool,
     /// Whether the replica is still loading its state machine after a restart. While loading, it
     /// votes but does not campaign.
     pub loading: bool,

@@ -100,6 +100,12 @@ impl Peers {
             .collect()
     }
 
+    /// The most epochs that any peer has pruned, according to its latest gossip.
+    pub fn most_pruned_epochs(&self) -> u32 {
+        let gossip = self.peers.iter().filter_map(|peer| peer.gossip.as_ref());
+        gossip.map(|it| it.pruned_epochs).max().unwrap_or(0)
+    }
+
     /// Each peer's prune floor, by replica number. `epochs` lists the epochs that this replica
     /// knows of. A floor beyond the last of those epochs is reported as the end of that epoch.
     pub fn prune_floors(

@@ -497,9 +497,16 @@ impl Replica {
                 self.alarms.unfit_to_lead,
                 self.is_cluster_full(),
             ),
+            may_lack_pruned_blocks: self.has_peer_pruned_past_checkpoint(),
             loading: self.alarms.loading,
             halted: self.halt.is_some(),
         }
+    }
+
+    /// Whether some peer has pruned an epoch that ends after this replica's newest checkpoint.
+    fn has_peer_pruned_past_checkpoint(&self) -> bool {
+        let ended = self.applier.checkpoints.segments() / self.cx.store.geometry().epoch_segments();
+        self.peers.most_pruned_epochs() > ended
     }
 
     /// Carries out the protocol's effects. Returns whether they changed the protocol's inputs, so

@@ -300,6 +300,22 @@ fn history_that_only_the_primary_still_has_is_not_requested_from_each_backup_fir
 }
 
 #[test]
+fn a_replica_that_lacks_history_which_its_peers_have_pruned_leaves_the_view_change_to_them() {
+    let mut setup = archived(6, Duration::ZERO);
+    // The window is longer than the log, so the length of the log alone excludes no candidate.
+    setup.tuning.window_blocks = 4096;
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    prune(&mut cluster, ALL, paid.position);
+
+    // As a candidate, B would have to fetch the start of the log from the archive.
+    cluster.crash([A, B]).wipe([B]).nominate(B).start([B]);
+    assert_eq!(cluster.run_for(seconds(3)).leader(), None);
+    assert_eq!(cluster.status(B).counters.blocks_from_archive, 0);
+    cluster.heal().assert_serves().assert_converges();
+}
+
+#[test]
 fn a_replica_that_was_away_while_its_peers_pruned_past_it_removes_nothing_on_their_word() {
     let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
     let paid = cluster.commit(transfer(1, 2, 100));

@@ -310,6 +310,7 @@ fn a_hole_that_may_have_been_acknowledged_stays_in_the_log_until_it_is_rewritten
     let mut cluster = six();
     let acknowledged = cluster.write_uncommitted(A, [F], transfer(1, 2, 7));
     cluster.crash([F]).heal().commit_blocks(1);
+    cluster.damage([F], acknowledged.position);
 
     crash_while_filling_a_hole(&mut cluster);
     assert!(cluster.inspect(F, acknowledged.position).is_some());

@@ -85,6 +85,7 @@ impl Rig {
             checked: true,
             unfit_to_lead: false,
             loading: false,
+            may_lack_pruned_blocks: false,
             halted: false,
         };
         let node = Node::new(ReplicaId(1), Quorums::of(6), timing, ME, hard_state, now);
