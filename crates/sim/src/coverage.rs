@@ -189,12 +189,14 @@ pub enum Mark {
     NoIntactCopy,
     /// Writes resumed after a lost entry was restored.
     ResumedAfterLoss,
-    /// A view started, other than in a cold start.
+    /// A view started in the ordinary way, with enough replicas that had caught up since their last
+    /// restart. Compare [`Self::ColdStart`].
     ViewStarted,
-    /// A cold start: a view started when too few replicas had caught up, and so had up-to-date
-    /// disks, as after a cluster-wide power cut.
+    /// A cold start: a view started although too few replicas had caught up since restarting, as
+    /// happens after a cluster-wide power cut.
     ColdStart,
-    /// A cold start happened while some running replica's disk had been rolled back.
+    /// A view started after a cluster-wide restart (a cold start) while some running replica's disk
+    /// had been rolled back.
     ColdStartWithOldDisk,
     /// The cluster survived several disks being rolled back at once.
     SeveralOldDisks,
@@ -207,7 +209,8 @@ pub enum Mark {
     TailTruncated,
     /// A replica started without a usable superblock.
     StartedEmpty,
-    /// A replica that was formatted by mistake joined the existing cluster as empty.
+    /// A replica whose disk was formatted by mistake joined the existing cluster, and treated its
+    /// disk as empty.
     FormattedDiskRebuilt,
     /// A replica stopped because its disk holds another ledger.
     ForeignDiskStopped,
@@ -223,7 +226,8 @@ pub enum Mark {
     InlineJobHandedOut,
     /// A replica began a state transfer from a peer's checkpoint.
     CheckpointAdopted,
-    /// A replica began a state transfer while every peer had more account tables than it did.
+    /// A replica began a state transfer while every peer had more account tables than it did, so
+    /// that it had to fetch some.
     AdoptedLackingAccountTables,
     /// A replica finished fetching the history before its checkpoint.
     HistoryFetched,
@@ -262,10 +266,9 @@ pub enum Mark {
     LargestRequest,
     /// A hold expired.
     HoldExpired,
-    /// An expiry was checked against real time.
+    /// The checker compared the time of a hold's expiry with the simulator's true time.
     ExpiryTimed,
-    /// The primary's earliest and latest bounds on the current time were too far apart for it to
-    /// accept holds.
+    /// The replicas' clocks disagreed too much for the primary to accept holds.
     TimeInDoubt,
     /// A chain of linked transfers failed, and was rolled back.
     ChainUndone,
@@ -293,7 +296,8 @@ pub enum Mark {
     RecoveryDroppedBlocks,
     /// An offline recovery was interrupted, and run again.
     RecoveryInterrupted,
-    /// A replica that was left out of a recovery stayed out, with its log unchanged.
+    /// A replica whose disk was left out of an offline recovery did not rejoin the recovered
+    /// cluster, and its log was not changed.
     RecoveryLeftOutReplica,
     /// A recovered log had a committed entry with no intact copy.
     RecoveryLeftNoIntactCopy,

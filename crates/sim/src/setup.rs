@@ -107,13 +107,15 @@ impl Setup {
             log_file_blocks: rng.of(&[1, 4, 4, 7, 32, 16_384]),
             segment_blocks: rng.of(&[2, 3, 8, 8, 16, 16, 40, 12_288]),
             merge_width: rng.of(&[2, 2, 3, 8]),
-            // Derived from the seed instead of drawn from `rng`. An extra draw would change all the
-            // later choices of the seeds that are kept as regression tests.
+            // This setting is derived from the seed instead of drawn from `rng`. An extra draw
+            // would change all the later random choices, so the seeds that are kept as regression
+            // tests would no longer reproduce their bugs.
             epoch_tiers: [1, 2, 2, 3][(seed / 5 % 4) as usize],
             skip_key_gap: rng.of(&[1, 2, 5, 64]),
             clients: rng.of(&[1, 3, 500_000]),
             client_ranges: rng.of(&[1, 2, 1024]),
-            // Derived from the seed, for the same reason as `epoch_tiers`.
+            // This setting is derived from the seed instead of drawn from `rng`, so that the seeds
+            // kept as regression tests make the same random choices as before.
             account_table_accounts: [3, 8, 8, 40, 1 << 18][(seed % 5) as usize],
         };
         let heartbeat = millis(rng.of(&[25, 50, 50, 100]));
@@ -124,7 +126,8 @@ impl Setup {
             far_after_timeouts: Tuning::default().far_after_timeouts,
             call_timeout: seconds(rng.of(&[1, 2, 4])),
             linger: micros(rng.of(&[0, 700, 5_000])),
-            // Derived from the seed, for the same reason as `epoch_tiers`.
+            // This setting is derived from the seed instead of drawn from `rng`, so that the seeds
+            // kept as regression tests make the same random choices as before.
             relay_blocks: [1, 2, 16][(seed % 3) as usize],
             window_blocks: rng.of(&[4, 16, 4096]),
             min_window_transfers: rng.of(&[2, 64, 16_000]),
@@ -151,7 +154,8 @@ impl Setup {
             site_latency: Duration::ZERO,
             disk_latency: rng.span(micros(30), millis(2)),
             block_time: BLOCK_TIME,
-            // Derived from the seed, for the same reason as `epoch_tiers`.
+            // This setting is derived from the seed instead of drawn from `rng`, so that the seeds
+            // kept as regression tests make the same random choices as before.
             separate_flushes: seed % 2 == 1,
             link_bytes_per_second: None,
             encoded: rng.of(&[0.02, 0.02, 0.1, 1.0]),
@@ -205,8 +209,9 @@ impl Setup {
     fn spread_over_sites(&mut self, rng: &mut Rng) {
         let heartbeat = self.tuning.heartbeat;
         self.site_latency = rng.span(heartbeat / 12, heartbeat / 4);
-        // A real primary waits four timeouts before it lets backups count acks. Few views last that
-        // long under faults, so most seeds shorten the wait.
+        // By default, a primary's backups must have been distant for four timeouts before they
+        // start to count acks themselves. Few views last that long under faults, so most seeds
+        // shorten the wait.
         self.tuning.far_after_timeouts = rng.of(&[0, 0, 1, self.tuning.far_after_timeouts]);
     }
 

@@ -27,14 +27,15 @@ pub struct History {
     /// For each feed subscriber: the caller whose feed it reads, and all the pages that it has
     /// received, joined into one.
     feeds: Vec<(Caller, Page)>,
-    /// The highest position that any client has been told of.
+    /// The highest log position that any client has been told of so far.
     seen: Position,
     /// The positions of the `Restored` entries. The restore tool logs them, so no client's request
     /// accounts for them.
     restores: BTreeSet<Position>,
 }
 
-/// A call, with the highest position that any client had seen when it began.
+/// A call in progress, with the highest log position that any client had seen when it began. The
+/// call's answer must not be from an earlier position.
 struct Begun {
     replica: ReplicaId,
     call: Call,
@@ -52,7 +53,7 @@ struct Write {
 }
 
 impl History {
-    /// The highest position that any client has been told of.
+    /// The highest log position that any client has been told of so far.
     pub fn seen(&self) -> Position {
         self.seen
     }
@@ -304,8 +305,8 @@ impl Write {
     }
 
     /// Checks the answers that clients got for request `id`. `ran` is the request and the receipt
-    /// that the log shows under that ID, if any. `has_lapsed` says that the request number is too
-    /// old to run, because a later request from the same client has left the ID window.
+    /// that the log shows under that ID, if any. `has_lapsed` is true if the request may no longer
+    /// run, because a higher-numbered request from the same client has left the ID window.
     fn check(&self, id: &RequestId, ran: Option<&(Request, Receipt)>, has_lapsed: bool) {
         if let Some((_, receipt)) = &self.acknowledged {
             ensure!(
@@ -442,7 +443,8 @@ impl Replay<'_> {
         operations.len()
     }
 
-    /// Replays the next entry, which must be an expiry that was due, and returns 1.
+    /// Replays the next entry, which must be the expiry of a hold whose deadline had passed.
+    /// Returns the number of entries replayed, which is 1.
     fn run_expiry(&mut self, coverage: &mut Coverage) -> usize {
         let entry = &self.log[self.done];
         let Some((operation @ Operation::Transfer(transfer), _)) = entry.result else {

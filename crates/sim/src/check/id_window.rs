@@ -67,9 +67,9 @@ impl WindowModel {
                 let is_archived = (1..=self.archived_epochs).contains(&to.epochs);
                 goes_forward && keeps_window && is_archived && self.move_to(to, log)
             }
-            // The ledger may legitimately refuse to advance the window. A dated transfer that was
-            // logged just before this entry may require a later cutoff time than the primary
-            // proposed.
+            // The ledger may rightly refuse this entry. It must give the window's new start a time
+            // no earlier than any transfer's date, and a transfer that was logged after the primary
+            // chose the time may have a later date.
             (Control::MoveHorizon(_), Outcome::NotPermitted) => true,
             _ => false,
         };

@@ -26,7 +26,8 @@ pub(crate) struct Model {
     /// For each transfer ID, the sender and position of every entry that used the ID and was not
     /// refused as a duplicate, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
-    /// The deadlines of all the holds that have ever been accepted under each [`HoldName`].
+    /// The deadline of every hold that has ever been accepted, grouped by the hold's ID and
+    /// accounts.
     timeouts: BTreeMap<HoldName, Vec<Timestamp>>,
     pub(crate) opened_at: BTreeMap<AccountId, Position>,
     cycles: Vec<Cycle>,
@@ -53,7 +54,7 @@ pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
 /// The most that a bank may move or hold in one chain, or overdraw an account by.
 const BANK_RANGE: i128 = 1 << 56;
 
-/// The part of the model that a failed chain rolls back.
+/// The part of the model's state that is rolled back when a chain of linked transfers fails.
 #[derive(Clone, Default)]
 struct Money {
     accounts: BTreeMap<AccountId, AccountState>,
@@ -487,8 +488,8 @@ impl Money {
         Outcome::Accepted
     }
 
-    /// Changes a bank's status. Changing it to `Releasing` brings forward the deadline of every
-    /// hold on the bank's accounts.
+    /// Changes a bank's status. Changing it to `Releasing` also moves the deadline of every hold on
+    /// the bank's accounts earlier, so that those holds expire.
     fn set_status(&mut self, bank: BankId, status: BankStatus, time: Timestamp) -> Outcome {
         let was_releasing = self.scheme.status(bank) == BankStatus::Releasing;
         for (_, hold, deadline) in self.open_holds.values_mut() {

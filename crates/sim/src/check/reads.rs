@@ -278,8 +278,9 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     }
 }
 
-/// The entries of `stretch` that belong in a caller's feed. A bank's feed has exactly the entries,
-/// accepted or not, that name an account which the bank owned when the entry was logged.
+/// The entries in `stretch`, a range of the log, that belong in a caller's feed. A bank's feed has
+/// exactly the entries, accepted or not, that name an account which the bank owned when the entry
+/// was logged.
 pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entry> {
     let is_due = |entry: &&Entry| {
         let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= entry.position;

@@ -29,8 +29,8 @@ const MAX_AHEAD: Duration = seconds(2);
 pub(crate) struct RealTimeChecker {
     /// The replicas that have ever run with a wrong clock.
     pub(crate) wrong: ReplicaSet,
-    /// The largest error seen on any clock that counts as right, meaning within
-    /// [`MAX_RIGHT_ERROR`].
+    /// The largest error seen on any clock that counts as right. A clock counts as right if its
+    /// error is within [`MAX_RIGHT_ERROR`].
     error: Duration,
     first_sent: BTreeMap<RequestId, Duration>,
     /// When each commit position was first reached. Recording stops once too many clocks have been

@@ -50,8 +50,9 @@ impl SchemeModel {
             .extend([((from, currency), payer), ((to, currency), payee)]);
     }
 
-    /// The outcome with which a freeze, a closed account or a suspended bank refuses a payment or a
-    /// hold between these accounts. `None` if none applies.
+    /// The outcome for a payment or a hold between these accounts that must be refused because of a
+    /// frozen account, a closed account or a suspended bank. Returns `None` if none of those
+    /// applies.
     pub fn block(
         &self,
         caller: Caller,
@@ -93,8 +94,9 @@ impl SchemeModel {
         returns.map(|&(.., amount)| u128::from(amount)).sum()
     }
 
-    /// How many payments count toward `caller`'s limit on returned payments: those whose first
-    /// return `caller` sent, and that are still recent enough to be returned.
+    /// How many payments count toward the limit on how many payments `caller` may have returned. A
+    /// payment counts if `caller` sent its first return, and it is still recent enough to be
+    /// returned.
     pub fn returned_payments(&self, caller: Caller, now: Timestamp) -> u64 {
         let mut seen = BTreeSet::new();
         let firsts = self.returns.iter().filter(|it| seen.insert(it.0.position));

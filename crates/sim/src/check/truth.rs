@@ -23,11 +23,13 @@ use mendlog_store::{Address, Block, Geometry, LogBlock};
 use super::{Guarantee, ensure};
 use crate::{BlockLocation, Setup};
 
-/// The committed log, and the durable state of every replica that justifies it.
+/// The committed log, and what each replica has flushed, from which the checker confirms that every
+/// commit had a quorum.
 pub struct GroundTruth {
     geometry: Geometry,
     quorum: usize,
-    /// Every block that has ever been durable, and the replicas that have held it while caught up.
+    /// Every log block that has ever been durable on any disk, by hash. With each is the set of
+    /// replicas that held it at a time when their acks counted toward quorums.
     blocks: BTreeMap<Hash, (LogBlock, ReplicaSet)>,
     /// For each replica, the blocks that it has flushed but that do not count toward a quorum yet,
     /// because the replica has not caught up since it started.
@@ -94,8 +96,9 @@ impl GroundTruth {
         self.pruned
     }
 
-    /// Resets the pruned position after a restore has replaced every disk. `blocks` is the most log
-    /// blocks that the restore left out, as already pruned, from any replica's disk.
+    /// Resets the record of how much of the log has been pruned, after a restore has replaced every
+    /// disk. `blocks` is the largest number of log blocks that the restore did not copy to some
+    /// replica's disk.
     pub(crate) fn observe_restored_floor(&mut self, blocks: u64) {
         let below = self.committed[..blocks as usize].last();
         self.pruned = below.map_or(Position(0), LogBlock::last);
@@ -122,8 +125,8 @@ impl GroundTruth {
             self.blocks
                 .extend(parse(bytes.clone()).map(|block| (claimed, (block, ReplicaSet::NONE))));
         }
-        // Bytes that differ from the block whose hash they carry are a torn write, and do not
-        // count.
+        // Ignore these bytes if they differ from the known block with the same hash. They are a
+        // torn write, which does not count as a copy of the block.
         if self
             .blocks
             .get(&claimed)
@@ -145,8 +148,9 @@ impl GroundTruth {
                 .entry(hash)
                 .and_modify(|(_, holders)| holders.insert(replica));
         }
-        // A superblock counts only if its replica had installed the view, and had not promised a
-        // later one.
+        // Count the superblock's head as an ack only if its view and log view are equal. Otherwise
+        // the replica had promised a view that it had not installed, and could not have acked
+        // anything.
         let flushed = self.flushed_superblocks[replica.index()].take();
         if let Some(superblock) =
             flushed.filter(|superblock| superblock.log_view == superblock.view)
@@ -236,9 +240,9 @@ impl GroundTruth {
         );
     }
 
-    /// Checks that a replica is right to treat `head` as committed. `view` returns the replica's
-    /// view. It is called only if no replica knew of this commit before, which means that `replica`
-    /// itself counted the quorum of acks.
+    /// Checks that a replica is right to treat `head` as committed. `view` is a function that
+    /// returns the replica's view. It is called only if no replica knew of this commit before,
+    /// which means that `replica` itself counted the quorum of acks.
     pub(crate) fn observe_commit(
         &mut self,
         replica: ReplicaId,

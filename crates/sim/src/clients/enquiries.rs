@@ -8,12 +8,12 @@ use mendlog_state::{Found, Query, Receipt};
 
 use crate::Rng;
 
-/// The generator, with what it has learned from answers so far.
+/// A generator of queries, with the positions and times that it has learned from earlier answers.
 pub(super) struct Enquiries {
     rng: Rng,
     /// How many banks there are.
     banks: u64,
-    /// Where holds were logged, whether or not they were accepted.
+    /// The log positions of earlier holds, whether or not they were accepted.
     holds: Vec<Position>,
     /// The times of some entries.
     times: Vec<Timestamp>,
@@ -63,8 +63,8 @@ impl Enquiries {
         }
     }
 
-    /// Returns a random query one time in three. The query may use `account` and `somewhere`, which
-    /// are a random account and a random log position.
+    /// With probability 1/3, returns a random query, and otherwise `None`. The query may use
+    /// `account` and `somewhere`, which are a random account and a random log position.
     pub(super) fn read(&mut self, account: AccountId, somewhere: Position) -> Option<Query> {
         let limit = self.rng.scale(1..=20) as usize;
         let bank = BankId(self.rng.within(1..=self.banks) as u32);

@@ -13,7 +13,7 @@ use crate::{Rng, Setup, millis, seconds};
 /// The most clients that a run creates. With more, each client would send too rarely.
 const MAX_CLIENTS: usize = 60;
 
-/// Changes some of the requests and reads that the workload has drawn.
+/// Alters some of the workload's random requests and reads, so that they test the ID window.
 pub(crate) struct LateTraffic {
     rng: Rng,
     /// The wall-clock time at which the run began.
@@ -26,7 +26,7 @@ pub(crate) struct LateTraffic {
 impl LateTraffic {
     /// Draws a small ID window, which the run will soon fill, or `None` for the default window.
     /// Most runs with an archive get a small window. A few runs without an archive get one too, to
-    /// check that no entry leaves the window while nothing is archived.
+    /// check that entries never leave the window unless they have been archived.
     pub fn draw_window(setup: &Setup) -> Option<IdWindow> {
         let mut rng = Rng::new(setup.seed.rotate_left(23));
         let has_window = if setup.buckets > 0 {
@@ -77,8 +77,8 @@ impl LateTraffic {
         request
     }
 
-    /// Half of the time, returns a query that searches a random time range for `ids` and for a few
-    /// transfer IDs from any earlier request.
+    /// With probability 1/2, returns a query that looks transfers up within a random time range. It
+    /// asks for `ids`, and for a few transfer IDs from earlier requests.
     pub fn search(&mut self, sender: Caller, ids: &[TransferId]) -> Option<Query> {
         if self.rng.one_in(2) {
             return None;

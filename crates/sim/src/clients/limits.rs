@@ -40,7 +40,8 @@ impl LimitChanges {
         self.request(changes)
     }
 
-    /// Builds a request that resets both rate limits to their built-in values, for every bank.
+    /// Builds a request that resets every bank's two rate limits (transfers and new client IDs) to
+    /// their built-in values.
     pub(super) fn lift_rates(&mut self) -> Request {
         let banks = (1..=BANKS)
             .map(|bank| Some(BankId(bank as u32)))

@@ -57,8 +57,8 @@ enum ClientTask {
     Scheme(Call),
     /// A call that is made once, and not retried.
     Once(Call),
-    /// A call by a client that has read the log up to the given position. It reads the next page,
-    /// or waits for new entries.
+    /// A call by a client that follows the log, and has read it up to the given position. The call
+    /// reads the next page, or waits for new entries.
     Feed(Call, Position),
 }
 
@@ -285,7 +285,8 @@ impl Clients {
             }
             (ClientTask::Write(request), Ok(_)) => {
                 self.answered.push(request);
-                // A read straight after an acknowledgment is the one most likely to be stale.
+                // Sometimes read straight after a write is acknowledged, since that is when a read
+                // is most likely to be wrongly stale.
                 if self.rng.one_in(5) {
                     let read = self.read(world);
                     self.plan(now, read);

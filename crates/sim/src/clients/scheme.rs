@@ -16,14 +16,17 @@ use mendlog_state::{Answer, Found, Query, Returnable};
 use super::workload::BANKS;
 use crate::Rng;
 
-/// The lowest number of the accounts that banks open in this module. It is far above the account
-/// numbers that the other clients use.
+/// In these simulated calls, banks open some accounts themselves. Those accounts are numbered from
+/// here up, far above the numbers that the other simulated clients use, so that the two never
+/// collide.
 const FIRST_OWN_ACCOUNT: u64 = 3_000_000;
-/// This module's controls mostly target accounts 1 to `BUSY_ACCOUNTS`, because the other clients
-/// use the lowest-numbered accounts most.
+/// Freezes and other controls are mostly aimed at accounts 1 to `BUSY_ACCOUNTS`. The other
+/// simulated clients use the lowest-numbered accounts most, so controls on those affect the most
+/// payments.
 const BUSY_ACCOUNTS: u64 = 6;
 
-/// Draws the calls that this module makes. It sends writes under a client ID of its own.
+/// Draws the operator's and banks' calls that use the payment scheme's features. It sends writes
+/// under a client ID of its own.
 pub(super) struct SchemeTraffic {
     rng: Rng,
     client: ClientId,

@@ -26,7 +26,8 @@ pub(super) struct Workload {
     transfers: Vec<TransferId>,
     holds: Vec<Transfer>,
     pub(super) enquiries: Enquiries,
-    /// Varies the requests to test the ID window. `None` unless the run has a small ID window.
+    /// Alters the requests so that they test the ID window. It is `None` unless the run has a small
+    /// ID window.
     pub(super) late_traffic: Option<LateTraffic>,
 }
 
@@ -226,7 +227,7 @@ impl Workload {
     }
 
     /// Draws a hold that reuses the ID of a recent hold. The recent hold is often another sender's,
-    /// and is sometimes between the same two accounts.
+    /// and is sometimes between the same two accounts, which tests that the two are not confused.
     fn rival_hold(&mut self, caller: Caller) -> Transfer {
         let original =
             self.holds[self.holds.len() - self.rng.scale(1..=self.holds.len() as u64) as usize];

@@ -89,9 +89,10 @@ impl Cluster {
                 .iter()
                 .map(|replica| self.world.call(replica, Call::StateHash))
                 .collect();
-            // Retry if the hashes differ, because an expiry may be committed between two of the
-            // calls. This hides no divergence: the history checker fails the run if two hashes for
-            // the same position differ.
+            // Retry if the hashes differ, because an expiry may have been committed between two of
+            // the calls, so that the hashes are for different positions. Retrying cannot hide a
+            // real divergence: the history checker fails the run if two hashes for the same
+            // position differ.
             let hashes: Vec<_> = tokens
                 .into_iter()
                 .map(|token| self.response(token))

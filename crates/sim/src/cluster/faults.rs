@@ -14,7 +14,7 @@ use crate::{
 };
 use crate::{SECTOR_SIZE, Setup, Trace, replicas};
 
-/// A way to damage a stored block, given a range of its bytes to aim at.
+/// A way to damage a stored block. Some of the ways affect only a given range of the block's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Corruption {
     /// Flips one bit in the range.
@@ -28,7 +28,8 @@ pub enum Corruption {
 }
 
 impl Corruption {
-    /// Damages the block at `location`, aiming at its bytes in `span`.
+    /// Damages the block at `location`. A flipped bit or a garbled sector is placed within the
+    /// bytes in `span`.
     pub fn apply(
         self,
         medium: &mut Medium,
@@ -108,8 +109,8 @@ impl Cluster {
         })
     }
 
-    /// Cuts each replica's power once its disk has completed `calls` more writes, flushes or
-    /// removals.
+    /// Arranges for each of these replicas to lose power once its disk has completed `calls` more
+    /// writes, flushes or file removals.
     pub fn crash_after(&mut self, whom: impl IntoIterator<Item = u8>, calls: u32) -> &mut Self {
         self.each(whom, |world, replica| {
             world.machine(replica).crash_kind = CrashKind::PowerCut;
@@ -127,8 +128,8 @@ impl Cluster {
         self.each(whom, |world, replica| world.resume(replica, false))
     }
 
-    /// Stops these replicas' jobs in one lane from starting, across restarts too. A crash discards
-    /// the waiting jobs.
+    /// Keeps these replicas' jobs in one lane from starting, until [`unstall`](Self::unstall). The
+    /// stall lasts across restarts, but a crash discards the jobs that are waiting.
     pub fn stall(&mut self, whom: impl IntoIterator<Item = u8>, lane: Lane) -> &mut Self {
         self.each(whom, |world, replica| world.stall(replica, lane, true))
     }
@@ -181,7 +182,8 @@ impl Cluster {
         })
     }
 
-    /// Restores an entry's own bytes on these replicas, and leaves any other damage in its block.
+    /// Undoes the damage to one entry's bytes on these replicas. Any other damage in the same block
+    /// remains.
     pub fn put_back(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -209,9 +211,9 @@ impl Cluster {
         })
     }
 
-    /// Tells the checkers that these replicas may start as empty, meaning with no usable
-    /// superblock. Otherwise the checkers fail the run, because the replica would seem to have
-    /// discarded a healthy disk.
+    /// Tells the checkers that these replicas are allowed to start with no usable superblock.
+    /// Without this call, the checkers fail the run when that happens, because the replica would
+    /// seem to have discarded a healthy disk.
     pub fn may_be_empty(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, |world, replica| {
             world.machine(replica).condition.empty = true
@@ -277,8 +279,9 @@ impl Cluster {
         self.each(whom, World::format)
     }
 
-    /// Runs a separate cluster with the same name for `blocks` commits, and returns images of its
-    /// disks. They stand for the disks of an earlier cluster that this one replaced.
+    /// Runs a separate cluster with the same name until it has committed `blocks` blocks, and
+    /// returns images of its disks. Tests use them as the disks of an earlier cluster that this one
+    /// has replaced.
     pub fn earlier_founding(&self, blocks: usize) -> Vec<Image> {
         let setup = &self.world.setup;
         let mut earlier = Self::with(Setup {
@@ -362,7 +365,8 @@ impl Cluster {
         self.cut(side.clone(), rest.clone()).cut(rest, side)
     }
 
-    /// Restores every link and removes every rule. Held messages stay held.
+    /// Restores every link, and removes every rule that drops or holds messages. Messages that are
+    /// already held stay held.
     pub fn heal(&mut self) -> &mut Self {
         let everyone = self.world.setup.everyone();
         self.world.trace(format_args!("the network heals"));
@@ -419,8 +423,8 @@ impl Cluster {
         })
     }
 
-    /// Delivers the matching held messages, even if their receiver has restarted. The rules stay in
-    /// place.
+    /// Delivers the matching held messages, even if their receiver has restarted. The rules that
+    /// hold messages stay in place for later ones.
     pub fn release(&mut self, messages: Messages) -> &mut Self {
         let packets = self.take_held(messages);
         self.deliver(packets)

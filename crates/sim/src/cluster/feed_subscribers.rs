@@ -63,7 +63,8 @@ struct Subscriber {
     next: Next,
 }
 
-/// What a replica's tail or a feed subscriber is waiting for.
+/// What a feed subscriber, or the task that fills a replica's in-memory tail of the log, is waiting
+/// for.
 #[derive(Clone, Copy)]
 enum Next {
     Time(Duration),
@@ -203,16 +204,17 @@ impl Subscriber {
             millis(1)
         };
         self.next = Next::Time(world.now() + pause);
-        // A partitioned replica keeps serving its stale tail. The server's health check would end
-        // the call, so imitate that by reconnecting at random.
+        // Reconnect when the call has finished, and also at random. A partitioned replica would go
+        // on serving its stale tail for ever. The real server's health check ends such a call, and
+        // the random reconnection imitates that.
         if self.cursor.is_finished() || rng.one_in(20) {
             self.reconnect(world, rng);
         }
     }
 
-    /// The extra time that a feed subscriber needs to reach `end` if it asks for only a few entries
-    /// in each call. A call takes up to two linearizable reads of two round trips each, and a few
-    /// disk reads for each entry.
+    /// Estimates the extra time that a feed subscriber needs to reach position `end` because it
+    /// asks for only a few entries in each call. Each call takes up to two linearizable reads of
+    /// two round trips each, and a few disk reads for each entry.
     fn time_for_calls(&self, setup: &Setup, end: Position) -> Duration {
         let Some(limit) = self.spec.limit else {
             return Duration::ZERO;

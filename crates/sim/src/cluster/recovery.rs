@@ -83,9 +83,9 @@ impl Cluster {
     }
 
     fn assignment(&self, replica: u8) -> Assignment {
-        // The label must change when a disk is wiped. The real command derives it from the
-        // directory's inode and time. The simulator uses the boot count, which works because a
-        // replica always runs between two wipes.
+        // The label identifies a directory, and must change when the disk is wiped. The real
+        // command derives it from the directory's inode and time. The simulator uses the machine's
+        // boot count, which works because a replica always runs between two wipes.
         let label = self.world.machines[usize::from(replica)].boots();
         Assignment {
             cluster: self.world.setup.cluster(),
@@ -169,8 +169,8 @@ impl World {
     }
 
     /// Checks a recovery's report against `lost`, the committed blocks that the recovery discarded.
-    /// No entry may be lost that the report promised to keep, and the kept log must not end just
-    /// before a batch that is intact.
+    /// No entry may be lost that the report promised to keep. The recovery must also have kept as
+    /// much as it could, so the first discarded batch must not be intact.
     fn check_losses(&self, report: &Report, lost: &[LogBlock], members: ReplicaSet) {
         let Some(first) = lost.first() else { return };
         let position = first.stamp().first;

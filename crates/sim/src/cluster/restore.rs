@@ -15,12 +15,12 @@ use super::Cluster;
 use crate::check::{Guarantee, ensure};
 use crate::{CrashKind, Image, Machine, Mark, Rng, SimulatedDisk, World, replicas};
 
-/// The replica whose simulated connections to the buckets are borrowed by the operator's tools,
-/// such as `mendlog restore`.
+/// The operator's tools, such as `mendlog restore`, reach the simulated buckets through this
+/// replica's connections.
 const OPERATOR: ReplicaId = ReplicaId(0);
 
 impl Cluster {
-    /// Cuts every replica's power and leaves it a blank disk. Returns the old disks.
+    /// Cuts every replica's power, and replaces its disk with a blank one. Returns the old disks.
     pub fn destroy_all_disks(&mut self) -> Vec<Image> {
         self.crash(self.all());
         let images = self.world.machines.iter().map(Machine::image).collect();
@@ -131,7 +131,8 @@ impl Cluster {
         self
     }
 
-    /// What `mendlog archive verify` finds missing in one bucket's real contents.
+    /// Runs `mendlog archive verify` on one bucket, bypassing any injected faults, and returns the
+    /// blocks that it finds missing.
     #[track_caller]
     pub fn verify_archive(&self, nth: usize) -> Vec<MissingBlocks> {
         let check = ArchiveCheck::open(&[self.world.buckets[nth].objects.clone()], None)
@@ -197,8 +198,9 @@ impl World {
         let unchanged = Position(pairs.take_while(|(old, new)| old == new).count() as u64);
         let old_end = before.last().map_or(Position(0), LogBlock::last);
 
-        // A restore that salvages old disks may keep entries that were never committed, and those
-        // may be at positions where other entries were committed.
+        // The restored log must be a prefix of the committed log, unless old disks were salvaged.
+        // Those disks may hold entries that were never committed, at positions where other entries
+        // were.
         let kept = plan.kept.position;
         ensure!(
             unchanged >= kept || plan.salvage.is_some(),

@@ -21,8 +21,8 @@ impl Cluster {
         cluster
     }
 
-    /// Makes this replica the only one that can become a candidate, by dropping the others'
-    /// pre-votes.
+    /// Makes this replica the only one that can become a candidate, by dropping the other replicas'
+    /// requests for pre-votes.
     pub fn nominate(&mut self, candidate: u8) -> &mut Self {
         let rivals = self.all_but([candidate]);
         self.clear_rules_for("pre-vote")
@@ -129,8 +129,7 @@ impl Cluster {
         entries.first().map(|entry| entry.position)
     }
 
-    /// Whether a replica has caught up since it last started: that is, it has established that
-    /// its disk is up to date, and so counts toward quorums.
+    /// Whether a replica has caught up since it last started, and so counts toward quorums again.
     pub fn is_caught_up(&self, replica: u8) -> bool {
         self.world.machines[usize::from(replica)].is_caught_up()
     }

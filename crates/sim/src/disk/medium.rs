@@ -87,15 +87,17 @@ struct File {
     length: u64,
     durable_length: u64,
     name_is_durable: bool,
-    /// Whether a fault has removed the file from the directory.
+    /// Whether a fault has removed the file from the directory. Its contents are kept so that the
+    /// file can be restored.
     missing: bool,
     /// If the file was recycled, the name of the removed table that it used to hold.
     was: Option<FileName>,
 }
 
 impl File {
-    /// Prepares the file to be reused for a new table. The actual bytes stay, and the intended
-    /// bytes become zeros, since the new table has written nothing yet.
+    /// Prepares the file to be reused for a new table. The old table's bytes stay on the disk, but
+    /// the bytes that the file is supposed to hold become zeros, since the new table has written
+    /// nothing yet.
     fn into_leftovers(mut self) -> Self {
         self.slots
             .values_mut()
@@ -124,13 +126,14 @@ pub struct Medium {
     pub destroys_writes: bool,
     /// Whether any damage has ever been done, even if it has since been repaired.
     pub(crate) tampered: bool,
-    /// Log blocks that have become durable since the world last collected them for the checkers.
+    /// Log blocks that have become durable since the simulator last passed them to the checkers.
     pub(crate) settled: Vec<Bytes>,
-    /// Faults that have taken effect since the world last collected them for the trace.
+    /// Faults that have taken effect since the simulator last added them to the trace.
     pub(crate) struck: Vec<(Fault, FileName)>,
-    /// The superblock that was last flushed, if the world has not collected it yet.
+    /// The superblock that was last flushed, if the simulator has not passed it to the checkers
+    /// yet.
     pub(crate) flushed_superblock: Option<Bytes>,
-    /// The files that the replica has removed since the world last collected them for the pruning
+    /// The files that the replica has removed since the simulator last passed them to the pruning
     /// checker.
     pub(crate) unchecked_removals: Vec<FileName>,
 }
@@ -165,7 +168,8 @@ impl Medium {
         Ok(bytes)
     }
 
-    /// Writes a block. If `lands` is false the write is lost: only the intended bytes change.
+    /// Writes a block. If `lands` is false, the write is lost: the simulator records what the block
+    /// should now hold, but the stored bytes do not change.
     pub(crate) fn write(&mut self, (name, index): BlockLocation, bytes: &Bytes, lands: bool) {
         assert_eq!(bytes.len(), BLOCK_SIZE, "disks are written in whole blocks");
         let file = self.files.entry(name).or_default();
@@ -266,8 +270,9 @@ impl Medium {
             .map(|(&name, _)| name);
         for name in unnamed.filter(|_| rng.one_in(2)).collect::<Vec<_>>() {
             let file = self.files.remove(&name).expect("it was just listed");
-            // If the recycled file's removal is undone too, its old name comes back with the new
-            // table's bytes.
+            // The power cut has undone this file's creation. If the file was recycled from a
+            // removed table, and that removal is undone too, the old table's name comes back with
+            // the new table's bytes.
             if let Some(old) = file.was.and_then(|was| self.removed.get_mut(&was)) {
                 *old = File {
                     name_is_durable: true,
@@ -432,8 +437,9 @@ impl Medium {
                     .cloned()
                     .unwrap_or_default();
                 self.edit((name, index), |bytes| bytes.copy_from_slice(&old.actual));
-                // The image may include a write that a power cut later dropped. The rollback has
-                // now made that block durable, so report it to the checkers.
+                // The earlier image may include a log block that was unflushed when the image was
+                // taken, and that a power cut later dropped. The rollback makes that block durable
+                // for the first time, so report it to the checkers.
                 let is_there =
                     matches!(name, FileName::LogFile(_)) && index * BLOCK < self.length(name);
                 if is_there
@@ -516,8 +522,8 @@ impl Medium {
             .filter(|(name, _)| is_superblock(**name) || matches!(name, FileName::LogFile(_)));
         let is_damaged =
             |slot: &Slot| !slot.destroyed && (slot.unreadable || slot.actual != slot.intended);
-        // Truncating a file inside a block's padding removes only zeros, but still makes that block
-        // unusable.
+        // A file that ends partway through a block is damaged too, even if the missing bytes were
+        // only zero padding, because the block can no longer be read whole.
         let is_cut = |file: &File| !file.length.is_multiple_of(BLOCK);
         files
             .into_iter()
@@ -552,9 +558,9 @@ impl Medium {
 /// The class of files that a fault applies to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Files {
-    /// All files. A silent fault, such as a lost write, affects the superblock only while all the
-    /// superblock's copies are intact. Otherwise the fault could roll the disk back without the
-    /// simulator accounting for it.
+    /// All files. A silent fault, such as a lost write, is applied to the superblock only while all
+    /// of the superblock's copies are intact. Otherwise the fault could leave only an older
+    /// superblock, which would be a rollback that the simulator had not counted.
     Any,
     /// The log files.
     Log,

@@ -29,8 +29,8 @@ pub struct ArmedFault {
     pub files: Files,
 }
 
-/// A number of blocks that is less than the distance between the two copies of a superblock. A
-/// misdirected write that is shorter than this cannot hit both copies.
+/// A number of blocks that is smaller than the distance between the two copies of a superblock in
+/// its file. A misdirected write of fewer blocks than this cannot overwrite both copies.
 const LESS_THAN_COPIES_APART: usize = 200;
 
 /// The state of a [`SimulatedDisk`], which tests may read and change.
@@ -46,7 +46,8 @@ pub struct Drive {
     /// If set, how many more writes, flushes and removals succeed. After those, every operation
     /// fails and the world crashes the replica.
     pub crash_after_ops: Option<u32>,
-    /// Whether `crash_after_ops` has run out.
+    /// Whether the countdown in `crash_after_ops` has reached zero, so that every operation now
+    /// fails.
     pub(crate) dead: bool,
     calls: u32,
     blocks: u32,
@@ -192,8 +193,8 @@ impl Drive {
             FileName::SpareSuperblock,
         ]);
         let index = self.rng.of(&[0, 1, 255, 256, 257]);
-        // Never let a superblock write land on its own second copy. Both copies of the write would
-        // then be lost, which would silently roll the disk back.
+        // A superblock is written to two places, 256 blocks apart. Never misdirect one of those
+        // writes onto the other, because losing both copies would silently roll the disk back.
         let is_own_copy = location.0 == file && location.1 % 256 == index % 256;
         if !leaves_a_copy || is_own_copy || self.rng.one_in(2) {
             return self.misdirect(location);

@@ -17,7 +17,7 @@ pub enum Outage {
         files: Files,
         /// How many more reads fail before the outage ends.
         failures: u32,
-        /// One in every `succeeds_one_in` reads, at random, succeeds despite the outage.
+        /// Despite the outage, each read succeeds with probability `1 / succeeds_one_in`.
         succeeds_one_in: u64,
     },
     /// These files cannot be opened, so every operation on them fails.
@@ -33,7 +33,8 @@ pub enum Outage {
 pub(super) enum Access {
     /// A read of at least one block.
     Read(FileName),
-    /// A write, a flush or an empty read: it only needs the file to open.
+    /// An operation that fails only if its file cannot be opened: a write, a flush, or a read of
+    /// zero blocks.
     Open(FileName),
     Remove(FileName),
     List,

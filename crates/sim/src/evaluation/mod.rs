@@ -23,7 +23,7 @@ pub enum Experiment {
         replicas: u8,
         /// How many entries the damage patterns cover.
         entries: u8,
-        /// Whether the entries that may be damaged share one log block.
+        /// How the entries are divided into log blocks: one block each, or all in one block.
         layout: Layout,
     },
     /// Log blocks are garbled or zeroed.
@@ -111,9 +111,10 @@ fn judge(mut cluster: Cluster) -> Verdict {
     let mut response = cluster.ask(asked.0, Call::Write(request.clone()));
     let is_copy_out_of_reach = cluster.world.committed_losses(readable).len() > losses.len();
     if is_copy_out_of_reach && response == Err(Rejection::DataLoss) {
-        // The only intact copy is on a replica that cannot read its superblock, so a temporary
-        // refusal is correct. The write must succeed without operator help, once that replica stops
-        // waiting for its superblock and starts serving blocks.
+        // The only intact copy of an entry is on a replica that cannot read its superblock, so it
+        // is correct for the cluster to refuse the write at first. Once that replica stops waiting
+        // for its superblock and starts serving blocks, the write must succeed without an
+        // operator's help.
         response = Ok(Reply::Written(cluster.write(&request)));
     }
     let owed = if losses.is_empty() {

@@ -45,7 +45,7 @@ pub enum Requirement {
     /// latency and are never refused.
     Overload,
     /// A bank that sends as fast as it can keeps most of its throughput when a small bank also
-    /// sends. The small bank's latency must be only a little higher than on an idle cluster.
+    /// sends. Meanwhile the small bank's latency is only a little higher than on an idle cluster.
     Flood,
     /// After an outage, the cluster works through the banks' backlog at nearly its measured peak
     /// throughput.
@@ -169,7 +169,8 @@ impl<'a> Run<'a> {
         let span = self.traffic.run_for(seconds(2));
         self.traffic.finish();
         let p99 = self.traffic.p99(&span, |_| true);
-        // Large requests arrive at random, so allow for several being served one after another.
+        // Large requests arrive at random times, so the latency limit must allow for several of
+        // them being served one after another.
         let largest = self
             .scenario
             .mix
@@ -259,9 +260,9 @@ impl<'a> Run<'a> {
         let kept = self.traffic.rate(&span, |bank| bank == 1) / self.peak;
         assert!(kept >= 0.7, "the flood kept only {kept:.2} of its rate");
         let [before, beside] = [alone, span].map(|span| self.traffic.p99(&span, |bank| bank == 2));
-        // Allow time for three full requests, because requests cannot be split. A small bank's
-        // payment can find two full requests ahead of it in the replication window, and a third on
-        // its link to the primary.
+        // The latency limit allows for serving three requests of the largest size, because requests
+        // cannot be split. The small bank's payment can find two such requests ahead of it in the
+        // replication window, and a third on its link to the primary.
         let limit = before * 2 + millis(20).max(self.time_for(30_000));
         assert!(
             beside <= limit,

@@ -17,8 +17,8 @@ use crate::{BucketLie, Cluster, Fault, Rng, Setup, World, micros, millis, second
 /// How long a call to a hung bucket takes to time out. It is shorter than the real timeout, to keep
 /// runs short.
 const HANG: Duration = seconds(4);
-/// If an epoch has at most this many blocks, a run ends by committing payments until the current
-/// epoch is full, so that there is a fresh epoch to archive.
+/// At the end of a run, more payments are committed until the current epoch is full, so that there
+/// is a fresh epoch to archive. That is done only if an epoch has at most this many blocks.
 const SHORT_EPOCH_BLOCKS: u32 = 64;
 
 const LIES: [(BucketLie, Fault); 6] = [
@@ -85,8 +85,8 @@ impl BucketFaults {
         let nth = self.rng.below(world.buckets.len());
         let bucket = world.buckets[nth].clone();
         if !bucket.service().heals_when_needed {
-            // A replica has needed this bucket in order to replay pruned history, so inject no more
-            // faults into the bucket.
+            // The flag is cleared once a replica has needed this bucket to recover pruned history.
+            // From then on the bucket must stay healthy, so inject no more faults into it.
             return;
         }
         let fault = match self.rng.below(12) {

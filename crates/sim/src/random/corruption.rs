@@ -46,9 +46,9 @@ impl Nemesis {
                         .rng
                         .of(&[Files::Any, Files::Any, Files::Log, Files::Tables]);
                     let mut drive = world.drive(victim);
-                    // Arm at most three faults on a disk, because more could make an intact
-                    // superblock look destroyed. Longer runs of read errors are injected by
-                    // `begin_outage`.
+                    // Keep at most three faults waiting on one disk. More could all hit the reads
+                    // of an intact superblock, and make it look destroyed. Longer runs of read
+                    // errors are injected by `begin_outage`.
                     if drive.armed_faults.len() < 3 {
                         drive.armed_faults.push(ArmedFault {
                             fault,
@@ -210,9 +210,9 @@ impl Nemesis {
     /// replica may have to start as empty, but is never silently rolled back.
     fn destroy_superblock(&mut self, world: &mut World, victim: ReplicaId) {
         let whole = world.drive(victim).medium.superblock_is_whole();
-        // Skip a disk that has been given blocks from another ledger. Without its superblock, those
-        // blocks might be the only readable ones, and the replica would rightly refuse the disk as
-        // another ledger's.
+        // Skip a disk into which an earlier fault has copied blocks from another ledger. Without
+        // its superblock, those blocks might be the only readable ones, and the replica would
+        // rightly refuse the disk as another ledger's.
         let could_pass_for_foreign = self.given_foreign_blocks.contains(victim);
         if !whole
             || could_pass_for_foreign
@@ -271,9 +271,9 @@ impl Nemesis {
             },
             (Fault::RolledBackFiles, _) if world.machine(victim).foreign => return,
             (Fault::RolledBackFiles, Some(_)) if only_blocks => DiskCondition::default(),
-            // Count the disk as empty as well as rolled back. An old superblock over a newer log
-            // may refer to blocks that no disk has any more, and the replica then has to discard
-            // its state.
+            // Count this disk toward the limit on empty disks as well as the limit on rolled-back
+            // ones. An old superblock over a newer log may refer to blocks that no disk has any
+            // more, and the replica then has to discard its state.
             (Fault::RolledBackFiles, Some(_)) | (Fault::LostSuperblockWrites, _) => DiskCondition {
                 old: true,
                 empty: true,
@@ -334,14 +334,16 @@ impl Nemesis {
 }
 
 impl World {
-    /// Whether the guarantees still apply if the victim's disk is put in this condition.
+    /// Whether the victim's disk may be rolled back or emptied, as `condition` says, without
+    /// exceeding the number of such disks that the guarantees tolerate.
     pub(super) fn may_put_in_condition(&self, victim: ReplicaId, condition: DiskCondition) -> bool {
         let replicas = self.machines.len();
         let quorum = self.setup.quorum();
         let old = self.those(|machine| machine.condition.old).with(victim);
         let empty = self.those(|machine| machine.condition.empty).with(victim);
-        // A rolled-back disk is always tolerated only if any two quorums share at least two
-        // replicas, since the rolled-back replica may be one of the shared replicas.
+        // One rolled-back disk is tolerated only if any two quorums share at least two replicas. If
+        // they share only one, that one could be the rolled-back replica, and a new quorum could
+        // miss a committed entry.
         let old_is_allowed = old.len() == 1 && 2 * quorum >= replicas + 2;
         (!condition.old || old_is_allowed)
             && (!condition.empty || replicas - empty.len() >= quorum)

@@ -192,8 +192,9 @@ impl Nemesis {
         loop {
             let plan = match cluster.plan_recovery(members.clone()) {
                 Err(RecoveryError::NoLedger) => return None,
-                // This disk has lost the evidence that it took part in the last recovery, so the
-                // planner refuses it as stale. The operator wipes the disk and tries again.
+                // The planner refuses this disk, because damage has removed all evidence that the
+                // disk took part in the last recovery. The simulated operator wipes the disk and
+                // tries again.
                 Err(RecoveryError::LeftOut { stale, .. })
                     if cluster.world.machine(stale).condition.empty =>
                 {
@@ -299,8 +300,8 @@ fn corrupt_log(world: &mut World, victim: ReplicaId, index: u64, corruption: Cor
         return;
     };
     let used = block.entries().last().map_or(1, |entry| entry.span.end);
-    // If the superblock is damaged too, count the disk as rolled back. Destroying the end of the
-    // log then leaves no evidence that the block was ever written.
+    // If the superblock is damaged too, count the disk as rolled back. Erasing the end of the log
+    // may then leave no evidence that the block was ever written.
     let has_whole_superblock = world.drive(victim).medium.superblock_is_whole();
     world.machine(victim).condition.old |=
         !has_whole_superblock && matches!(corruption, Corruption::Zero | Corruption::GarbleSector);

@@ -18,9 +18,9 @@ const EMPTY: DiskCondition = DiskCondition {
     empty: true,
 };
 
-/// The most blocks in the log of the earlier cluster that supplies foreign disks. Most runs' logs
-/// grow past this length, so the foreign log is sometimes longer than the real log and sometimes
-/// shorter.
+/// Some faults use disks from an earlier cluster with the same name. This is the most blocks in
+/// that cluster's log. Most runs' logs grow past this length, so the earlier log is sometimes
+/// longer than the real log and sometimes shorter.
 const EARLIER_FOUNDING_BLOCKS: u64 = 24;
 
 impl Nemesis {

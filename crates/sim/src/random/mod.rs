@@ -39,7 +39,7 @@ use crate::{
 pub struct Run {
     /// A hash of everything that happened.
     pub digest: u64,
-    /// The faults that were injected and the marks that were reached.
+    /// Counts of the faults that were injected and of the code paths that were reached.
     pub coverage: Coverage,
     /// How much simulated time passed.
     pub simulated: Duration,
@@ -102,7 +102,8 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         clients.send_largest(rng.about(seconds(2)));
     }
     // Whether to add this traffic is derived from the seed instead of drawn from `rng`. An extra
-    // draw would change all the later choices of the seeds that are kept as regression tests.
+    // draw would change all the later random choices, so the seeds that are kept as regression
+    // tests would no longer reproduce their bugs.
     if seed % 7 < 3 {
         clients.change_limits(Rng::new(seed.rotate_left(32) ^ u64::from(replicas)));
     }
@@ -143,8 +144,8 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     if rng.one_in(4) {
         nemesis.split_clocks(&mut cluster);
     }
-    // The number of restores is drawn last, and only with an archive, so that it changes no other
-    // random choice.
+    // The number of restores is the run's last random choice, and is drawn only if there is an
+    // archive. So the draw does not change any other choice that the seed makes.
     let restores = if setup.buckets > 0 {
         rng.of(&[0, 0, 0, 1, 1, 2])
     } else {
@@ -217,9 +218,9 @@ impl Nemesis {
         took
     }
 
-    /// Ends just enough faults for the guarantees to require the replicas in `core` to serve. If no
-    /// replica in `core` has some committed block, a replica that has the block is added to `core`.
-    /// Returns the final set.
+    /// Ends just enough faults that the guarantees require the replicas in `core` to serve. If none
+    /// of them has some committed block, a replica that has the block is added to the set. Returns
+    /// the final set.
     fn prepare_core(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
         for block in world.truth.unpruned() {
@@ -252,9 +253,9 @@ impl Nemesis {
             .iter()
             .flat_map(|block| world.losses(block, core))
             .collect();
-        // Restore damaged uncommitted entries only if the replicas cannot rule out that the entries
-        // were acknowledged. If a quorum of replicas never wrote the entries, the cluster must work
-        // out for itself that it can drop them.
+        // An uncommitted entry with no intact copy can block a view change, if the replicas cannot
+        // rule out that it was acknowledged. Restore such entries only in that case. If a quorum of
+        // replicas never wrote them, the cluster must work out for itself that it can drop them.
         let sound = core.minus(world.those(|machine| machine.condition.empty));
         if doubtful
             .iter()
@@ -287,8 +288,8 @@ impl Nemesis {
             cluster.describe()
         );
         cluster.assert_subscribers_catch_up();
-        // A scrub cannot check a table that is still being written, and an armed fault may just
-        // have damaged one. So wait for maintenance to finish first.
+        // Wait for maintenance to finish before the final scrub. A scrub cannot check a table that
+        // is still being written, and a pending disk fault may just have damaged one.
         cluster.run_for(millis(500)).assert_converges().run_until(
             "no table is being written",
             |cluster| {

@@ -75,7 +75,8 @@ pub(super) struct Nemesis {
     scheduled: Vec<(Duration, Action)>,
 }
 
-/// Something that the nemesis has scheduled for later, usually the end of a fault.
+/// Something that the nemesis (the fault injector) has scheduled for later, usually the end of a
+/// fault.
 #[derive(PartialEq)]
 pub(super) enum Action {
     InjectFault(ReplicaId),

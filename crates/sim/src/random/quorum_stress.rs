@@ -43,8 +43,9 @@ impl Nemesis {
         }
     }
 
-    /// Crashes replicas and rolls back or wipes disks, mostly among `side`, the replicas that were
-    /// connected in the last step. A lower `fault_odds` means more faults.
+    /// Injects the faults between two steps: crashes replicas, and rolls back or wipes disks. The
+    /// victims are mostly in `side`, the replicas that were connected in the last step. A lower
+    /// `fault_odds` means more faults.
     fn between_steps(&mut self, cluster: &mut Cluster, side: ReplicaSet, fault_odds: u64) {
         let world = &mut cluster.world;
         let victim = |nemesis: &mut Self| {

@@ -44,7 +44,7 @@ impl Nemesis {
         let members = self.rng.several(count as usize, everyone.iter());
         let mut is_whole = true;
         for (nth, &member) in members.iter().enumerate() {
-            // Only the first machine has the old disks.
+            // Only the first machine can read the old disks. The others restore from the archive.
             let sources = cluster.restore_sources(salvaged.iter().filter(|_| nth == 0));
             is_whole &= self.install(cluster, &plan, &sources, member);
         }

@@ -247,8 +247,9 @@ fn fill_every_disk(cluster: &mut Cluster) {
             .filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes)
             .count()
     };
-    // Relax the checks below if the free-space reserve is small. One burst of writes between two
-    // checks of the free space can use up a small reserve, or free it again.
+    // If the free-space reserve is small, the checks below are relaxed. Between two measurements of
+    // the free space, one burst of writes can use up a small reserve, and deleting one checkpoint
+    // can free it again.
     let is_small = reserve < 1 << 20;
     // Removing an old checkpoint may have freed space, so require a refusal only if every disk is
     // still full.

@@ -10,9 +10,9 @@ use crate::{
     Cluster, CrashKind, DiskCondition, Fault, Files, Outage, SECTOR_SIZE, World, is_superblock,
 };
 
-/// The most reads that one outage makes fail. A starting replica retries for ten seconds before it
-/// treats sectors as bad, and makes more than this many reads in that time. So every such outage
-/// ends before the replica gives up.
+/// The most reads that one outage makes fail. A starting replica retries unreadable sectors for ten
+/// seconds before it treats them as permanently bad, and makes more than this many reads in that
+/// time. So every such outage ends before the replica gives up.
 const MOST_FAILED_READS: u64 = 300;
 
 impl Nemesis {

@@ -32,7 +32,7 @@ impl Nemesis {
     pub(super) fn disrupt_links(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         let side = self.victims_with(world, victim);
         let rest = world.setup.everyone().minus(side);
-        // Sometimes a few replicas still reach both sides.
+        // Sometimes leave a few replicas connected to both sides of the partition.
         let rest = if self.rng.one_in(3) {
             rest.iter().filter(|_| self.rng.one_in(2)).collect()
         } else {

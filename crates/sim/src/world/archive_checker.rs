@@ -58,9 +58,9 @@ impl World {
         }
     }
 
-    /// Excludes from checking the calls that an operator's tool has just made to the buckets. The
-    /// calls are not checked as a replica's uploads, and their duration is not charged to a
-    /// replica's job.
+    /// Call this after an operator's tool has used the buckets. It keeps the tool's calls from
+    /// being checked as a replica's uploads, and their duration from being added to a replica's
+    /// job.
     pub(crate) fn ignore_operators_calls(&mut self) {
         self.archive_checker.puts.clear();
         for bucket in &self.buckets {
@@ -170,9 +170,9 @@ impl World {
             .epoch_markers(epochs * geometry.epoch_segments())
             .expect("the objects are in memory");
         let readers = usize::from(self.setup.replicas).min(2);
-        // Count the replicas that verified a checkpoint by its root hash, across all incarnations
-        // of the log. After a restore, one replica may have read the checkpoint back in the old
-        // incarnation, and another in the new incarnation.
+        // Find the replicas that have read a checkpoint back, identifying the checkpoint by its
+        // root hash and looking across all incarnations of the log. After a restore, one replica
+        // may have read the checkpoint back in the old incarnation, and another in the new one.
         let readers_of = |root| {
             let same = epoch_markers.iter().filter(|marker| marker.root == root);
             same.flat_map(|marker| marker.readers.iter())

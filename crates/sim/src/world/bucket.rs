@@ -71,8 +71,8 @@ pub struct Service {
     /// they never change.
     pub foreign_objects: Option<BTreeMap<String, Bytes>>,
     /// If set, the bucket's faults end as soon as a replica needs pruned history to recover state
-    /// that it has lost, because no design could make progress without the archive in that case.
-    /// The flag is cleared when the faults end for this reason.
+    /// that it has lost. No design could make progress without the archive in that case, so it
+    /// would be wrong to fail the run. The flag is cleared when the faults end for this reason.
     pub heals_when_needed: bool,
     pub(super) time_spent: Duration,
     rng: Rng,
@@ -233,7 +233,8 @@ impl Bucket for BucketLink {
         &self.bucket.name
     }
 
-    /// The tasks run one after another, but take only as long as the slowest.
+    /// Simulates concurrency: the tasks run one after another, but the simulated time that is
+    /// charged is only that of the slowest.
     fn run_concurrently(&self, tasks: Vec<Task<'_>>) {
         let before = std::mem::take(&mut self.bucket.service().time_spent);
         let mut slowest = Duration::ZERO;

@@ -14,8 +14,8 @@ use crate::check::{is_copy, parse};
 use crate::{BlockLocation, Loss};
 
 impl World {
-    /// The replicas of `among` that wrote a block and have not overwritten it, even if it is now
-    /// damaged.
+    /// The replicas in `among` that wrote this block and have not overwritten it. A replica is
+    /// included even if its copy has since been damaged.
     pub fn holders(&self, block: &LogBlock, among: ReplicaSet) -> ReplicaSet {
         let location = self.truth.location(block);
         let holds = |replica| {
@@ -124,9 +124,9 @@ impl World {
         position: Position,
     ) -> Option<(BlockLocation, Range<usize>)> {
         let only = ReplicaSet::NONE.with(replica);
-        // Check the actual bytes as well as the intended bytes. After a lost write or a rollback,
-        // the committed block can be intact at a location where the replica last wrote a different
-        // block.
+        // Check the bytes that are really stored, as well as those that the replica last wrote.
+        // After a lost write or a rollback, the committed block can still be intact at a location
+        // where the replica last wrote a different block.
         let has = |block: &&LogBlock| {
             !self.holders(block, only).is_empty() || !self.intact(block, only).is_empty()
         };

@@ -41,8 +41,8 @@ pub struct Machine {
     pub(super) boots: u64,
 }
 
-/// The kinds of state loss that the guarantees tolerate on only a few disks at once. A condition
-/// ends when the replica has caught up, counts toward quorums again, and has an intact superblock.
+/// Whether a disk has been rolled back or emptied. The guarantees tolerate only a few such disks at
+/// once. The condition ends when the replica has caught up and has an intact superblock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DiskCondition {
     /// The disk may have been rolled back, without the replica being able to tell.
@@ -142,8 +142,8 @@ impl Machine {
             .is_some_and(|process| process.pause.is_none())
     }
 
-    /// Whether the machine's replica is up, and has caught up since it started: that is, it
-    /// has established that its disk is up to date, and so counts toward quorums.
+    /// Whether the machine's replica is up, and has caught up since it started, so that it counts
+    /// toward quorums.
     pub fn is_caught_up(&self) -> bool {
         self.process
             .as_ref()
@@ -290,16 +290,18 @@ impl World {
                 .into_values()
                 .filter(|job| !machine.stalled_lanes.contains(&job.lane()))
             {
-                // In the server, jobs run on their own threads and may be partway through at the
-                // crash. So let each job make a few disk operations first.
+                // In the server, jobs run on their own threads and may be partway through at a
+                // crash. To imitate that, run each pending job, but let only its first few disk
+                // operations succeed.
                 (
                     machine.disk.drive().crash_after_ops,
                     machine.disk.drive().dead,
                 ) = (Some(self.rng.below(6) as u32), false);
                 job.run();
             }
-            // Check the interrupted jobs' uploads now, before a fault can replace the disk that the
-            // jobs ran with.
+            // The interrupted jobs may have uploaded to the archive. Check those uploads now,
+            // because the check depends on the replica's disk, and a later fault may replace the
+            // disk.
             self.check_archive();
             process.calls.into_keys().for_each(|token| {
                 self.reply(
@@ -442,7 +444,8 @@ impl World {
     /// toward the limit on how many disks may be empty at once.
     pub fn mount_foreign(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, CrashKind::PowerCut);
-        // Check the crashed process's uploads now, so that they are not blamed on the foreign disk.
+        // Check the crashed process's uploads before the disk is replaced. Otherwise the checker
+        // would think that they were made from the other ledger's disk.
         self.check_archive();
         self.inject(Fault::ForeignDisk, format_args!("r{me}"));
         self.drive(me).medium = image.medium.clone();

@@ -93,7 +93,7 @@ pub struct World {
     pub buckets: Vec<Arc<SimulatedBucket>>,
     /// The source of the world's delays and of scripted tests' random choices.
     pub rng: Rng,
-    /// The faults injected and the marks reached so far.
+    /// Counts of the faults injected and of the code paths reached so far.
     pub coverage: Coverage,
     /// The checker that watches the disks, and knows what is really committed.
     pub truth: GroundTruth,
@@ -359,8 +359,8 @@ impl World {
             .saturating_sub(now.instant.0)
             .min(1 << 40);
         let wait = Duration::from_nanos(ticks * 1024 / machine.clock.rate) + micros(1);
-        // Deadlines increase with call tokens, so only the oldest call that has a deadline needs
-        // checking.
+        // Check that no call is overdue. Later calls have later deadlines, so only the oldest call
+        // that has a deadline needs checking.
         if let Some((token, &Some(limit))) = process.calls.iter().find(|(_, limit)| limit.is_some())
             && limit < self.now
         {
@@ -477,9 +477,9 @@ impl World {
                 "replica {me} counts, with another ledger on its disk"
             )),
             Event::Pruned { through, .. } => self.truth.observe_pruned(through),
-            // Heal the buckets if a replica is waiting for a table that it needs in order to
-            // process payments. Payments can continue without an old segment index or epoch table,
-            // but need every other kind of table.
+            // If a replica is waiting for the archive to supply a table that payments need, heal
+            // the buckets, since nothing else could let payments continue. Payments do not need old
+            // segment indexes or epoch tables, but do need every other kind of table.
             Event::AwaitingArchive(Address::Table(name, _))
                 if !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch) =>
             {
@@ -641,9 +641,9 @@ impl World {
         let crash_kind = machine.crash_kind;
         drop(drive);
         let work = self.setup.disk_latency * calls + self.setup.block_time * blocks;
-        // Cap the extra delay from a slow disk at two seconds. A job's delay cannot be changed once
-        // it is scheduled, so without the cap, a slow disk would keep affecting the replica long
-        // after the fault had ended.
+        // Cap the extra delay from a slow disk at two seconds. A job's delay is fixed when the job
+        // runs, so without the cap, a slow disk would keep delaying the replica long after the
+        // fault had ended.
         let work = (work * machine.slowness).min(work + seconds(2));
         let stall = if calls > 0 {
             machine.stalled_until.saturating_sub(self.now)

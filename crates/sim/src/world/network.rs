@@ -121,7 +121,7 @@ pub struct Network {
     pub rules: Vec<(Messages, RuleAction)>,
     /// The messages that `Held` and `Copied` rules have kept, until a test releases them.
     pub held: Vec<Packet>,
-    /// A few old messages of each kind, which the nemesis can replay when they are long obsolete.
+    /// A few old messages of each kind, which a fault can deliver again long after they were sent.
     pub(crate) old_messages: Vec<Packet>,
 }
 

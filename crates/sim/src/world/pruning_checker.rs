@@ -68,8 +68,8 @@ impl World {
             .get(&replica)
             .copied()
             .unwrap_or_default();
-        // Exempt a disk with injected faults, because it may have dropped the superblock write that
-        // raised the prune floor.
+        // The check is waived for a disk that has had faults injected, because a fault may have
+        // dropped the superblock write that raised the prune floor.
         ensure!(
             floor.covers_file(file, geometry) || self.drive(replica).medium.tampered,
             Guarantee::Durable,

@@ -204,7 +204,8 @@ fn a_bucket_is_healthy_again_even_if_nothing_is_left_to_upload() {
     cluster.assert_archived().bucket(0).service().timeout = seconds(4);
     cluster.bucket(0).service().hangs_for = replicas([B, C, D, E, F]);
 
-    // The backups' hanging uploads time out only after the primary has uploaded the same blocks.
+    // The backups' uploads hang, so the primary takes over and uploads the same blocks. The
+    // backups' calls time out only after that.
     cluster
         .commit_blocks(3)
         .run_for(seconds(3))
@@ -341,7 +342,7 @@ fn the_replica_that_uploaded_an_epoch_cannot_verify_it_alone() {
 
     assert_eq!(status.buckets[0].uploaded_epochs, status.ended_epochs);
     assert_eq!(status.archived_epochs, 0);
-    // The primary need not be able to reach the bucket itself.
+    // Epochs must be marked as archived even if the primary itself cannot reach the bucket.
     cluster.bucket(0).service().hangs_for = replicas([A, D, E, F]);
     cluster.run_until("it is archived", |cluster| {
         cluster.archive_status(A).archived_epochs > 0
@@ -366,7 +367,8 @@ fn an_epoch_marker_of_another_history_counts_for_nothing() {
         },
     };
 
-    // Write the epoch marker and its read-back statements, as a copy of the cluster would have.
+    // Write an epoch marker and its read-back statements for a different history, as a copy of the
+    // cluster would have.
     let archive = cluster.world.archive(0).unwrap();
     archive.put_epoch_marker(marker).unwrap();
     for reader in [B, C] {
@@ -396,7 +398,8 @@ fn the_read_back_repairs_what_was_damaged_after_it_was_uploaded() {
     assert_eq!(bucket.keys("read-by"), [""; 0]);
 
     assert!(bucket.corrupt("/tables/") > 0 && bucket.corrupt("/log/0000000000/000/") > 0);
-    // Clear the flag, so that the checker compares the `Archived` entry with the bucket's contents.
+    // The checker skips a bucket that is marked as harmed. Clear the mark, so that the checker
+    // compares the `Archived` entry with the bucket's contents.
     bucket.service().is_harmed = false;
 
     cluster.assert_archived();

@@ -107,13 +107,14 @@ fn a_queued_statement_whose_caller_has_gone_is_not_run() {
         token
     };
 
-    // These eight reads take every job that the budget allows, so later ones must queue.
+    // With the read lane stalled, these eight reads occupy every job that the background budget
+    // allows, so later reads must queue.
     cluster.assert_converges().stall([F], Lane::Read);
     let running = [(); 8].map(|()| read(&mut cluster));
     let [gone, waiting] = [(); 2].map(|()| read(&mut cluster));
     cluster.world.cancel_read(ReplicaId(F), gone);
-    // A reply would release the read's memory quota. So there must be none while the read is still
-    // in the queue.
+    // The server releases a read's memory quota when the replica replies. So the replica must not
+    // reply while the read is still queued and using that memory.
     assert!(!cluster.run_for(millis(10)).is_answered(gone));
 
     cluster.unstall([F], Lane::Read);
@@ -140,8 +141,8 @@ fn a_backup_keeps_only_two_windows_of_batches_that_come_before_their_turn() {
             .hold(Messages::of("prepare").to([F]))
             .commit_blocks(1 + early);
 
-        // Deliver the batches in reverse. Once the buffer of early batches is full, even the first
-        // batch is dropped and must be pulled.
+        // Deliver the batches in reverse order, so that the backup must buffer them. Once its
+        // buffer is full, it drops even the first batch, and must pull that batch instead.
         for batch in cluster.take_held(Messages::all()).into_iter().rev() {
             cluster.deliver([batch]).run_for(millis(1));
         }

@@ -49,8 +49,8 @@ fn case_9_damage_to_all_that_a_checkpoint_is_being_made_from_is_repaired() {
     let (mut cluster, x) = six_with_history();
     let damaged_at = damage_under_a_checkpoint(&mut cluster);
 
-    // No scrub has run yet, so it was the checkpoint's own reads that found the damage and had it
-    // repaired.
+    // No scrub has run yet. So if blocks have been repaired, it was the writing of the checkpoint
+    // that found the damage.
     let status = cluster.run_for(millis(500)).status(F);
     assert!(
         status.checkpoint > damaged_at && status.counters.repaired_blocks > 0,
@@ -178,7 +178,8 @@ fn a_replica_takes_a_checkpoint_that_it_has_the_log_for_when_the_newest_is_beyon
         .lose(Messages::of("gossip").to([F]));
     cluster.start([F]).run_for(millis(300));
 
-    // B and F receive no more of the log. So only B offers a checkpoint that is within F's log.
+    // From here on, B and F receive no more of the log. The other replicas move on to later
+    // checkpoints, so B is the only peer whose checkpoint is within F's log.
     for kind in ["heartbeat", "prepare", "pulled"] {
         cluster.lose(Messages::of(kind).to([B, F]));
     }
@@ -209,14 +210,14 @@ fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
         TableKind::Snapshot,
     );
     let view = cluster.status(A).view;
-    // Tell the backups that they are shutting down. None will then lead, so the primary stays while
-    // it reloads its state.
+    // Tell the backups that they are shutting down, so that none of them will take over. The
+    // primary then keeps its role while it reloads its state.
     [B, C, D, E, F]
         .into_iter()
         .for_each(|backup| cluster.world.retire(ReplicaId(backup)));
 
-    // One request fills the window. The backups apply it and take a checkpoint, but the primary
-    // does not.
+    // This one request fills the primary's replication window. The backups apply it and take a
+    // checkpoint, but the primary cannot, because its apply lane is stalled.
     let request = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); 256]);
     cluster
         .stall([A], Lane::Apply)
@@ -236,10 +237,10 @@ fn a_primary_whose_full_window_is_skipped_by_a_peers_checkpoint_seals_again() {
     assert_eq!(cluster.status(A).view, view);
 }
 
-/// Commits without F until no other replica has this file any more.
+/// Commits payments without F, until every other replica has deleted this file.
 fn outrun(cluster: &mut Cluster, file: FileName) {
     // Peers keep a file for a while after offering it to F or being asked for it, so wait for that
-    // to expire too.
+    // period to pass too.
     cluster
         .commit_blocks(20)
         .run_for(millis(600))
@@ -316,8 +317,9 @@ fn replace(bytes: &[u8], old: &[u8], new: &[u8]) -> Vec<u8> {
     }
 }
 
-/// If the backup skipped to that checkpoint, it would ack it to its deposed primary, which would
-/// mistake that for an ack of its own log.
+/// A backup of a deposed primary must not start a state transfer to a checkpoint from a later view.
+/// It would then ack that checkpoint's head, and the deposed primary would mistake this for an ack
+/// of its own log.
 #[test]
 fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
     let mut cluster = six_tiny();
@@ -329,8 +331,8 @@ fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view() {
     let checkpoint = cluster.commit_blocks(60).status(C).checkpoint;
     assert!(checkpoint > x.position + 30);
 
-    // B still follows A. All that it hears from the later view is gossip, which offers the
-    // checkpoint, and confirmation that the checkpoint's log extends B's own.
+    // B still follows the deposed primary A. From the later view it hears only gossip, which offers
+    // the checkpoint, and hashes which show that the checkpoint's log extends B's own.
     cluster
         .allow(Messages::of("gossip").from([B]))
         .allow(Messages::of("commit-hash").to([B]));
@@ -358,8 +360,8 @@ fn a_backup_does_not_skip_to_a_checkpoint_from_a_later_view_even_if_that_continu
         .commit(transfer(1, 2, 100));
     let view = cluster.commit_blocks(60).status(B).view;
 
-    // B still follows A. Its peers offer their checkpoint, and confirm the hash of B's commit
-    // point.
+    // B still follows the deposed primary A. Its peers offer their checkpoint, and show by hash
+    // that their logs include B's commit point.
     cluster
         .allow(Messages::of("gossip"))
         .tap(Messages::of("commit-hash").to([B]));
@@ -389,8 +391,9 @@ fn a_checkpoint_that_is_reported_late_does_not_replace_a_newer_one() {
         .commit_blocks(1)
         .run_for(seconds(1));
 
-    // A job does its work at once, but reports only when the disk's stall ends. Keep stalling until
-    // the manifest, which is the checkpoint's last job, has been written.
+    // In the simulator a job does its work at once, but its result is delivered only when the
+    // disk's stall ends. Keep the disk stalled until the checkpoint's last job has written the
+    // manifest, so that the replica has not heard of it yet.
     cluster.unstall([F], Lane::Background);
     while manifests(&cluster) == before {
         cluster.world.machine(ReplicaId(F)).stalled_until = cluster.world.now() + millis(100);

@@ -137,7 +137,8 @@ fn case_13_a_pause_hidden_by_setting_the_wall_clock_back_expires_no_hold_early()
     cluster.submit(A, hold(1, 2, 100, 4));
     cluster.run_for(millis(20)).heal().commit(transfer(1, 2, 1));
 
-    // The hold may have been delayed, so its expiry time is unknown. Rely on the real-time checker.
+    // The hold may have been logged late, so the test does not know when it should expire.
+    // `assert_guarantees_hold` checks the expiry against real time instead.
     cluster.run_for(seconds(6)).assert_guarantees_hold();
     assert_eq!(cluster.balance(2), 1);
     assert!(
@@ -316,8 +317,9 @@ fn case_13_a_primary_that_has_heard_no_other_clock_does_not_trust_its_own() {
 #[test]
 fn case_13_two_slow_clocks_expire_no_hold_early_when_two_right_ones_fall_silent() {
     let mut cluster = six();
-    // Move all clocks forward, so that the log's time is behind even the slow clocks. Then only the
-    // silent replicas' last samples show which clocks are right.
+    // Move all the clocks a day forward, so that even the slow clocks of C and D are ahead of the
+    // log's last timestamp. The log then cannot show that they are slow. Only the last clock
+    // readings from E and F, which then stop, can show it.
     cluster
         .jump_clock(ALL, 86_400)
         .jump_clock([C, D], -3600)

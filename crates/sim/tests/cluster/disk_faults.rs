@@ -93,7 +93,8 @@ fn case_3_a_disk_whose_newest_writes_look_unwritten_is_old_and_not_short() {
         drive.medium.roll_back(&before.medium, |_| true)
     });
 
-    // C reports that it never had x. That must not be trusted while D, which has it, is down.
+    // C's disk has been rolled back, so C reports that it never had the payment x. The cluster must
+    // not trust that report while D, which has x, is down.
     cluster
         .wipe([B])
         .start([B, C, E, F])

@@ -74,7 +74,8 @@ fn a_replica_that_runs_on_both_sides_of_a_partition_causes_no_stale_read() {
         .commit(transfer(1, 2, 100));
     let x = second_side.commit(transfer(1, 2, 100));
 
-    // The first side's processes were paused meanwhile, so its primary has yet to time out.
+    // The replicas on the first side were paused while the second side committed, so the old
+    // primary A has not timed out. It must still not answer a read.
     let read = first_side.repartition([A, B, C]).look_up(A, x.transfer.id);
     first_side.assert_unanswered(read, seconds(1));
 }

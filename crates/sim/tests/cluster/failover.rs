@@ -52,8 +52,8 @@ fn resignations_and_abandoned_candidacies_are_counted_by_reason() {
     );
 }
 
-/// Starts six replicas in three sites with this round trip between sites, and runs until the view
-/// is old enough for early suspicion to apply.
+/// Starts six replicas in three sites, with this round trip between sites. Runs until the view is
+/// old enough for backups to use the shorter suspicion timeout.
 fn settled(round_trip: Duration) -> Cluster {
     let mut cluster = six();
     for site in [[A, B], [C, D], [E, F]] {

@@ -85,7 +85,8 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
     );
     assert!(cluster.response(other).is_ok());
 
-    // The requests that were in flight are forwarded again, and the bank is then served as usual.
+    // The requests that were in flight are forwarded again and answered, and the bank's later
+    // requests are then served as usual.
     assert!(cluster.response(flood[0]).is_ok());
     let later = send(cluster.run_for(millis(100)), F, 1, 200);
     assert!(cluster.run_for(millis(20)).response(later).is_ok());
@@ -98,7 +99,8 @@ fn a_primary_whose_answers_are_overdue_seals_nothing_more_until_it_has_applied_t
     let overdue = send(cluster.stall([A], Lane::Apply), A, 1, 1_000);
     assert!(cluster.response(overdue).is_err());
 
-    // Sealing this request would only add to a backlog that nobody is waiting for.
+    // The primary's earlier batches are overdue. It must refuse this request instead of logging it,
+    // since logging it would only lengthen a backlog whose callers have already given up.
     let logged = cluster.run_for(call_timeout / 4).status(A).durable;
     let refused = send(&mut cluster, A, 2, 1);
     assert_eq!(

@@ -134,7 +134,8 @@ fn a_primary_that_is_first_to_hear_of_full_disks_stays_to_confirm_reads() {
         .flat_map(|full| (0..8).map(move |it| (full, it)))
     {
         // Restart the replicas one by one, so that they measure their free space at different
-        // moments. If the primary resigned, no new view would have room for the uncommitted batch.
+        // moments. The primary must not resign when it hears of the full disks, because no new view
+        // would have room for the uncommitted batch.
         let mut cluster = six();
         for replica in full {
             cluster

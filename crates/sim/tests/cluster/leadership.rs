@@ -8,7 +8,8 @@ use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer}
 
 use crate::fixtures::*;
 
-/// Sends steady payments for this long, while every `Prepare` from the given replicas is lost.
+/// Sends steady payments for this long, while every `Prepare` message from the given replicas is
+/// lost.
 fn paying_while_pushes_are_lost(from: impl IntoIterator<Item = u8>, span_seconds: u64) -> Cluster {
     let mut cluster = six();
     cluster.lose(Messages::of("prepare").from(from));
@@ -70,8 +71,8 @@ fn a_primary_whose_reads_hang_resigns_though_it_still_commits() {
 
 #[test]
 fn a_primary_whose_acks_come_too_late_to_be_of_use_is_replaced() {
-    // With the longer timeout the primary's links look acceptable, so only its clients' waits show
-    // that it is too slow.
+    // In the second case the timeout is so long that the primary's slow links stay within it. Only
+    // the latency of its batches then shows that the primary is too slow.
     for (timeout, steps) in [(130, 200), (700, 500)] {
         let mut setup = Setup::of(6);
         (setup.tuning.call_timeout, setup.tuning.timeout) = (seconds(1), millis(timeout));
@@ -106,7 +107,8 @@ fn a_primary_keeps_its_view_when_every_state_machine_is_as_slow_as_its_own() {
     let view = cluster.run_for(seconds(5)).status(A).view;
     let token = cluster.stall(ALL, Lane::Apply).submit(A, transfer(1, 2, 1));
 
-    // One backup happens to finish a little before the others.
+    // Every replica is equally slow to apply the batch, but one backup happens to finish a little
+    // before the others. That must not make the primary resign.
     cluster
         .run_for(tuning.timeout * 8)
         .unstall([B], Lane::Apply)
@@ -125,8 +127,8 @@ fn a_new_primary_that_has_lost_what_the_backups_need_of_its_log_resigns() {
         .first;
     cluster.crash(B..=F).run_for(millis(100)).crash([A]).heal();
 
-    // Only A knows that the batch is committed. Only C has its first entry intact, and A cannot
-    // hear C.
+    // Only A knows that the batch is committed. Only C has the batch's first entry intact, and C's
+    // messages do not reach A.
     cluster
         .damage([A, B, D, E, F], first)
         .damage([C], first + 1)
@@ -235,8 +237,8 @@ fn case_13_a_paused_primary_that_wakes_to_a_read_gives_no_stale_answer() {
     for (clock_stood_still, cut_off) in [(false, false), (true, false), (false, true), (true, true)]
     {
         let mut cluster = six();
-        // Without a partition, news of the next view is queued for A when it wakes, and may arrive
-        // before the read.
+        // Try this both with and without a partition. Without one, messages from the next view are
+        // waiting for A when it resumes, and may be handled before the read.
         if cut_off {
             cluster.partition([A]);
         }

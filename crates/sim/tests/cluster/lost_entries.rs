@@ -38,8 +38,8 @@ fn a_peer_fetches_a_lost_entry_for_a_replica_that_cannot_reach_its_last_copy() {
 
 #[test]
 fn peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_its_last_copy() {
-    // Also try restarting the holder, after which it does not know that its copy belongs to the
-    // current view.
+    // Also try restarting the replica that holds the last copy. After a restart it does not know
+    // that its copy belongs to the current view's log.
     for holder_restarts in [false, true] {
         let mut cluster = Cluster::led_by(A, Setup::of(6));
         let before = cluster.disk_image(D);
@@ -65,8 +65,8 @@ fn peers_that_never_had_a_lost_entry_fetch_it_for_a_primary_that_cannot_reach_it
             cluster.reboot([C]);
         }
 
-        // C to F are a quorum with an intact copy on C. But D, E and F follow A, which cannot reach
-        // C.
+        // C to F are a quorum, and C has an intact copy of the entry, so they must serve. The
+        // difficulty is that D, E and F follow the primary A, which cannot reach C.
         cluster
             .heal()
             .cut([C], [A, B])
@@ -84,8 +84,8 @@ fn a_queue_that_is_full_of_halted_writes_tells_of_the_loss_and_not_of_overload()
     let paid = cluster.commit(transfer(1, 2, 100));
     let primary = cluster.primary();
     let frontend = cluster.assert_converges().all_but([primary])[0];
-    // Recent answers raise a replica's admission limit. Wait until they are forgotten, so that one
-    // write fills it.
+    // A replica's admission limit grows with the number of writes recently answered. Wait until the
+    // limit is back at its minimum, so that one write fills it.
     cluster.run_for(seconds(1));
     cluster
         .lose(Messages::of("forward"))
@@ -249,7 +249,8 @@ fn an_entry_is_not_called_lost_while_too_few_peers_have_said_so_or_one_is_slow_t
         .lose(Messages::of("blocks").from([A]))
         .run_for(seconds(3));
     assert!(!cluster.has_event(is_lost));
-    // But a peer that never answers must not keep the loss from being reported indefinitely.
+    // Eventually the block must be reported as lost, although one peer never answers the requests
+    // for it.
     cluster
         .run_until_event(F, "calls it lost", is_lost)
         .heal()

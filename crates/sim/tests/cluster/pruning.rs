@@ -355,7 +355,8 @@ fn a_forked_copy_from_below_the_floor_is_found_out_through_the_archive() {
 
 #[test]
 fn a_superblock_that_is_put_back_from_before_the_pruning_loses_nothing() {
-    // A lone replica has no peer to learn the end of the log from.
+    // Use a single replica, which has no peer to learn the end of the log from, and so must work it
+    // out from its own disk.
     for epochs_since in [0, 6] {
         let mut cluster = Cluster::with(archived(1, seconds(40)));
         let first = cluster.commit(transfer(1, 2, 100));
@@ -371,7 +372,8 @@ fn a_superblock_that_is_put_back_from_before_the_pruning_loses_nothing() {
             .start([A])
             .assert_serves();
         assert_eq!(cluster.position_of(last.transfer.id), Some(last.position));
-        // The power cut may have brought back the files of the last epochs.
+        // The replica may now report less as pruned, because the power cut may have brought back
+        // the most recently deleted files.
         assert!((first.position..=pruned).contains(&cluster.status(A).pruned));
         cut_off_from_archive(&mut cluster, [])
             .assert_holds(first)
@@ -538,7 +540,7 @@ fn blocks_that_payments_need(cluster: &Cluster, replica: u8) -> Vec<BlockLocatio
 }
 
 // Random runs heal the buckets as soon as a replica says that it needs them. In the next three
-// tests the buckets hang to the end, so a replica that waits for them needlessly fails the test.
+// tests the buckets never recover, so a replica that waits for them needlessly fails the test.
 
 #[test]
 fn tables_that_one_peer_still_has_are_repaired_without_the_archive() {

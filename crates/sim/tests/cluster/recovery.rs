@@ -179,8 +179,8 @@ fn a_damaged_tail_that_four_held_is_said_to_be_at_risk_and_its_bytes_are_saved()
         .read(location.0, location.1, 1)
         .unwrap();
 
-    // Wipe the primary. Its superblock may say that the entry was committed, and the entry would
-    // then be kept as a lost entry instead of being dropped.
+    // Wipe the primary. Its superblock may say that the entry was committed, and the recovery would
+    // then keep the entry, as a lost one, instead of dropping it.
     let report = cluster.wipe([A]).recover(ALL);
     assert_eq!(
         (report.verdict, report.witnesses),
@@ -353,14 +353,16 @@ fn a_replica_that_was_left_out_with_a_longer_log_stops_and_is_not_overwritten() 
 fn a_replica_that_loses_its_superblock_after_a_recovery_still_rebuilds_by_itself() {
     let mut cluster = six();
     cluster.crash(ALL).wipe([D, E, F]).recover([A, B, C, D]);
-    // D's only evidence that it took part in the recovery is the recovery file.
+    // D has no superblock now, so the backup file that the recovery left is its only evidence that
+    // it took part in the recovery.
     cluster
         .start(ALL)
         .assert_converges()
         .lose_superblocks([D])
         .start([D])
         .assert_converges();
-    // F joined after the recovery, so its only evidence is log blocks from later views.
+    // F joined after the recovery, so it has no backup file. Its only evidence that it belongs to
+    // the recovered cluster is its log blocks from later views.
     cluster
         .assert_serves()
         .settle()
@@ -546,8 +548,8 @@ fn a_plan_that_is_applied_again_after_the_cluster_has_gone_on_changes_nothing() 
     let before = contents(&cluster, A);
     assert_eq!(cluster.apply_recovery(&plan, A).unwrap(), Applied::Already);
     assert!(contents(&cluster, A) == before);
-    // F has been wiped since. Applying the plan to it would create an old disk that claims the kept
-    // log is the whole log.
+    // F has been wiped since the plan was made, so the plan must refuse it. Otherwise F would claim
+    // that the log ends where the recovery left it, like a disk that had been rolled back.
     assert!(matches!(
         cluster.apply_recovery(&plan, F),
         Err(RecoveryError::Changed(_))

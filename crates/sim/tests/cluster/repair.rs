@@ -68,8 +68,9 @@ fn the_ancestors_that_came_with_a_block_are_written_again_with_it_if_the_flush_f
         .cache_blocks = 8192;
     blocks(4..25).for_each(|location| _ = cluster.damage_block([5], location, Corruption::Zero));
 
-    // Repair fetches 1 block, then 4, then 16. Make the flush of the 16 fail, and then damage the
-    // ancestors on every peer, so that the retry has only the copies that it already fetched.
+    // Repair fetches 1 block, then 4, then 16. Make the flush of the 16 blocks fail, and then
+    // damage the earlier ones among them on every peer. The retry must then use the copies that it
+    // has already fetched.
     cluster.tamper([5], |drive| {
         drive.armed_faults.push(ArmedFault {
             fault: Fault::FailedFlush,
@@ -213,7 +214,8 @@ fn a_long_run_of_damage_is_repaired_in_a_few_round_trips() {
         _ = cluster.damage_block([F], (FileName::LogFile(0), block), Corruption::Zero)
     });
 
-    // Repair should take four requests: for 1 block, then 4, 16 and 64.
+    // Each request for a run of damaged blocks asks for more than the last, so the repair should
+    // take four requests: for 1 block, then 4, 16 and 64.
     cluster
         .tap(Messages::of("request-blocks"))
         .stall([F], Lane::Resolve)
@@ -256,7 +258,8 @@ fn an_interrupted_repair_of_an_uncommitted_block_leaves_no_new_damage_after_it()
         .start([F])
         .run_until_held(pulled());
 
-    // One response brings the damaged block and the later ones, but the log cannot be written.
+    // One response brings F both the damaged block and the blocks after it, but an outage keeps F
+    // from writing its log.
     cluster
         .outage([F], Some(Outage::Open(Files::Log)))
         .release(pulled())

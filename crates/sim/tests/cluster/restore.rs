@@ -622,7 +622,8 @@ fn an_empty_store_does_not_keep_a_restore_from_passing_over_a_damaged_checkpoint
     assert_eq!(cluster.restore(&Settings::default(), &[]).kept, whole.kept);
 }
 
-/// Nothing is left running that would write the identity object again.
+/// Every replica is gone, so nothing will write the bucket's missing identity object again. The
+/// restore must manage without it.
 #[test]
 fn a_store_that_lost_its_identity_does_not_keep_a_restore_from_using_the_other() {
     for is_removed in [true, false] {

@@ -12,7 +12,7 @@ use mendlog_store::{FileName, MAX_BATCH_BLOCKS};
 use crate::fixtures::*;
 use crate::startup::{SLOTS, contents, copy_sectors};
 
-/// More blocks than a crash can leave beyond the superblock's head.
+/// A log length that is greater than the most that a crash can leave beyond the superblock's head.
 const LONG_LOG_BLOCKS: usize = 300 + MAX_BATCH_BLOCKS;
 
 /// Restores the selected files from a backup of each of these stopped replicas.
@@ -127,7 +127,7 @@ fn a_superblock_from_a_backup_with_a_checkpoint_that_is_long_gone_is_repaired() 
 }
 
 /// `format` refuses a directory that has a log. So an operator who has lost the superblocks might
-/// copy newly formatted ones in.
+/// instead format another directory, and copy its superblocks in. That must not start a new ledger.
 #[test]
 fn newly_formatted_superblocks_beside_a_log_found_no_second_ledger() {
     for replicas in [1, 6] {
@@ -227,8 +227,9 @@ fn a_superblock_is_not_taken_for_a_stray_because_most_of_its_slots_failed_to_rea
         copy_sectors(&peer, &mut drive.medium, SLOTS[4], 1)
     });
 
-    // Each slot is read twice, so eight failures hide the four main slots. At first only the spares
-    // are seen: one with a peer's sector, and one of E's own.
+    // Each superblock slot is read twice, so eight failed reads hide the four slots in the main
+    // file. At first E sees only the two slots in the spare file. One has a peer's sector, and the
+    // other is E's own.
     cluster.outage(
         [E],
         Some(Outage::Reads {

@@ -201,8 +201,8 @@ fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
         .stall([D, E], Lane::Superblock)
         .submit(F, transfer(1, 2, 1));
 
-    // F has its own ack and C's. The old acks are for longer logs, so if they counted, F would have
-    // four.
+    // F has only its own ack and C's. The acks from the old view are for longer logs, so if F
+    // wrongly counted them, it would have a quorum of four.
     cluster
         .run_for(millis(30))
         .deliver(old_acks)

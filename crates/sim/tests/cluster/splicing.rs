@@ -72,8 +72,8 @@ fn a_new_primary_rewrites_the_uncommitted_blocks_that_it_had_to_splice() {
         .crash(holders.clone())
         .heal();
 
-    // Restart the holders before the damage. Their startup checks then pass, and they have no copy
-    // of the block in memory.
+    // Restart the replicas that hold the block before damaging it. Their checks at startup then
+    // find nothing wrong, and the restart removes the block from their caches.
     cluster.start(holders.clone()).settle();
     cluster
         .damage([holders[0]], first)

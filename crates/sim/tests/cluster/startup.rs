@@ -175,7 +175,8 @@ fn superblocks_that_become_readable_again_do_not_outrank_a_later_promise() {
     cluster.stop([A]).start([F]).assert_converges();
     let view = cluster.status(F).view;
 
-    // One sector of the old superblock turns out not to have been overwritten after all.
+    // Bring back one sector of the old superblock, as if it had never been overwritten. F must
+    // still start in the newer view.
     cluster.crash(ALL).tamper([F], |drive| {
         copy_sectors(&hidden, &mut drive.medium, SLOTS[0], 1)
     });
@@ -205,7 +206,8 @@ fn a_power_cut_that_destroys_the_blocks_in_flight_does_not_stall_the_cluster() {
         .assert_holds(x);
 }
 
-/// The checkers fail this test if any replica even starts as empty.
+/// This test needs no assertion about the replicas' superblocks. The checkers fail it if any
+/// replica starts without a usable one.
 #[test]
 fn power_cuts_that_destroy_every_write_in_flight_on_every_disk_cost_nothing() {
     let mut destroyed = 0;
@@ -243,8 +245,9 @@ fn power_cuts_that_destroy_every_write_in_flight_on_every_disk_cost_nothing() {
     assert!(destroyed > 100, "only {destroyed} writes were destroyed");
 }
 
-/// Random runs combine these faults only on as many disks as may be empty. On more disks the
-/// cluster may stop, but it must lose nothing.
+/// A destroyed superblock together with a damaged log can make a replica lose its state, so random
+/// runs combine these faults on only a few disks. This test combines them on more. The cluster may
+/// then stop serving, but it must lose nothing.
 #[test]
 fn a_destroyed_superblock_beside_a_damaged_log_on_most_disks_loses_nothing() {
     let mut destroyed_superblocks = 0;
@@ -454,8 +457,9 @@ fn with_two_superblocks_lost() -> (Cluster, mendlog_sim::Paid) {
     setup.geometry.log_file_blocks = 600;
     let mut cluster = Cluster::led_by(A, setup);
     cluster.stop([E, F]);
-    // Checkpoints come at about 2,300 and 4,400 blocks, so the spare superblock's head is in log
-    // file 3.
+    // Checkpoints are taken at about 2,300 and 4,400 blocks, and each updates the spare superblock.
+    // Stopping at 3,700 blocks leaves the spare superblock's head in log file 3, well before the
+    // end of the log.
     while cluster.world.truth.committed().len() < 3700 {
         cluster.commit_all(vec![Operation::Transfer(transfer(3, 4, 1)); 10_000]);
     }

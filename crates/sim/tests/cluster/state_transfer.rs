@@ -97,8 +97,8 @@ fn the_gap_on_the_disk_never_leaves_out_a_segment_that_is_still_to_be_fetched() 
         }
         cluster.begin_rebuild(5);
         while cluster.status(5).missing_blocks > 0 {
-            // Keep sending writes, so that the limit on background work slows the steps of the
-            // state transfer.
+            // Keep sending writes. While there is client traffic, the limit on background work
+            // slows the state transfer down.
             cluster.submit(0, transfer(1, 2, 1));
             cluster.run_for(micros(100)).assert_verifies(5);
         }

@@ -130,8 +130,9 @@ fn a_candidate_whose_requests_are_lost_soon_leaves_the_view_change_to_another() 
 fn two_candidates_with_bad_links_do_not_hand_the_view_change_back_and_forth() {
     let mut cluster = six();
     cluster.write_uncommitted(A, [D, E], transfer(1, 2, 7));
-    // B and C each hear at once that the other has given up. That lets them campaign again before
-    // the other replicas, which must wait for a timeout.
+    // B and C cannot fetch the log, so each gives up its view change. Only they hear each other's
+    // `Resign` at once, which would let them campaign again before the other replicas, who must
+    // wait for a timeout.
     cluster
         .lose(Messages::of("request-blocks").from([B, C]))
         .lose(Messages::of("resign").to([D, E, F]))
@@ -164,8 +165,9 @@ fn a_backup_refuses_a_rolled_back_primary_that_campaigns_for_the_same_view_again
     let paid = cluster.commit(transfer(1, 2, 100));
     assert_eq!(cluster.leader(), Some(owner));
 
-    // The two rolled-back replicas and the two that missed the view make a majority that knows
-    // nothing of it. Only the two backups that stayed up can stop the view from starting again.
+    // The two rolled-back replicas and the two that missed the view make a majority that has no
+    // record of the view. Only the two backups that stayed up can keep the same view number from
+    // being used again.
     for (replica, image) in &images {
         cluster.roll_back(*replica, image);
     }
@@ -195,8 +197,8 @@ fn reads_do_not_wait_for_a_write_to_end_a_view_that_has_too_few_caught_up_replic
     let mut cluster = Cluster::of(6);
     let paid = cluster.commit(transfer(1, 2, 100));
     let all = cluster.all();
-    // Replica 5 is counted in the cold start, so the primary expects it to be caught up. But it
-    // never receives the log.
+    // Replica 5 takes part in the view change after the cold start, so the primary expects it to
+    // catch up and count in quorums. But it never receives the log.
     cluster
         .crash(all.clone())
         .wipe([5])
@@ -227,8 +229,8 @@ fn case_15_the_power_may_fail_again_during_a_cold_start_and_a_different_four_ret
         let x = cluster.stop([E, F]).commit(transfer(1, 2, 100));
         cluster.write_uncommitted(A, [B], transfer(1, 2, 7));
         cluster.crash(ALL).heal().start([C, D, E, F]);
-        // Cut the power during round one in the first ten runs, and around the start of the view in
-        // the rest.
+        // Cut the power during the view change's first round in the first ten runs, and around the
+        // start of the view in the rest.
         let moment = Messages::of(if step < 10 {
             "start-view-change"
         } else {

@@ -64,8 +64,8 @@ fn rule_12_suspects_that_make_up_a_majority_cannot_confirm_a_read() {
     let mut cluster = six();
     let x = commit_and_forget(&mut cluster, [C, D]);
 
-    // Prevent a view change. Two of these four have old disks, so a cold start among them would be
-    // outside the guarantees.
+    // Prevent a view change by dropping the pre-votes. Two of these four replicas have rolled-back
+    // disks, which is more than the guarantees tolerate in a view change among only these four.
     cluster
         .repartition([A, B, C, D])
         .lose(Messages::of("pre-vote"));

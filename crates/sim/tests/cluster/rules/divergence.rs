@@ -41,8 +41,9 @@ fn fork(
     )
 }
 
-/// Forks in every combination: with and without checkpoints; with a staging log that is shorter, as
-/// long and longer; and in the same view or a later one.
+/// Creates a fork in every combination of these conditions: with and without checkpoints; with a
+/// staging log that is shorter than the real log, as long, or longer; and in the same view or a
+/// later one.
 fn every_fork() -> impl Iterator<Item = (Cluster, Paid, Vec<Image>)> {
     let lengths = [(30, 2), (5, 5), (2, 30)];
     let shapes = lengths
@@ -144,8 +145,8 @@ fn rule_17_two_forked_disks_in_a_cold_start_neither_lead_nor_hold_it_up() {
 fn rule_17_a_forked_replica_that_hears_only_its_primary_never_counts() {
     for (real, staging) in [(30, 2), (5, 5), (2, 30)] {
         let (mut cluster, x, staging) = fork(six, real, staging, 0);
-        // Drop E's gossip, so that the commit hashes are never compared and no peer learns to
-        // ignore E. E must stay out by itself.
+        // Drop E's gossip, so that no peer compares hashes with E and learns to ignore it. E must
+        // then notice the fork itself, and stay out of the view.
         cluster
             .lose(Messages::of("gossip").from([E]))
             .lose(Messages::of("gossip").to([E]));
@@ -210,8 +211,8 @@ fn rule_17_a_backup_that_is_behind_takes_neither_batches_nor_a_checkpoint_from_a
             .commit_blocks(40)
             .commit(transfer(1, 2, 100));
 
-        // F stopped before the fork. It is the only replica that E can reach, and no other replica
-        // serves it.
+        // F stopped before the logs forked, so both logs extend F's. Let E, which has the staging
+        // log, reach only F, and keep the other replicas from serving the real log to F.
         let real = [A, B, C, D];
         cluster
             .cut([E], real)
@@ -306,7 +307,8 @@ fn rule_17_a_candidate_that_stopped_before_the_fork_does_not_start_from_the_fork
     let x = cluster.stop([F]).commit(transfer(1, 2, 100));
     cluster.assert_converges().run_for(millis(200)).crash(ALL);
 
-    // E has the best log by both view and length, and only F can hear it.
+    // E has the staging cluster's log, which outranks the real one by both view and length. Only F
+    // can hear E.
     cluster.mount_foreign([E], &ALL.map(|replica| copy.disk_image(replica)));
     cluster
         .cut([E], [A, B, C, D])

@@ -249,8 +249,8 @@ fn a_lost_entry_stops_writes_across_view_changes_and_restarts_until_it_is_put_ba
     setup.geometry.segment_blocks = 100;
     let mut cluster = Cluster::led_by(A, setup);
     let x = cluster.commit(transfer(1, 2, 100));
-    // Bury x too deep for the startup check to find. F's scrub finds the loss, so the primary knows
-    // of it only from F.
+    // Commit enough blocks after x that the check at startup does not read back as far as x. Only
+    // F's scrub then finds that x is lost, so the primary can know of the loss only from F.
     cluster
         .commit_blocks(300)
         .assert_converges()

@@ -237,8 +237,9 @@ fn rule_16_a_formatted_replica_is_no_evidence_that_nothing_was_committed() {
     let mut cluster = six();
     let x = super::commit_on_four(&mut cluster);
 
-    // The guarantees allow one old disk, and B's will be that one. The formatted disks must count
-    // as empty, and not as further old disks.
+    // The guarantees tolerate one rolled-back disk, and B's will be that one. So the newly
+    // formatted disks of C and D must be treated as empty. If they were trusted, they would act
+    // like two more rolled-back disks.
     cluster
         .format([C, D])
         .start([C, D, E, F])

@@ -1,4 +1,5 @@
-//! Rules 1, 4, 10 and 11: how a replica that has restarted becomes caught up.
+//! Rules 1, 4, 10 and 11: how a replica that has restarted catches up, so that it counts in quorums
+//! again.
 
 use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
@@ -6,8 +7,8 @@ use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};
 use super::commit_and_forget;
 use crate::fixtures::*;
 
-/// Asserts that the deposed primary A, among replicas that know of no later view, commits nothing
-/// during the grace period, and that x survives.
+/// Asserts that the deposed primary A commits nothing, although the replicas that it can reach know
+/// of no later view. Then heals the network, and asserts that the payment `x` has survived.
 #[track_caller]
 fn assert_old_primary_commits_nothing(cluster: &mut Cluster, x: Paid) {
     let y = cluster.submit(A, transfer(1, 2, 7));
@@ -46,8 +47,8 @@ fn rule_1_a_replica_takes_nothing_into_its_log_until_it_has_seen_what_is_there()
     cluster.write_uncommitted(A, [], transfer(1, 2, 7));
     let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
 
-    // Stall A's check of its log. If A accepted batches before that check, it would mistake its own
-    // uncommitted entry for the one that it is sent.
+    // Stall the check that A makes of its own log at startup. If A accepted batches before that
+    // check, it would mistake its own uncommitted entry for the committed one at the same position.
     cluster
         .reboot([B, C, D, E, F])
         .assert_converges()
@@ -176,7 +177,8 @@ fn rule_11_a_rejoiner_counts_only_once_it_holds_the_log_that_the_primary_reporte
         .start([C])
         .assert_stay_suspect([C], seconds(1));
 
-    // If C had caught up, C, E and F would now be a trusted set in which nobody has x.
+    // If C had wrongly been treated as caught up, the reports of C, E and F would now be trusted in
+    // a view change, although none of them has the payment x.
     cluster
         .crash([A, B])
         .wipe([D])
@@ -198,14 +200,14 @@ fn rule_11_the_head_of_an_earlier_views_primary_lets_nobody_rejoin() {
     let before = cluster.disk_image(F);
     let x = cluster.commit(transfer(1, 2, 100));
 
-    // F forgets x, and cannot fetch it again. It also misses the `RecoveryResponse` of the new
-    // primary C, which would tell it how far the log goes.
+    // Roll F back so that it forgets the payment x, and keep it from fetching x again. Also drop
+    // the `RecoveryResponse` of the new primary C, which would tell F how far the log goes.
     cluster
         .roll_back(F, &before)
         .lose(Messages::of("pulled").to([F]))
         .lose(Messages::of("recovery-response").from([C]));
-    // A wakes believing that it still leads, and answers F's `Recovery` with a head that F does
-    // hold.
+    // The deposed primary A resumes, believing that it still leads. It answers F's `Recovery` with
+    // its old head, which F does hold. F must not take that as proof that it has caught up.
     cluster.allow(Messages::of("announce"));
     cluster
         .allow(Messages::of("recovery").from([F]))

@@ -30,8 +30,8 @@ fn rule_2_two_wiped_holders_that_have_joined_three_non_holders_do_not_lose_an_en
     let before_x = cluster.disk_image(B);
     let x = commit_on_four(&mut cluster);
 
-    // With B up, there are enough members for the wiped replicas to join the founding, and so to
-    // promise.
+    // B must be up, since the wiped replicas C and D join the cluster only when they hear three
+    // existing members. Until they have joined, they cannot promise a view.
     cluster
         .wipe([C, D])
         .roll_back(B, &before_x)
@@ -103,8 +103,9 @@ fn rule_4_a_rolled_back_primary_cannot_reuse_its_old_promises() {
         .concat();
     let x = cluster.commit(transfer(1, 2, 100));
 
-    // A `PreVoteOk` is dated by the asker's monotonic clock, which starts at a random value in each
-    // boot. Restart several times, so that in some boot the old replies look recent.
+    // A `PreVoteOk` carries a time from the requester's monotonic clock, which starts at a random
+    // value in each boot. Restart several times, so that in some boot the replies from an earlier
+    // boot look recent.
     cluster.repartition([B]).allow(Messages::of("announce"));
     for _ in 0..8 {
         cluster.roll_back(B, &before).start([B]);
@@ -124,8 +125,8 @@ fn rule_5_a_rolled_back_primary_is_refused_the_view_that_it_has_led() {
     cluster.partition([A, F]).nominate(B).run_until_leading(B);
     let x = cluster.commit(transfer(1, 2, 100));
 
-    // A, E and F know nothing of B's view, and answer its pre-vote first. So B asks for the same
-    // view again.
+    // B is rolled back and forgets that it has led a view. A, E and F know nothing of that view
+    // either, and answer B's pre-vote first. So B campaigns for the same view a second time.
     cluster.roll_back(B, &b).roll_back(E, &e).heal().nominate(B);
     cluster
         .lose(Messages::of("pre-vote-ok").from([C, D]))
@@ -153,8 +154,9 @@ fn rule_6_three_promises_start_no_view() {
         "D has promised"
     );
 
-    // D forgets its promise, and commits with A, B and C. If F had started its view on three
-    // promises, E's log would outrank theirs.
+    // D is rolled back, so it forgets its promise to F, and commits in the old view with A, B and
+    // C. If F had started its view with only three promises, E's log would now outrank the log with
+    // that commit.
     cluster
         .roll_back(D, &before)
         .repartition([E, F])
@@ -281,8 +283,9 @@ fn rule_9_a_half_copied_log_does_not_outrank_a_whole_one() {
     cluster.heal().assert_serves().assert_holds(x);
 }
 
-/// A replica that has copied none of the view's log is also stopped by rule 17. This test has it
-/// copy a part, so that only rule 9 protects the entry.
+/// Rule 9 says that a replica raises its log view only when it has the view's whole starting log. A
+/// replica that has copied none of that log is also stopped by rule 17. So this test has the
+/// replica copy part of it, which leaves only rule 9 to protect the entry.
 #[test]
 fn rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one() {
     let mut cluster = six();
@@ -294,8 +297,8 @@ fn rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one() {
         .run_for(millis(200))
         .commit_and_crash(A, transfer(1, 2, 100));
 
-    // Only E and F hear that B's view has started. C and D serve them what is known to be
-    // committed, which does not include x.
+    // Only E and F hear that B's view has started. C and D serve them only the blocks that C and D
+    // know to be committed, and those do not include the payment x.
     cluster
         .nominate(B)
         .lose(Messages::of("heartbeat").to([C, D]))
@@ -380,8 +383,8 @@ fn rule_9_a_delayed_heartbeat_from_a_running_primary_erases_nothing_after_a_rest
         .lose(heartbeats.clone())
         .commit(transfer(1, 2, 100));
 
-    // C and D do not know that x is committed. After the handshake, they hear only the old
-    // heartbeat.
+    // C and D do not know that the payment x is committed. They restart, and after the initial
+    // handshake they hear only an old heartbeat that was held back.
     cluster
         .crash([B, C, D])
         .lose(Messages::all().from([A]))
@@ -409,8 +412,9 @@ fn rule_9_what_lies_beyond_the_starting_log_is_dropped() {
         .start([A])
         .run_until_caught_up(A);
 
-    // If A had kept its three uncommitted entries, its log would now look like the longest in B's
-    // view.
+    // A must have dropped its three uncommitted entries when it installed B's view. If it had kept
+    // them, its log would be the longest of that view, and would win the next view change without
+    // the payment x.
     let x = cluster
         .lose(Messages::of("prepare").to([A]))
         .commit_and_crash(B, transfer(1, 2, 100));
@@ -424,8 +428,9 @@ fn rule_9_a_log_is_truncated_at_the_first_mismatch() {
     let x = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
     assert_eq!(x.position, y.position);
 
-    // Change the view again, so that its starting log includes x. Then y is not beyond the starting
-    // log, and only the differing hash can remove it.
+    // Change the view again, so that the new view's starting log includes x. A's uncommitted entry
+    // y is then not beyond the starting log, so A can tell that y must be removed only by comparing
+    // hashes.
     cluster
         .reboot([B, C, D, E, F])
         .assert_converges()
@@ -450,8 +455,8 @@ fn rule_9_nothing_is_overwritten_while_the_superblock_still_covers_it() {
             cluster.reboot([A]);
         }
 
-        // If A had overwritten its block already, a crash now would leave a superblock whose head
-        // is on no disk.
+        // A must not have overwritten its old block before its superblock recorded the truncation.
+        // Otherwise a crash now would leave a superblock whose head is on no disk.
         cluster.run_for(millis(200)).assert_verifies(A);
         cluster
             .unstall([A], Lane::Superblock)
@@ -480,8 +485,8 @@ fn rule_9_a_backup_is_never_given_a_later_views_entries_for_its_own() {
             cluster.reboot([C]).settle();
         }
 
-        // If B got x and acked it, A would take that for an ack of its own entry at the same
-        // position.
+        // B still follows the deposed primary A. If a peer in the later view sent B the entry x, B
+        // would ack it, and A would take that for an ack of its own entry at the same position.
         let pulls = cluster.take_held(Messages::of("pull")).into_iter();
         cluster.allow(Messages::of("pulled").from([C])).resume([B]);
         cluster
