@@ -14,8 +14,8 @@ fn main() {
     println!("cargo:rerun-if-env-changed=MENDLOG_COMMIT");
     watch_sources();
     let is_release = env::var("PROFILE").is_ok_and(|profile| profile == "release");
-    // Only a release build reruns this script after every commit. A debug build keeps the commit at
-    // which its sources last changed, which saves developers a rebuild.
+    // Only a release build reruns this script after every commit. A debug build keeps reporting the
+    // commit at which its sources last changed, which saves developers a rebuild.
     if is_release {
         watch_head();
     }
@@ -65,8 +65,8 @@ fn commit() -> Option<String> {
 
 /// The output of a git command, or `None` if it fails or the sources are not a checkout.
 fn git(arguments: &[&str]) -> Option<String> {
-    // Without this check, sources that are unpacked inside another repository would take its
-    // commit.
+    // Require a `.git` at the project's root. Otherwise, if the sources were unpacked inside
+    // another repository, git would report that repository's commit.
     if !Path::new(ROOT).join(".git").exists() {
         return None;
     }

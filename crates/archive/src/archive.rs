@@ -59,7 +59,8 @@ pub struct Archive {
     bucket: Arc<dyn Bucket>,
     prefix: Prefix,
     geometry: Geometry,
-    /// See [`Self::tolerating_lost_identity`].
+    /// Whether to trust the bucket's "not found" answers even if its identity object is lost. See
+    /// [`Self::tolerating_lost_identity`].
     tolerates_lost_identity: bool,
     cache: Arc<Mutex<Cache>>,
 }
@@ -438,9 +439,10 @@ impl Archive {
         let start = run[0].address.index();
         let mut listed = vec![false; run.len()];
         for object in self.inherited_objects(run[0].address)? {
-            // Reject an object whose key shows that it holds different blocks. A key has the hash
-            // of its object's last block, which can be compared only if that block is in `run`. Any
-            // other object is accepted for now, and is verified when the epoch is read back.
+            // Reject an object whose key shows that it holds different blocks. A key includes the
+            // hash of its object's last block, so this check is possible only if that block is in
+            // `run`. Any other object is accepted for now, and is verified when the epoch is read
+            // back.
             let last = (object.blocks.end - 1)
                 .checked_sub(start)
                 .and_then(|nth| run.get(nth as usize));
@@ -655,7 +657,8 @@ impl Archive {
         Err(MetadataError::Damaged)
     }
 
-    /// This incarnation and its ancestors, newest first.
+    /// This incarnation of the ledger, followed by the earlier incarnations that it was restored or
+    /// recovered from, newest first.
     fn ancestry(&self) -> Result<Vec<Ancestor>, Outage> {
         if let Some(known) = &self.cache.lock().ancestry {
             return Ok(known.clone());

@@ -68,8 +68,8 @@ impl Prefix {
         self.origin() + SUPERSEDED
     }
 
-    /// Parses a key under [`INCARNATIONS`]. The returned flag is true if the key is the marker that
-    /// says that a restore has replaced the incarnation.
+    /// Parses a key under [`INCARNATIONS`]. The returned flag is true for a `-superseded` key,
+    /// which says that a restore has replaced the incarnation.
     pub fn parse(key: &str) -> Option<(Self, bool)> {
         let name = key.strip_prefix(INCARNATIONS)?;
         let unmarked = name.strip_suffix(SUPERSEDED);

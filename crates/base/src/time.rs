@@ -40,7 +40,7 @@ macro_rules! nanosecond_arithmetic {
             }
         }
 
-        /// The difference saturates: it is zero if `earlier` is actually later.
+        /// Subtracts an earlier time. The result is zero if `earlier` is actually later.
         impl Sub for $time {
             type Output = Duration;
 

@@ -12,9 +12,10 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 
 /// Applies the allocator's settings. Call it once, before any other thread starts.
 pub fn configure() {
-    // The `no_thp` feature keeps huge pages out of the general heap, where they would add about
-    // 100 MiB. But it also turns them off for the whole process, and the account table needs them.
-    // A refusal costs only speed.
+    // Turn transparent huge pages back on. mimalloc's `no_thp` feature keeps them out of the
+    // general heap, where they would add about 100 MiB, but it does so by disabling them for the
+    // whole process, and the account table needs them. If the call fails, the replica is only
+    // slower.
     rustix::thread::disable_transparent_huge_pages(false).ok();
 }
 

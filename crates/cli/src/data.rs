@@ -215,8 +215,8 @@ pub fn unusable(data: &Path, error: DirectoryError) -> Error {
 /// Adds advice to an error from reading the superblock in `data`.
 pub fn unreadable(data: &Path, error: OpenError) -> Error {
     let mut failure = Error::new(format!("cannot use {}: {error}", data.display()));
-    // Do not exit with 1, which for `verify` means damage and for `inspect` means that the entry is
-    // absent.
+    // Give an I/O error its own exit code. Code 1 would be misleading, since for `verify` it means
+    // damage and for `inspect` it means that the entry is absent.
     if matches!(error, OpenError::Io(_)) {
         failure = failure.exit(Exit::Usage);
     }

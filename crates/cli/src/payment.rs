@@ -51,7 +51,7 @@ pub struct PeriodFilter {
     /// Only what was logged from this time on, in UTC
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<SystemTime>,
-    /// Only what was logged up to this time, in UTC. A day stands for its start
+    /// Only what was logged up to this time, in UTC. A date alone means the start of that day
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<SystemTime>,
 }
@@ -134,8 +134,9 @@ impl Sending {
     pub async fn send(self, client: &Client, mut transfer: Transfer) -> Result {
         transfer = match (self.id, self.created_at) {
             (Some(id), Some(date)) => transfer.with_id_and_date(id, date),
-            // Leave the transfer undated. It may have been sent at any time, and dating it today
-            // could make the ledger miss the original.
+            // The user gave an ID but no date, so leave the transfer undated. It may first have
+            // been sent at any time, and dating it today could keep the search for an earlier copy
+            // from going back far enough.
             (Some(id), None) => transfer.with_id(id),
             (None, _) => transfer,
         };

@@ -54,11 +54,11 @@ pub struct TuningFlags {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Io {
-    /// With io_uring if the kernel allows it, and otherwise on a thread
+    /// Write with io_uring if the kernel allows it, and otherwise with blocking calls on a thread
     Auto,
-    /// With io_uring, or refuse to start
+    /// Write with io_uring, and refuse to start if the kernel does not allow it
     Uring,
-    /// On a thread
+    /// Write with blocking calls on a thread
     Thread,
 }
 

@@ -60,7 +60,8 @@ impl Runner {
                     .map(receipts)
                     .map(encode);
             }
-            // These two have sums of 128 bits, which a `Value` cannot hold.
+            // The answers to these two calls contain 128-bit sums, which a JSON `Value` cannot
+            // hold, so they are encoded straight to text.
             "positions" => return self.clients[name].positions(bank(with)).await.map(encode),
             "cycle" => {
                 let cycle = with["cycle"].as_u64();

@@ -52,9 +52,9 @@ impl Caller {
         }
     }
 
-    /// The latest time at which the caller may be told of its timeout: its deadline plus 1% of the
-    /// time allowed. This slack lets one pass over a long queue expire many callers at once, so
-    /// that such passes stay infrequent.
+    /// The latest time at which the caller may be told of its timeout: its deadline, plus 1% of the
+    /// time allowed. With this slack, one pass over a long queue can time out many callers at once,
+    /// so fewer passes are needed.
     fn latest(&self) -> Instant {
         self.deadline + self.time_allowed / 100
     }
@@ -382,8 +382,8 @@ pub(crate) mod tests {
         batcher.answer(&wire).unwrap();
     }
 
-    /// Fails a stream with 100 requests in flight, and returns how many requests of a backlog are
-    /// sent in each of the next four round trips.
+    /// Makes a stream fail with 100 requests in flight and a backlog waiting. Returns how many
+    /// requests are sent in each of the next four round trips.
     fn rounds_after(overloaded: bool) -> [usize; 4] {
         let mut batcher = unmerged();
         (0..20_000).for_each(|_| batcher.push(payment(1)));

@@ -50,11 +50,11 @@ pub struct Client {
 /// so does the operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sender {
-    /// The caller itself.
+    /// The ID is one that the caller itself sent.
     Own,
-    /// The operator.
+    /// The ID is one that the operator sent.
     Operator,
-    /// The bank with this number.
+    /// The ID is one that the bank with this number sent.
     Bank(u32),
 }
 
@@ -169,8 +169,8 @@ impl Client {
     /// searched, which may exceed the deadline.
     pub async fn resubmit(&self, transfers: &[Transfer]) -> Result<Vec<Receipt>> {
         check_transfers(transfers)?;
-        // Take the time before searching, so that an ID which the searches do not find is known to
-        // have been unused at `searched_at`.
+        // Read the clock before searching. If the searches do not find an ID, the ID is then known
+        // to have been unused at the time `searched_at`.
         let searched_at = date_now();
         let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
         let recent = self.look_up(Some(Sender::Own), (None, None), &ids).await?;
@@ -275,8 +275,8 @@ impl Client {
     /// [`Error::Unknown`], call this again.
     pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
         let due = self.due();
-        // Prefer the stream. An outage can leave thousands of writes to resolve, and unary calls
-        // are limited to a few at a time.
+        // Resend on the stream if possible. An outage can leave thousands of writes to resolve, and
+        // unary calls are limited to a few at a time.
         let answer = if self.numbering.streams(&write.request) {
             self.command(|caller| Command::Resolve(Box::new(write.clone()), caller))
                 .await

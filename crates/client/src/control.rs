@@ -143,7 +143,7 @@ pub enum Limit {
     ReturnedPayments,
 }
 
-/// The limits of one bank, or the defaults.
+/// The limits of one bank, or the default limits for all banks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct BankLimits {
     /// The bank's number. `None` for the defaults.
@@ -154,7 +154,7 @@ pub struct BankLimits {
     pub open_holds: u64,
 }
 
-/// The value of a limit, and where it comes from.
+/// The value of a limit, and whether the operator set it explicitly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct LimitValue {
     /// The kind of limit.

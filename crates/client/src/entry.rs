@@ -171,8 +171,8 @@ impl Receipts {
         self.earlier.insert(index, first.position);
     }
 
-    /// The receipts of a range of items. The result loses the positions recorded by
-    /// [`set_earlier`](Self::set_earlier), so slice first.
+    /// Returns the receipts of a range of items. The result does not keep the positions recorded by
+    /// [`set_earlier`](Self::set_earlier), so call this method before that one.
     pub(crate) fn slice(&self, items: Range<usize>) -> Self {
         let first_position = self.first_position + items.start as u64;
         Self {

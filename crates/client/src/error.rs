@@ -96,7 +96,8 @@ impl Request {
     /// `error` after an attempt that may have run. The result is normally [`Error::Unknown`].
     pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
         let cause = match error {
-            // Validation is deterministic, so no earlier attempt can have run either.
+            // An invalid request is rejected on every attempt, so no earlier attempt can have run
+            // either.
             Error::Invalid(_) => return error,
             Error::Unavailable(cause) => cause,
             // Any other error leaves the outcome unknown. For example, after `Denied`, an earlier

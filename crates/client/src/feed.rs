@@ -237,7 +237,8 @@ impl Feed {
     }
 }
 
-/// Distinguishes an idle log from a replica that is frozen or partitioned.
+/// Detects that the feed's replica is frozen or partitioned, which would otherwise look the same as
+/// a log with no new entries.
 struct StallDetector {
     retries: Retries,
     healthy_at: Instant,

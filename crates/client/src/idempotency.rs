@@ -120,7 +120,8 @@ impl Owners {
         for chain in chains(transfers) {
             for (index, first) in chain.clone().zip(self.first_receipts(&transfers[chain])) {
                 // Replace only `DuplicateId` receipts. If an ID occurs twice in this request, the
-                // look-up finds the first occurrence, which must not be marked as sent earlier.
+                // look-up finds the first occurrence. That one ran just now, and must not be marked
+                // as sent earlier.
                 if let Some(first) =
                     first.filter(|_| receipts.outcomes[index] == Outcome::DuplicateId)
                 {

@@ -42,8 +42,8 @@ use crate::{Error, Result, Tls};
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 /// How long a ping may go unanswered before the connection is closed.
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a reused connection has to answer the opening status call. After that it is presumed
-/// lost, and is replaced.
+/// When a link reuses an existing connection, it first makes a status call on it. If that is not
+/// answered within this time, the connection is presumed lost and is replaced.
 const REUSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long connecting, the TLS handshake and the opening status call may take together.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(6);
@@ -116,7 +116,7 @@ impl Failure {
         }
     }
 
-    /// The error to give a caller if this was the last attempt.
+    /// Converts this failure to the error that a caller gets if no further attempt is made.
     pub fn into_error(self, address: &Address) -> Error {
         let address = address.as_str();
         match self {

@@ -194,9 +194,8 @@ impl Pipeline {
 
     fn enqueue(&mut self, command: Command) {
         match command {
-            // This request has already timed out on a stream that has never answered anything, so
-            // the stream may be dead. Resend the request as a unary call, which can try other
-            // replicas.
+            // The request to resolve has already timed out on this stream, which has never answered
+            // anything and so may be dead. Resend it as a unary call, which can try other replicas.
             Command::Resolve(write, caller) if self.batcher.is_on_silent_stream(&write.request) => {
                 self.send_unary(InflightRequest::for_one(*write, caller));
             }

@@ -48,12 +48,12 @@ const MAX_QUEUED: Duration = Duration::from_millis(1750);
 /// The most unary writes in flight. After an outage every caller has a write to resolve, and
 /// sending all at once would cause another outage.
 const WRITES_AT_ONCE: usize = 32;
-/// A replica counts as slow if the status call that opens its link takes longer than
-/// [`Options::attempt_timeout`] divided by this constant. The status call needs no primary, so its
-/// limit need not allow time for a fail-over.
+/// A link to a replica opens with a status call. The replica counts as slow if that call takes
+/// longer than [`Options::attempt_timeout`] divided by this constant. The limit can be short
+/// because a status call needs no primary, and so never waits for a fail-over.
 const SLOW_OPEN_DIVISOR: u32 = 4;
-/// The extra time that a write waits at a replica that is up, as a multiple of
-/// [`Options::attempt_timeout`].
+/// If a write times out but the replica's status shows that it is up, the write waits longer before
+/// trying another replica. The extra wait is this multiple of [`Options::attempt_timeout`].
 const EXTRA_WAIT_FACTOR: u32 = 2;
 /// The index of the home replica, which is the client's first choice, in its list of addresses.
 const HOME: usize = 0;
@@ -188,9 +188,10 @@ impl Route {
         }
     }
 
-    /// The next replica's link, to open in parallel with `link`. `None` while the client uses its
-    /// home replica: when many clients start together every replica is slow to answer, and more
-    /// connection attempts would not help.
+    /// Returns the link to the next replica, so that it can be opened while `link` is slow to open.
+    /// Returns `None` if `link` is to the client's first-choice (home) replica. When many clients
+    /// start together every replica is slow to answer, and extra connection attempts would not
+    /// help.
     fn parallel_link(&self, link: &Arc<Link>) -> Option<Arc<Link>> {
         let state = self.state.lock();
         (state.current != HOME && Arc::ptr_eq(&state.links[state.current], link))
@@ -267,8 +268,8 @@ impl Route {
             // back together.
             sleep(gap.mul_f32(0.5 + fastrand::f32())).await;
             let Some(route) = route.upgrade() else { return };
-            // Do not switch back while the client is still failing over between other replicas,
-            // since that would only add another switch.
+            // Do not switch back to the home replica while the client is still failing over between
+            // the others, since that would only add another switch.
             let moves = route.stats().moves;
             let settled = moves_before.is_none_or(|before| before == moves);
             moves_before = Some(moves);
@@ -402,9 +403,9 @@ impl Route {
             };
             let is_last_try = limit == deadline || Instant::now() >= deadline;
             if matches!(failure, Failure::Silent(_)) && is_last_try && retries.cause.is_some() {
-                // The caller's deadline ended this attempt before its timeout, so the missing
-                // answer is no evidence against the replica. Do not switch replicas, which would
-                // affect all other calls.
+                // The caller's deadline ended this attempt before its timeout did, so the replica
+                // may be healthy. Do not switch replicas, which would affect all the client's other
+                // calls.
                 return Err(GaveUp {
                     error: retries.cause(),
                     may_have_run,
@@ -448,7 +449,8 @@ async fn wait<E, T>(
         loop {
             match overdue.next().await {
                 Some(Ok(answer)) => return answer,
-                // This attempt was already counted as failed when it timed out.
+                // An earlier attempt has failed after timing out. It was counted as a failure when
+                // it timed out, so ignore it.
                 Some(Err(_)) => {}
                 None => pending().await,
             }

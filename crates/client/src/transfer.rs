@@ -67,8 +67,8 @@ pub struct Original {
     pub time: u64,
     /// The payment's full amount, in minor units.
     pub amount: u64,
-    /// A check value that the ledger computes from the payment, and verifies when a return names
-    /// it. Pass it back unchanged.
+    /// An authentication code that the ledger computes from the payment, and verifies when a return
+    /// names the payment. Pass it back unchanged.
     pub seal: u64,
 }
 

@@ -276,8 +276,9 @@ impl World {
         let Some(mut copy) = superblock::read(disk).newest else {
             return;
         };
-        // Aim the edits at the replica's state. Edits to the padding would change nothing, and
-        // edits to the cluster's name would only make startup refuse the disk.
+        // Keep only the part of the superblock that holds the replica's state, so that the edits
+        // land there. Edits to the padding would change nothing, and edits to the cluster's name
+        // would only make startup refuse the disk.
         copy.contents.truncate(
             copy.contents
                 .iter()

@@ -69,8 +69,8 @@ impl<'a> Input<'a> {
         )
     }
 
-    /// Draws eight alternative edits. Each writes the same number, at one of eight consecutive
-    /// offsets, so at least one is aligned with the start of a field.
+    /// Draws eight alternative edits, which write the same number at eight consecutive offsets. At
+    /// least one of them is then aligned with the start of a field.
     pub fn edits_at_each_offset(&mut self) -> Vec<Edits> {
         let first = self.below(256);
         let change = Change::Word(self.edge(), *self.of(&[8, 8, 4]));

@@ -12,8 +12,9 @@ use crate::{
     StatementLink,
 };
 
-/// How many consecutive account slots share one copy-on-write chunk of amendments. Changing an
-/// amendment while a snapshot is being written copies only its chunk.
+/// The operator's changes to accounts ([`Amendment`]s) are stored in copy-on-write chunks, each
+/// covering this many consecutive account slots. A change that is made while a snapshot is being
+/// written copies only its own chunk.
 const AMENDMENT_CHUNK: Slot = 4096;
 
 /// One account: its attributes and its current balances.
@@ -23,8 +24,8 @@ pub(crate) struct Record {
     /// The account's attributes, with the overdraft limit that is now in force.
     pub account: Account,
     pub balances: Balances,
-    /// The slot in the banks table of the owning bank's settlement position in this account's
-    /// currency.
+    /// Where to find, in the table of banks, the owning bank's settlement position in this
+    /// account's currency.
     pub row: Slot,
     pub status: AccountStatus,
     /// Whether the operator has changed the account since it was opened, so that it has an
@@ -47,8 +48,8 @@ impl Record {
         }
     }
 
-    /// Returns how much more may be debited or held. The result is at most 2^64 - 2, and is
-    /// negative only if the operator has lowered the overdraft limit.
+    /// Returns how much more may be debited or held. The result is at most 2^64 - 2. It is negative
+    /// only if the operator has lowered the overdraft limit below the account's current overdraft.
     pub fn available(&self) -> i128 {
         let Balances { balance, held, .. } = self.balances;
         i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)

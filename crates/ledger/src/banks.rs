@@ -211,8 +211,8 @@ impl Cycle {
     }
 }
 
-/// The state of a bank that does not depend on the currency: its status, and how many accounts it
-/// has opened itself.
+/// The part of a bank's state that does not depend on the currency: its status, and how many
+/// accounts it has opened itself.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Standing {
     pub status: BankStatus,
@@ -310,7 +310,7 @@ impl Banks {
         &mut self.rows[slot as usize].position
     }
 
-    /// Whether a bank has an account in a currency.
+    /// Whether the bank has any account in this currency.
     pub fn has_account(&self, bank: BankId, currency: Currency) -> bool {
         let slot = self.ordered.get(&(bank, currency));
         slot.is_some_and(|&slot| self.row(slot).has_account)

@@ -22,9 +22,9 @@ const ACCOUNT: u8 = 5;
 const CONTROL: u8 = 6;
 const RETURN: u8 = 7;
 const LINKED: u8 = 8;
-/// Flags that say that the transfer has a `created_at` date after its amount. The date takes four
-/// bytes if it is a whole number of seconds that fits in them, and otherwise eight bytes of
-/// nanoseconds.
+/// Two flags, either of which says that the transfer has a `created_at` date after its amount. The
+/// date takes four bytes if it is a whole number of seconds that fits in them, and otherwise eight
+/// bytes of nanoseconds.
 const DATED_IN_SECONDS: u8 = 16;
 const DATED_IN_NANOS: u8 = 32;
 /// The flag that says that a four-byte reason code comes before the transfer's reference.

@@ -87,7 +87,8 @@ impl Holds {
         self.records[slot].debit = self.vacant.replace(slot).unwrap_or(slot);
     }
 
-    /// See [`ExpiryQueues::set_released`].
+    /// Makes every hold on a bank's accounts due at once, or restores their normal deadlines. See
+    /// [`ExpiryQueues::set_released`].
     pub fn set_released(&mut self, bank: BankId, is_released: bool) {
         self.queues.set_released(bank, is_released);
     }
@@ -104,7 +105,7 @@ impl Holds {
             .map(|slot| &self.records[slot])
     }
 
-    /// See [`ExpiryQueues::due`].
+    /// Returns the slots of up to `limit` holds that are due at `now`. See [`ExpiryQueues::due`].
     pub fn due(&self, now: Timestamp, limit: usize) -> impl Iterator<Item = &Hold> {
         self.queues
             .due(now, limit)
@@ -126,8 +127,8 @@ impl Holds {
     }
 
     /// Whether any open hold was placed by the same kind of sender as `sender`: a bank, or the
-    /// operator. A hold is normally looked up under both possible senders, but most ledgers have
-    /// holds from only one kind, so this test avoids half of the look-ups.
+    /// operator. A post or void may refer to a hold of either kind, which would take two look-ups.
+    /// Most ledgers have holds of only one kind, so this test avoids half of the look-ups.
     #[inline]
     pub fn may_have_any_from(&self, sender: Caller) -> bool {
         match sender {

@@ -68,16 +68,16 @@ impl Limit {
     /// format version.
     pub const fn built_in(self) -> u64 {
         match self {
-            // A bank that opens 48,000 holds a second can keep each for 40 s. This many holds take
-            // about 250 MB of memory.
+            // With this limit, a bank that opens 48,000 holds a second can keep each open for 40 s.
+            // This many holds take about 250 MB of memory.
             Self::OpenHolds => 2_000_000,
-            // If 900 banks all use their reserves, those holds take about 1.1 GB of memory.
+            // If 900 banks each have this many holds open, the holds take about 1.1 GB of memory.
             Self::ReservedHolds => 10_000,
             // Enough for ten banks that have each reached `OpenHolds`. This many holds take about
             // 2.5 GB of memory.
             Self::TotalOpenHolds => 20_000_000,
-            // Leaves room for a bulk upload on top of the busiest bank's 120,000 transfers a
-            // second.
+            // The busiest bank is expected to send 120,000 transfers a second. This limit leaves
+            // room for a bulk upload on top of that.
             Self::TransfersPerSecond => 1_000_000,
             // Each run of the command-line tool is a new client. This limit allows one run every 36
             // ms, sustained.

@@ -84,8 +84,9 @@ impl Restores {
     fn shared_with(&self, incarnation: u64) -> Position {
         let mut previous = 0;
         for fork in &self.forks {
-            // `fork.parent` differs from `previous` if the restore rewound the log to before the
-            // parent's own `Restored` entry. The parent is then missing from `forks`.
+            // Check both `previous` and `fork.parent`. They differ if this restore rewound the log
+            // to before the `Restored` entry that began its parent incarnation, which removed that
+            // entry from `forks`.
             if incarnation == previous || incarnation == fork.parent {
                 return Position(fork.position.0 - 1);
             }
@@ -161,7 +162,8 @@ mod tests {
         restores
     }
 
-    /// The last position at which a cursor of this incarnation is accepted, up to 1,000.
+    /// Returns the highest position, up to 1,000, at which a feed cursor from this incarnation is
+    /// accepted.
     fn accepted_through(restores: &Restores, incarnation: u64) -> u64 {
         let accepted = |&after: &u64| restores.check_cursor(incarnation, Position(after)).is_ok();
         (0..=1000).take_while(accepted).last().unwrap()
@@ -175,7 +177,8 @@ mod tests {
             [100, 200, 1000, 0]
         );
 
-        // The second restore went back to before the first.
+        // In this history, a second restore has rewound the log to before the first restore, so
+        // only the second is recorded.
         let undone = restored(&[(51, 8, 7)]);
         assert_eq!(
             [0, 7, 8].map(|it| accepted_through(&undone, it)),

@@ -109,7 +109,7 @@ pub(crate) struct Returned {
     pub sender: Caller,
 }
 
-/// The effect of an accepted return on the total for its payment.
+/// The change that an accepted return makes to the total returned of its payment.
 #[derive(Clone, Copy)]
 pub(crate) struct Refund {
     payment: PaymentKey,
@@ -143,7 +143,8 @@ impl Returns {
         self.totals.get(original.key()).map_or(0, |it| it.amount)
     }
 
-    /// How many payments count toward a bank's limit on returned payments.
+    /// How many payments count toward a bank's limit on returned payments. Those are the payments
+    /// whose first return the bank sent, and that are still recent enough to be returned.
     pub fn count(&self, bank: BankId) -> u64 {
         self.counts.get(&Caller::Bank(bank)).copied().unwrap_or(0)
     }

@@ -16,9 +16,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Position, Timestamp};
 
-/// How far ahead of the cluster's clock a transfer may be dated. It allows for a sender whose clock
-/// is badly wrong. It is also the longest that such a sender can delay old entries from leaving the
-/// ID window.
+/// How far ahead of the cluster's clock a transfer may be dated, which allows for a sender whose
+/// clock is badly wrong. An entry cannot leave the ID window until its date has passed, so this
+/// also limits how long such a sender can hold the window back.
 pub const MAX_DATE_LEAD: Duration = Duration::from_secs(3600);
 
 /// The minimum size of the ID window. An entry stays in the window until both minimums have been

@@ -34,9 +34,10 @@ pub const HANDSHAKE_TIME: Rate = Rate::per_second(
 /// forgotten.
 pub const MAX_KNOWN_SOURCES: usize = 1 << 16;
 
-/// How many concurrent handshakes from one source address are considered normal. A full handshake
-/// queue evicts from the address with the most pending handshakes, but first rounds each address's
-/// count down to a multiple of this number.
+/// How many concurrent handshakes from one source address are considered normal. When the handshake
+/// queue is full, it evicts from the address with the most handshakes. Each address's count is
+/// first rounded down to a multiple of this number, so that addresses with only a few are treated
+/// alike.
 pub const USUAL_SOURCE_HANDSHAKES: usize = 4;
 
 /// Like [`USUAL_SOURCE_HANDSHAKES`], for a source address that has authenticated before.
@@ -124,9 +125,9 @@ pub const PEER_READ_BUFFER: usize = 128 << 10;
 pub const PEER_INBOX_BYTES: usize = 2 * Message::MAX_SIZE;
 
 /// The most incoming connections that stay open for one peer and link class (live or bulk). A new
-/// connection must not displace the existing one at once, because it may not be the real peer. A
-/// replica of another cluster with the same name passes the connection handshake, and only the
-/// replica core can tell the two apart.
+/// connection must not replace the existing one at once, because it may not be from the real peer.
+/// A replica of another cluster with the same name passes the connection's handshake, and is
+/// detected only later, from its messages.
 pub const CONNECTIONS_PER_LINK: usize = 3;
 
 /// The most bytes that may wait in the outbox of one link to a peer.
@@ -165,7 +166,8 @@ pub const BANK_CONTROL_FRAME_RATE: Rate = Rate::per_second(20_000, 2 * MAX_BANK_
 pub const REFUSED_CALL_FRAMES: u32 = 10;
 
 /// Each header of a call beyond this number counts against [`BANK_CONTROL_FRAME_RATE`] as one
-/// frame. With HPACK one byte can encode a whole header, which takes as long to decode as a ping.
+/// frame. Without this, headers would be a cheap way to waste processor time: with HPACK, one byte
+/// can encode a whole header, which takes as long to decode as a ping.
 pub const USUAL_HEADERS: usize = 32;
 
 /// How long a client connection may be silent. An HTTP/1 connection is then closed. An HTTP/2
@@ -240,8 +242,9 @@ pub const STREAM_MAX_IN_FLIGHT: usize = 8 << 20;
 /// After an error, how long a stream's other requests have to be answered before the stream ends.
 pub const STREAM_GRACE: Duration = Duration::from_millis(100);
 
-/// Replaces [`STREAM_GRACE`] when the stream's error is overload. It is longer because resending
-/// the unanswered requests would add to the overload.
+/// Like [`STREAM_GRACE`], the time that a failed stream's other requests have to be answered, but
+/// for when the error is overload. It is longer because resending the unanswered requests would add
+/// to the overload.
 pub const STREAM_OVERLOAD_GRACE: Duration = Duration::from_secs(2);
 
 /// How often open reads are checked for having been cancelled. It is small compared with any
@@ -287,9 +290,10 @@ pub const SMALL_RESERVATION: usize = 16 << 10;
 /// charged separately.
 pub const FREE_BYTES: usize = 4 << 10;
 
-/// How many of a bank's connections are charged only the memory that a connection's buffers
-/// typically use. Each further connection is charged the worst case. Charging the worst case for
-/// every connection would not let all banks fit in the memory pool.
+/// Each connection is charged to its bank's memory quota. A bank's first few connections, up to
+/// this number, are charged what a connection's buffers typically use, and any more are charged the
+/// worst case. If every connection were charged the worst case, the banks would not all fit in the
+/// memory pool.
 pub const USUAL_CONNECTIONS: usize = 6;
 
 /// How long a bank cannot connect after it has been disconnected for using too much memory. Without
@@ -303,8 +307,9 @@ pub const RECLAIM_PERIOD: Duration = Duration::from_millis(50);
 // Sharing the client threads
 // -------------------------------------------------------------------------------------------------
 
-/// How long one bank's tasks may run on a client thread before they yield to other banks. At each
-/// of a call's few steps, each other busy bank can delay the call by about this long.
+/// How long one bank's tasks may run on a client thread before they yield to other banks. A call
+/// runs in a few steps, and before each step, every other busy bank can delay it by about this
+/// long.
 pub const TIME_SLICE: Duration = Duration::from_micros(200);
 
 /// The most time that one poll of a task on a client thread is charged to its bank's time slice. A
@@ -327,8 +332,8 @@ pub const STREAM_YIELD_BYTES: usize = 128 << 10;
 
 /// The least time between two polls of a busy client thread's sockets, so that each poll collects
 /// several requests. It is about half the time between two log batches, which a write must wait for
-/// anyway. The client thread is the place where a delay saves the most wake-ups, so later stages
-/// forward these writes without delaying them again.
+/// anyway. Delaying writes here saves more wake-ups than delaying them later would, so the later
+/// stages add no delay of their own.
 pub const COALESCE_GAP: Duration = Duration::from_micros(700);
 
 /// The period over which a client thread measures its rate of calls, to decide whether to pause for
@@ -356,9 +361,9 @@ pub const MAX_LIST_ITEMS: usize = 1000;
 /// The number of items in a page of accounts or open holds when the request gives no limit.
 pub const DEFAULT_LIST_ITEMS: usize = 100;
 
-/// How often a replica with feed subscribers checks that it can reach a quorum. An idle feed is
-/// sent its position after every second check, which is sooner than the 500 ms after which clients
-/// suspect a silent replica.
+/// How often a replica with feed subscribers checks that it can reach a quorum. After every other
+/// check, each idle feed is sent an empty page with its position. That is often enough that
+/// clients, which wait 500 ms, do not think the replica has failed.
 pub const FEED_HEALTH_CHECK_PERIOD: Duration = Duration::from_millis(200);
 
 /// How long to wait before retrying a failed read of the log's newest entries into the shared
@@ -372,8 +377,8 @@ pub const FEED_OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
 /// can try another replica. Ending it sooner would only add reconnections to a brief overload.
 pub const FEED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// The least time between two reads of the log's tail, and so between two rounds of waking feeds.
-/// Timer granularity adds up to a millisecond.
+/// The least time between two reads of the log's newest entries for feeds, and so between two
+/// rounds of waking the feeds. Timer granularity adds up to a millisecond.
 pub const FEED_TICK: Duration = Duration::from_millis(3);
 
 /// How many feeds are woken in each [`FEED_TICK`]. This allows about 6,000 pages a second, which
@@ -391,9 +396,9 @@ pub const FEED_MAX_WAKE_DELAY: Duration = Duration::from_millis(20);
 /// many feeds.
 pub const SCAN_MIN_GROUP_BANKS: usize = 8;
 
-/// A feed that is catching up does not wait for banks that are further behind it than this,
-/// measured in scan windows (fixed ranges of log positions). It is half a minute of the log at peak
-/// load.
+/// A feed that is catching up may wait for banks that are slightly behind it, so that they can
+/// share disk reads. It does not wait for banks that are more than this many scan windows (fixed
+/// ranges of log positions) behind. That distance is half a minute of the log at peak load.
 pub const SCAN_MAX_LEAD_WINDOWS: u64 = 64;
 
 /// The longest that one page of a catching-up feed is delayed so that slower banks can share its
@@ -408,9 +413,9 @@ pub const SCAN_POLL_PERIOD: Duration = Duration::from_millis(10);
 // The driver, and shutting down
 // -------------------------------------------------------------------------------------------------
 
-/// A new call does not wake the driver if the driver will wake within this time anyway. Little
-/// latency is lost: a replica that has just forwarded writes to the primary would hold the next
-/// writes until that wake-up in any case.
+/// A new call does not wake the driver (the task that runs the replica) if the driver is due to
+/// wake within this time anyway. Little latency is lost, because the replica limits how often it
+/// forwards writes, and would have held the call until then.
 pub const MAX_CALL_DELAY: Duration = Duration::from_micros(500);
 
 /// The period over which the driver's processor utilization is measured. It spans many batches, and
@@ -468,9 +473,9 @@ pub const BALLAST_DIVISOR: u64 = 16;
 /// value.
 pub const RECYCLED_SPACE_DIVISOR: u64 = 8;
 
-/// A recycled table file is deleted if it is still unused after this many epochs have ended. Every
-/// kind of table is written at least once an epoch, so by then the file has had a full epoch in
-/// which to be reused.
+/// The file of a removed table is kept for reuse, and is deleted if it is still unused after this
+/// many epochs have ended. Every kind of table is written at least once an epoch, so by then the
+/// file has had a full epoch in which to be reused.
 pub const RECYCLED_EPOCHS: u32 = 2;
 
 // -------------------------------------------------------------------------------------------------
@@ -536,8 +541,8 @@ pub const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 const _: () = {
     assert!(MINIMUM_QUOTA < NEVER_RECLAIMED && NEVER_RECLAIMED < REDUCED_QUOTA);
     assert!(REDUCED_QUOTA < FULL_QUOTA && FULL_QUOTA < OVERDRAFT_LIMIT);
-    // A large reservation may use three quarters of a memory quota, and a request is charged at
-    // twice its size.
+    // The largest message must fit in the reduced memory quota. A request is charged at twice its
+    // size, and a large reservation may use only three quarters of a quota.
     assert!(2 * MAX_MESSAGE <= REDUCED_QUOTA / 4 * 3);
     assert!(STREAM_MAX_IN_FLIGHT < FULL_QUOTA / 2);
     assert!(MAX_HEADER_BLOCK <= HTTP1_BUFFER);

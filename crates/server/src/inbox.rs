@@ -32,7 +32,7 @@ pub(crate) enum Input {
     },
     /// The result of a job or a write.
     Done(Done),
-    /// This peer's last open connection of the live (latency-sensitive) class has closed.
+    /// This peer's last open connection for latency-sensitive messages has closed.
     Disconnected(ReplicaId),
     /// A request for the replica's status.
     Status(oneshot::Sender<Status>),

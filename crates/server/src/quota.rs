@@ -119,9 +119,10 @@ impl MemoryQuota {
         let used = self.used();
         let pool_used = self.pool.used();
         let quota = self.pool.quota_at(pool_used);
-        // The first condition ignores unread request data, because that memory is freed only by
-        // reading more, so waiting for it would deadlock. The last condition makes streams wait
-        // before the pool is seven eighths full, at which point their requests would be refused.
+        // The first condition leaves out request data that has arrived but has not been read. Only
+        // reading frees that memory, so a stream that waited for it would wait for ever. The last
+        // condition makes streams wait before the pool is seven eighths full, since their requests
+        // would then be refused.
         used.saturating_sub(self.unread.load(Relaxed)) < quota / 2
             && used + SMALL_RESERVATION < quota
             && pool_used < self.pool.size / 16 * 13

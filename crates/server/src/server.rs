@@ -72,7 +72,7 @@ pub enum StartError {
     /// The data in the directory does not belong to this replica, or cannot be used.
     #[error(transparent)]
     Open(#[from] OpenError),
-    /// The operating system refused something else, such as a thread.
+    /// Some other operating system call failed, such as starting a thread.
     #[error(transparent)]
     System(#[from] io::Error),
 }

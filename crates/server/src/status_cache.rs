@@ -24,7 +24,7 @@ pub struct StatusCache {
 }
 
 impl StatusCache {
-    /// Starts the task that asks the driver, on `runtime`.
+    /// Starts a task on `runtime` that requests the status from the driver when callers need it.
     pub fn start(replica: Handle, runtime: &runtime::Handle) -> Self {
         let (publish, latest) = watch::channel(None);
         let cache = Self {

@@ -101,9 +101,10 @@ impl fmt::Display for Address {
 /// The name of a file in a replica's data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FileName {
-    /// The superblock, written after every append.
+    /// The main superblock file, which is written after every append to the log.
     Superblock,
-    /// A spare copy of the superblock, written whenever anything other than the head changes.
+    /// The spare superblock file, which is written whenever anything in the superblock changes
+    /// other than the log's head.
     SpareSuperblock,
     /// A temporary copy of log blocks that are being written over damaged ones, so that a crash
     /// during the repair cannot destroy them.

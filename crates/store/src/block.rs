@@ -191,7 +191,8 @@ impl fmt::Debug for Block {
     }
 }
 
-/// A block is sent to peers without its trailing zeros, because a small batch is mostly padding.
+/// Encodes a block for sending to a peer. Its trailing zeros are left out, because a small batch is
+/// mostly padding.
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let words = self.bytes.as_chunks::<16>().0;

@@ -83,7 +83,9 @@ impl Cache {
             None => {
                 let block = shard.old.remove(&key)?;
                 drop(shard);
-                // Copy the block, so that it does not keep its evicted neighbours' buffer alive.
+                // Move the block back to the young generation, as a copy. The original may be a
+                // slice of a larger read buffer, and keeping it would keep that whole buffer in
+                // memory after the other blocks in it were evicted.
                 self.insert(block.detached());
                 block
             }

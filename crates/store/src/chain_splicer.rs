@@ -25,7 +25,8 @@ pub struct ChainSplicer {
     ledger: LedgerId,
     wanted: BlockRef,
     parent: Option<Hash>,
-    /// An earlier head of the log, whose hash is known without any copy of its block.
+    /// An earlier head of the log. It gives the hash of that head's last block, so splicing can
+    /// start there without any copy of the block.
     known: Head,
     copies: BTreeMap<u64, Vec<Bytes>>,
 }
@@ -55,8 +56,8 @@ impl ChainSplicer {
         Self { parent, ..self }
     }
 
-    /// Supplies an earlier head of the log, from which splicing can start. It is needed where
-    /// pruned history ends, since no replica has the block before that.
+    /// Supplies an earlier head of the log, from which splicing can start. This is needed for the
+    /// first block after pruned history, since no replica still has the block before it.
     pub fn knowing(self, known: Head) -> Self {
         Self { known, ..self }
     }
@@ -147,9 +148,10 @@ impl ChainSplicer {
         blocks.filter(is_in_place).map(|block| block.hash())
     }
 
-    /// Finds the block at which splicing can start: the nearest earlier block whose own
-    /// predecessors would add no information. That is one which is intact in some copy and has no
-    /// rival from another view, or one of which no entry survives.
+    /// Finds the earlier block at which splicing must start, because the blocks before it would add
+    /// no information. That is the nearest block that is either intact in some copy, with no
+    /// different block from another view at the same index, or so damaged that none of its entries
+    /// survives.
     fn anchor(&self) -> Option<u64> {
         let mut earlier = self.copies.range(..self.wanted.address.index()).rev();
         let settled =
@@ -173,7 +175,8 @@ impl ChainSplicer {
         for body in bodies(self.ledger, index, copies) {
             let seal = |parent| Block::seal(self.ledger, address, parent, &body);
             let view = LogBlock::parse(seal(Hash::ZERO)).map(|block| block.stamp().view);
-            // A view has only one log, so a block of the same view is the likeliest parent.
+            // Try first the candidate parents from the same view as this block. A view has only one
+            // log, so such a parent is the most likely to be right.
             let mut parents = parents.to_vec();
             parents.sort_by_key(|parent| parent.view != view);
             let inherited = parents.iter().take(GUESSES).map(|parent| parent.hash);

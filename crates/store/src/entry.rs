@@ -156,8 +156,8 @@ impl LogBlock {
         })
     }
 
-    /// Wraps a block that a [`BatchWriter`](crate::BatchWriter) has just built, without parsing it
-    /// again.
+    /// Wraps a block that a [`BatchWriter`](crate::BatchWriter) has just built. The block is known
+    /// to be valid, so it is not parsed.
     pub(crate) fn written(block: Block, stamp: Stamp, count: u16, ends_batch: bool) -> Self {
         Self {
             block,

@@ -110,7 +110,8 @@ impl Geometry {
 pub struct LedgerId(pub u64);
 
 impl LedgerId {
-    /// The ID used by a replica that has not joined a founding yet. No block carries it.
+    /// The ID used by a replica that has not joined a cluster yet, and so does not know its ledger.
+    /// No block carries it.
     pub const NONE: Self = Self(0);
 }
 

@@ -35,8 +35,10 @@ impl Store {
                 continue;
             }
             to_write.push(block.clone());
-            // Only log blocks with surviving bytes need saving first: a table can be rebuilt from
-            // the log, and a blank block has nothing to lose.
+            // Before overwriting a damaged log block, save the new block in a repair file, because
+            // a power cut during the write could destroy the intact entries that remain. That is
+            // not needed for a blank block, which has nothing to lose, or for a table, which can be
+            // rebuilt from the log.
             let is_blank = found.is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0));
             if matches!(block.address(), Address::Log(_)) && !is_blank {
                 to_save.push(block.clone());
@@ -64,8 +66,8 @@ impl Store {
             else {
                 continue;
             };
-            // A killed process may have flushed neither this file nor the blocks that it had put in
-            // place.
+            // Flush the repair file before relying on it. The process that wrote it may have been
+            // killed before flushing either the file or the blocks that it had copied into the log.
             self.disk().flush(file)?;
             match self
                 .write_unflushed(&unfinished)
@@ -111,8 +113,9 @@ impl Store {
         let saved: Vec<Block> = saved
             .filter(|block| block.ledger() == self.ledger())
             .collect();
-        // Leave any valid block alone. It is either the saved block, or one that the replica has
-        // yet to compare with its log.
+        // Restore a saved block only if its place in the log holds no valid block. A valid block
+        // there is either the saved one, or a different one that the replica will later compare
+        // with its log.
         let is_unsound = |block: &&Block| self.survey(block.address(), 1)[0].is_err();
         let unfinished = saved.iter().filter(is_unsound).cloned().collect();
         Some(RepairFile {
@@ -149,8 +152,8 @@ impl Store {
             Ok(()) => Ok(Some(file)),
             Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(Some(file)),
             Err(error) => {
-                // Remove the file. After a failed flush it could read back correctly without being
-                // durable.
+                // The flush failed, so remove the repair file. Otherwise a retry could read it back
+                // correctly from a cache, and wrongly take it to be durable.
                 self.disk().remove(file).ok();
                 Err(error)
             }

@@ -70,8 +70,9 @@ pub fn find_entry(
             .map(|&checksum| u32::from_le_bytes(checksum));
         Frame::at(body, offset)?.follows(before.unwrap_or(chain_start(ledger, index)))
     };
-    // An entry that follows a damaged one cannot be verified against its predecessor. Accept it if
-    // the next entry is chained to it, or if only padding follows.
+    // Each entry's checksum is chained to the previous entry's, so an entry that follows a damaged
+    // one cannot be verified directly. Accept it if the next entry's checksum chains to it, or if
+    // only padding follows.
     let span_of = |position: Position| {
         let tagged = |offset| Frame::at(body, offset).filter(|frame| frame.is_tagged(position));
         let mut spans =

@@ -19,8 +19,8 @@ const STRIDE: usize = 256;
 /// The most scattered blocks that one reader requests at once. More would queue on the device ahead
 /// of the log's flushes.
 const PARALLEL_READS: usize = 8;
-/// Divides up the cache. Table leaves get `1 / CACHE_PARTS` of it, and directory blocks (those that
-/// point to other blocks) get the same. The log gets the rest.
+/// How the cache is divided. Tables' leaf blocks get `1 / CACHE_PARTS` of it, and so do directory
+/// blocks (those that point to other blocks). Log blocks get the rest.
 const CACHE_PARTS: usize = 6;
 
 /// Somewhere other than the local disk that blocks can be read from, such as the archive.
@@ -54,9 +54,9 @@ struct Shared {
     fallback: Option<Fallback>,
     ledger: LedgerId,
     geometry: Geometry,
-    /// The cache for log blocks. Each kind of block has its own cache. The log streams through in
-    /// seconds, and table leaves faster still under a load of statements, so either would evict the
-    /// few directory blocks that every reader needs.
+    /// The cache for log blocks. Each kind of block has its own cache. Log blocks are replaced
+    /// within seconds, and table leaves even faster under a load of statements. In a shared cache,
+    /// either would evict the few directory blocks that every reader needs.
     log: Cache,
     leaves: Cache,
     /// The cache for blocks that point to other blocks: tables' Merkle trees, and segments' block
@@ -232,9 +232,10 @@ impl Store {
     }
 
     /// Starts reading some blocks that will soon be needed, perhaps before their hashes are known.
-    /// A read-through store fetches all those that are not on the disk in one go, waits for them,
-    /// and caches them. The cache gives a block only to a reader that knows its hash, so a wrong
-    /// block does no harm.
+    ///
+    /// A read-through store also fetches from the archive, in one request, all the blocks that are
+    /// not on the disk. It waits for them and caches them unverified. That is safe because the
+    /// cache is keyed by hash, so a wrong block is never returned.
     pub fn prefetch_all(&self, mut addresses: Vec<Address>) {
         let Some(Fallback { source, .. }) = &self.0.fallback else {
             return addresses
@@ -599,7 +600,8 @@ impl Store {
     }
 }
 
-/// A result for each name: the block that was `found` for it, or else what `read_missing` gives.
+/// Returns a result for each name: the block in `found` if there is one, and otherwise the result
+/// of `read_missing`.
 fn fill_gaps(
     names: &[BlockRef],
     found: Vec<Option<Block>>,

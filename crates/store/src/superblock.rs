@@ -32,8 +32,9 @@ const SECTOR_SIZE: usize = 512;
 const SECTORS: usize = BLOCK_SIZE / SECTOR_SIZE;
 const MAGIC: [u8; 7] = *b"mendlog";
 const PREAMBLE_SIZE: usize = Hash::SIZE + MAGIC.len() + 1 + 1 + 8;
-/// The size of the directory ID, in bytes. It comes at the end of the sector, so that the preamble
-/// of an older format still parses and gives its format version.
+/// The size in bytes of the directory ID, which is stored at the end of each superblock sector. It
+/// is at the end so that the start of the sector has the same layout as in older formats, and their
+/// format version can still be read.
 const TRAILER_SIZE: usize = 8;
 
 /// The most bytes of contents in a superblock. Shorter contents are padded with zeros.
@@ -54,12 +55,14 @@ const PAIRS: usize = SLOTS.len() / 2;
 /// The number of the pair that is in the spare file.
 const SPARES: usize = 2;
 
-/// A block that no slot uses, for [`probe`].
+/// The file and index of a block that holds no superblock. [`probe`] writes to it to test whether
+/// the disk accepts writes.
 const PROBE: (FileName, u64) = (FileName::Superblock, 128);
 
-/// How far the sequence number jumps when newer versions may be hidden in unreadable slots. If
-/// those slots become readable again, they must not outrank what has been written since. The jump
-/// is even, so the pairs keep alternating.
+/// If some slots were unreadable at startup, they may hide newer superblock versions, so the next
+/// sequence number jumps by this much. Those hidden versions then cannot outrank later writes if
+/// the slots become readable again. The jump is even, so that writes keep alternating between the
+/// two main pairs of slots.
 const SEQUENCE_SKIP: u64 = 1 << 32;
 
 /// Returns the pair that holds the version with this sequence number.
@@ -89,8 +92,8 @@ pub enum Change {
 pub struct Writer {
     directory: DirectoryId,
     next: u64,
-    /// For each pair, whether it may hold no intact copy, because it was found damaged or a write
-    /// to it failed.
+    /// For each pair of slots, whether it may hold no intact copy, because it was found damaged or
+    /// a write to it failed.
     bad: [bool; PAIRS],
 }
 
@@ -245,8 +248,8 @@ pub struct Copy {
     pub contents: Vec<u8>,
 }
 
-/// A format version and a directory ID. Copies that differ in either were not written by the same
-/// replica.
+/// A format version and a directory ID. Superblock copies that differ in either were not written by
+/// the same replica.
 type Origin = (u8, DirectoryId);
 
 impl Copy {
@@ -283,8 +286,8 @@ fn decode(slot: usize, sector: &[u8]) -> Option<Copy> {
 /// destroyed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Doubt {
-    /// Nothing can have been lost, since the pair that a newer version would use still holds an
-    /// older one.
+    /// No version can have been lost, since the pair of slots that a newer version would have been
+    /// written to still holds an older one.
     None,
     /// Only growth of the log can have been lost, because any other change would be in the spare
     /// file.
@@ -296,8 +299,9 @@ pub enum Doubt {
 /// The result of reading all six slots.
 #[derive(Clone, Debug)]
 pub struct Reading {
-    /// The newest copy that belongs to the owner. The owner is the directory ID with the most
-    /// intact sectors.
+    /// The newest copy that belongs to this directory. Sectors from other directories may be
+    /// present, so the directory's own ID (the *owner*) is taken to be the ID with the most intact
+    /// sectors.
     pub newest: Option<Copy>,
     /// What a newer version, now destroyed, could have changed.
     pub doubt: Doubt,
@@ -306,12 +310,12 @@ pub struct Reading {
     /// For each slot whose read failed, its file and the error. Such slots must not be taken for
     /// blank, because they may be intact.
     pub unreadable: Vec<(FileName, String)>,
-    /// How many slots hold at least one of the owner's copies.
+    /// How many slots hold at least one copy with this directory's ID.
     pub owned_slots: usize,
     /// Whether some sectors carry another directory's ID.
     pub has_strays: bool,
-    /// Whether the owner is uncertain: another directory ID would have as many sectors if all the
-    /// unreadable ones carried it.
+    /// Whether it is uncertain which directory ID is this directory's own, because another ID would
+    /// have as many sectors if all the unreadable sectors carried it.
     pub could_be_outvoted: bool,
     /// Whether the two blocks of some pair hold different versions. This can follow a crash or a
     /// lost write, and is harmless.
@@ -333,8 +337,8 @@ impl Reading {
     /// The number of blocks that hold copies of the superblock.
     pub const BLOCKS: u64 = SLOTS.len() as u64;
 
-    /// Returns whether both main pairs are destroyed. Any number of versions may then be lost. A
-    /// power cut alone cannot cause this.
+    /// Returns whether both pairs of slots in the main file are destroyed, which leaves only the
+    /// spare file. Any number of versions may then be lost. A power cut alone cannot cause this.
     pub fn has_only_spares(&self) -> bool {
         self.destroyed_pairs == [true, true, false]
     }

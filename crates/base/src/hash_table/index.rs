@@ -14,8 +14,8 @@ const BUCKET_SIZE: usize = 7;
 
 /// A multimap from [`Tag`] to [`Slot`]. The caller compares the actual keys.
 pub struct Index {
-    /// The page number for each value of a tag's low bits. It uses as many bits as the page that
-    /// has split most often needs.
+    /// The page number for each value of a tag's low bits. The number of bits used is that needed
+    /// by the page that has split most often.
     directory: Vec<u32>,
     pages: Slab<Page>,
     loads: Vec<Load>,
@@ -122,9 +122,9 @@ impl Index {
     }
 }
 
-/// Returns how many tags page number `page` may hold before it splits: from 60% to 85% of its room.
-/// The limit varies because pages fill at the same rate, so with a single limit they would all
-/// split at once.
+/// Returns how many tags page number `page` may hold before it splits, which is from 60% to 85% of
+/// its room. The limit differs between pages because they all fill at the same rate, so with a
+/// single limit they would all split at once.
 fn capacity(page: u32) -> u16 {
     const ROOM: usize = BUCKETS * BUCKET_SIZE;
     (ROOM * 60 / 100 + page as usize * 555 % (ROOM / 4)) as u16

@@ -72,7 +72,7 @@ impl<T> Slab<T> {
         slot
     }
 
-    /// Makes another huge page's worth of slots ready, or as many as are left in their chunk.
+    /// Prepares the next slots for use: a huge page's worth, or as many as are left in their chunk.
     #[cold]
     fn prepare(&mut self) {
         let (number, offset) = locate(self.ready);

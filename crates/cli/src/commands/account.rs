@@ -127,7 +127,8 @@ Examples:
   mendlog account list --bank 7
   mendlog account list --after 4711 --limit 100 --json")]
 struct List {
-    /// The bank. A bank gets its own anyway, and without this the operator gets every account
+    /// The bank whose accounts to list. A bank need not give it. Without it, the operator gets
+    /// every account
     #[arg(long, value_parser = parse_bank)]
     bank: Option<u32>,
     /// Start with the account that was opened after this one

@@ -77,10 +77,10 @@ Examples:
 struct Verify {
     #[command(flatten)]
     archive: ArchiveFlags,
-    /// Begin with the epoch that holds this position, such as to go on after an interruption
+    /// Begin with the epoch that holds this position, for example to resume an interrupted check
     #[arg(long, value_name = "POSITION", default_value_t = 1)]
     from: u64,
-    /// Check this incarnation and not the newest
+    /// Check this incarnation of the ledger instead of the newest
     #[arg(long, value_name = "N")]
     incarnation: Option<u64>,
     /// Also apply the log again, and compare every outcome and balance. It takes as much memory as

@@ -101,7 +101,8 @@ async fn close(args: Close) -> Result {
                     false => error,
                 }
             })?;
-        // The control is refused only if another operator has just closed the same cycle.
+        // The control names the cycle to close, and is refused if that cycle is no longer the open
+        // one.
         if receipts.outcomes != [Outcome::Accepted] {
             eprintln!("cycle {number} was already closed");
         }

@@ -32,7 +32,7 @@ pub struct Args {
     /// The cycle's number [default: the last one that was closed]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     cycle: Option<u64>,
-    /// The bank. The operator must give it, and a bank gets its own anyway
+    /// The bank whose payments to write. The operator must give it, and a bank need not
     #[arg(long, value_parser = parse_bank)]
     bank: Option<u32>,
     #[command(flatten)]
@@ -76,8 +76,8 @@ pub async fn run(args: Args) -> Result {
         Some(bank) => bank,
         None => only_bank(&client).await?,
     };
-    // Start the feed from the cycle's opening time. Starting from a position would also need that
-    // position's incarnation, if the ledger has been restored.
+    // Start the feed from the cycle's opening time, not from its first position. To start from a
+    // position in a restored ledger, the feed would also need to know that position's incarnation.
     let period = Period {
         since: Some(UNIX_EPOCH + Duration::from_nanos(cycle.opened_at)),
         until: None,

@@ -21,8 +21,9 @@ pub struct Args {
     /// How many replicas the cluster has. Six survive the loss of one site in three
     #[arg(long, value_name = "N", env = "MENDLOG_REPLICAS")]
     replicas: usize,
-    /// With an archive, the least for which a transfer's ID stays in use: a time, and also a count
-    /// of entries, which is 4 billion for each 24h unless you give it. Use the same on all replicas
+    /// The ID window: how long a transfer's ID is remembered for detecting duplicates, if there is
+    /// an archive. Give a time, and optionally a count of entries, which is otherwise 4 billion for
+    /// each 24h. An ID is forgotten only when both have passed. Use the same value on all replicas
     /// [default: 24h]
     #[arg(long, value_name = "TIME[,ENTRIES]", env = "MENDLOG_ID_WINDOW", value_parser = parse_id_window)]
     id_window: Option<IdWindow>,

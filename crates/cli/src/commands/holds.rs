@@ -16,7 +16,7 @@ Examples:
   mendlog holds --bank 7
   mendlog holds --limit 10 --json")]
 pub struct Args {
-    /// The bank. The operator must give it, and a bank gets its own anyway
+    /// The bank whose holds to list. The operator must give it, and a bank need not
     #[arg(long, value_parser = parse_bank)]
     bank: Option<u32>,
     /// Stop after this many holds

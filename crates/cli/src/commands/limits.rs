@@ -85,13 +85,13 @@ struct Values {
     /// The most holds that all banks together may have open; only with --default
     #[arg(long, value_name = "N", value_parser = parse_value, conflicts_with = "bank")]
     total_open_holds: Option<Value>,
-    /// Transfers of every kind that a bank may send in a second
+    /// How many transfers, of any kind, a bank may send in a second
     #[arg(long, value_name = "N", value_parser = parse_value)]
     transfers_per_second: Option<Value>,
-    /// Client IDs that a bank may first use in an hour; each command is one
+    /// How many new client IDs a bank may use in an hour. Each run of a mendlog command uses one
     #[arg(long, value_name = "N", value_parser = parse_value)]
     new_clients_per_hour: Option<Value>,
-    /// Accounts that a bank may open for itself
+    /// How many accounts a bank may open for itself
     #[arg(long, value_name = "N", value_parser = parse_value)]
     own_accounts: Option<Value>,
     /// How many of the last 30 days' payments a bank may have returned
@@ -181,8 +181,8 @@ fn table(banks: &[BankLimits]) -> String {
         [
             bank.bank
                 .map_or("default".to_owned(), |bank| bank.to_string()),
-            // In the defaults' row this count is the total of all banks, so it is printed under the
-            // table instead.
+            // For the defaults, the count of open holds is the total of all banks. It is printed
+            // under the table, so leave it out of this row.
             bank.bank
                 .map_or(String::new(), |_| bank.open_holds.to_string()),
             cell(Limit::OpenHolds),

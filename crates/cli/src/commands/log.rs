@@ -31,7 +31,7 @@ pub struct Args {
     /// Wait for new entries at the end, and for the cluster if it is down
     #[arg(long, short, conflicts_with = "until")]
     follow: bool,
-    /// Print only this bank's feed, as the bank sees it. A bank's own certificate gives that anyway
+    /// Print only this bank's feed, as the bank sees it. A bank need not give it
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     bank: Option<u32>,
     /// Also say how far the log has been read, when that is past the last entry. Resume from there

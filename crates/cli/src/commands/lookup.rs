@@ -33,7 +33,7 @@ pub struct Args {
     /// Search what was logged from this time on, in UTC, even if it has left the ID window
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<SystemTime>,
-    /// Search what was logged up to this time, in UTC. A day stands for its start
+    /// Search what was logged up to this time, in UTC. A date alone means the start of that day
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<SystemTime>,
     #[command(flatten)]

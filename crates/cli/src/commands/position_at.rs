@@ -18,7 +18,7 @@ It prints 0 if nothing had been logged by then. For an account's balance at a ti
 Examples:
   mendlog position-at 2027-01-30T16:00:00Z")]
 pub struct Args {
-    /// The time, in UTC. A day stands for its start
+    /// The time, in UTC. A date alone means the start of that day
     #[arg(value_parser = parse_time)]
     time: SystemTime,
     #[command(flatten)]

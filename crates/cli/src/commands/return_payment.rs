@@ -41,8 +41,9 @@ pub async fn run(args: Args) -> Result {
         None => args.position.unwrap_or_default(),
     };
     let payment = client.returnable(position).await?;
-    // Default to the payment's full amount. The amount that remains to be returned would change if
-    // the command were run again, and the retry would then be a different transfer.
+    // Without `--amount`, return the payment's full amount and not what remains of it. The
+    // remainder changes once the return has run, so running the command again would send a
+    // different transfer under the same ID.
     let transfer = payment.pay_back(args.amount.unwrap_or(payment.original.amount));
     let transfer = transfer.with_reason(args.reason.unwrap_or_default());
     args.sending.send(&client, transfer).await

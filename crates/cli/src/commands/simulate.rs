@@ -67,11 +67,12 @@ struct Totals {
     busy: Duration,
     /// The longest recovery after the faults ended, and the seed that had it.
     slowest_recovery: (Duration, u64),
-    /// Clusters that committed nothing while faults were being injected.
+    /// How many clusters committed nothing while faults were being injected.
     idle: u64,
-    /// Clusters in which backups counted acknowledgments themselves and answered writes.
+    /// How many clusters used the cross-site commit path, in which backups count acknowledgments
+    /// and answer writes themselves.
     cross_site: u64,
-    /// Clusters that ran with the server's default timeouts.
+    /// How many clusters ran with the server's default timeouts.
     shipped_timeouts: u64,
     failures: BTreeMap<u64, String>,
 }

@@ -257,8 +257,8 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
             "the replicas hold different ledgers under one name: {groups}"
         ));
     }
-    // The replicas have split into groups that each ignore the other, so report only the replicas
-    // in the smaller group.
+    // The replicas have split into two groups that ignore each other. Report only the replicas in
+    // the smaller group as the ones that differ.
     let size_of_side = |replica| {
         members
             .values()

@@ -226,7 +226,8 @@ async fn answers_that_are_left_unread_use_up_their_callers_quota_until_they_are_
         answer.await.unwrap()
     };
 
-    // Each response is nearly a megabyte, and a caller's quota is 64 MiB.
+    // Leave many responses unread. Each is nearly a megabyte, so they soon fill the caller's memory
+    // quota of 64 MiB.
     let mut unread = vec![ask_for_much().await];
     while unread.last().unwrap().status().is_success() {
         assert!(

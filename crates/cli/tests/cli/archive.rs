@@ -48,8 +48,8 @@ impl Cluster {
         let client = self.client();
         let status = async || self.replica(0).status().await.unwrap();
         eventually(async || {
-            // Slow down when ahead of the archive, since extra entries would only give the test
-            // more to read.
+            // Slow down if the log is ahead of the archive. Extra entries would not be archived any
+            // sooner, and would only give the test more to read afterwards.
             let status = status().await;
             let is_waiting =
                 status.commit_position > 150_000 * u64::from(status.archive.archived_epochs + 2);
@@ -165,9 +165,9 @@ async fn an_entry_destroyed_on_all_six_disks_is_repaired_from_s3() {
     }
 }
 
-/// How much is lost depends on the machine's speed, so the two-second bound is tested in the
-/// simulator. Here only the end of the log may be lost, and nothing that the status reported as
-/// archived.
+/// How many payments a restore loses depends on the machine's speed, so the bound of two seconds is
+/// tested in the simulator instead. This test checks that only the end of the log is lost, and
+/// nothing that the status had reported as archived.
 #[tokio::test]
 async fn six_disks_wiped_under_load_are_restored_from_s3() {
     let s3 = S3Server::start();
@@ -490,7 +490,8 @@ async fn a_store_that_hangs_or_refuses_our_key_costs_no_payment_and_shows_no_key
     );
     load.assert_goes_on().await;
 
-    // Correcting the key needs no restart, and the hung store must not delay the other one.
+    // Correct the S3 key. Uploads must resume without a restart, and the store that hangs must not
+    // delay them.
     s3.set_secret_key(SECRET_KEY);
     load.assert_nothing_lost(&mut cluster).await;
     cluster.until_archived(100).await;

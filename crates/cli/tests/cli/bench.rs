@@ -104,8 +104,9 @@ async fn a_stall_is_charged_to_all_that_fell_due_in_it_and_a_fail_over_loses_not
         report["longest_pause_ms"].as_f64() > Some(1000.0),
         "{report}"
     );
-    // A closed loop would have had only six slow requests. An open loop has hundreds, so the stall
-    // shows at p90.
+    // A benchmark that waited for each answer before sending again (a closed loop) would have had
+    // only six slow requests. This one keeps sending at its rate, so hundreds are slow and the
+    // stall shows at p90.
     assert!(report["wait_ms"]["p90"].as_f64() > Some(400.0), "{report}");
 }
 
@@ -130,8 +131,8 @@ async fn an_entry_in_a_feed_that_was_never_acknowledged_fails_the_run() {
     let line = "bench --rate 200 --duration 2s --clients 2 --accounts 50 --first-account 1 --followers 5 --json";
     let bench = started(&cluster, line).await;
 
-    // This transfer is refused, so it changes no balance. Only the feeds of banks 1 and 2 reveal
-    // it.
+    // Send a transfer that the benchmark does not know of. It is refused, so it changes no balance,
+    // and only the check of the feeds of banks 1 and 2 can detect it.
     cluster
         .client()
         .pay(Transfer::new(AccountId(1), AccountId(2), i64::MAX as u64))

@@ -126,7 +126,8 @@ async fn only_a_replicas_own_certificate_lets_anyone_speak_as_it() {
     ];
     let mut cluster = Cluster::certified(3);
     cluster.certs("--dir foreign --replicas 3");
-    // Only the real replica's certificate gets far enough for the frame to be decoded.
+    // Only a connection with the real replica's certificate is accepted, and so only there is the
+    // invalid frame decoded and reported.
     let read = mendlog_replica::Message::decode(mendlog_store::ClusterId(0), &[])
         .unwrap_err()
         .to_string();
@@ -305,8 +306,9 @@ async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_
     let mut modest = dial(&cluster, "certs/bank-1", &cluster.address(0));
     assert_served(&mut modest);
 
-    // A replica closes an HTTP/1 connection that has been idle for 20 s, and on a busy machine the
-    // dialing can take longer than that. Otherwise the connection stays idle throughout.
+    // The test needs this connection to stay open while the others are dialed. A replica closes an
+    // HTTP/1 connection after 20 s idle, and on a busy machine the dialing can take longer, so make
+    // a call on it every 8 s.
     let mut last_call = Instant::now();
     let mut _greedy = Vec::new();
     for _ in 0..300 {

@@ -30,9 +30,10 @@ pub fn host() -> Ipv4Addr {
     Ipv4Addr::from_bits(Ipv4Addr::new(127, 64, 0, 0).to_bits() + std::process::id())
 }
 
-/// Reserves a port on [`host`] that no other test will use. The nine ports after it are reserved
-/// too, and so are those ten plus 50, 100, 150, 200 and 250. `mendlog dev` spaces its ports that
-/// way, so five callers share each block of 300.
+/// Reserves a port on [`host`] that no other test will use, and returns it. The nine ports after it
+/// are reserved too, and so are the same ten ports at offsets of 50, 100, 150, 200 and 250, because
+/// `mendlog dev` derives its other ports by such offsets. Five callers therefore share each block
+/// of 300 ports.
 pub fn ports() -> u16 {
     static CALLS: AtomicU16 = AtomicU16::new(0);
     let call = u32::from(CALLS.fetch_add(1, Ordering::Relaxed));

@@ -121,7 +121,8 @@ async fn a_view_change_is_listed_with_its_cause() {
 
     let killed = cluster.start([stopped]).settle().await;
     cluster.kill([killed]).settle().await;
-    // The replica that was killed learns of the event from its peers.
+    // The killed replica could not record the view change itself, so after its restart its console
+    // must learn of the event from its peers.
     cluster.start([killed]);
     let cause = format!("the backups stopped hearing from replica {killed}");
     until_listed(&cluster, killed, cause).await;

@@ -158,7 +158,8 @@ async fn a_stray_sector_of_a_peers_superblock_is_repaired_but_a_peers_directory_
     let peers = cluster.data(1);
     let aside = cluster.root().join("aside");
 
-    // The peer's directory with one sector of our superblock in it must be refused.
+    // Give the replica a peer's directory that contains one sector of the replica's own superblock.
+    // The replica must refuse to start on it.
     fs::rename(&own, &aside).unwrap();
     fs::rename(&peers, &own).unwrap();
     let intact = fs::read(own.join("superblock")).unwrap();
@@ -170,8 +171,8 @@ async fn a_stray_sector_of_a_peers_superblock_is_repaired_but_a_peers_directory_
     fs::rename(&own, &peers).unwrap();
     fs::rename(&aside, &own).unwrap();
 
-    // Our directory with one sector of the peer's superblock, which has a higher sequence number,
-    // must be repaired.
+    // Give the replica its own directory, with one sector from the peer's superblock, which has a
+    // higher sequence number. The replica must start, and repair that sector.
     copy_first_sector(&peers, &own);
     cluster.run("verify --data 2").assert_fails(1, "is damaged");
     cluster.start([1, 2]).assert_converges().await;

@@ -75,8 +75,9 @@ async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() 
 
     assert!(reader.account(AccountId(99)).await.unwrap().is_some());
 
-    // Above, the old primary found messages from the new view in its sockets when it resumed. Now
-    // test a primary whose only input on resuming is the read.
+    // In the case above, the old primary found messages from the new view waiting in its sockets
+    // when it resumed. Now test a primary that has no such warning, and whose only input on
+    // resuming is the read.
     let primary = cluster.settle().await;
     let backups: Vec<_> = cluster
         .all()
@@ -332,8 +333,8 @@ async fn invalid_frames_after_a_good_hello_harm_nobody() {
     };
     let (_, answer) = greet(&[0; 8]);
 
-    // Send frames of every kind with every body, and then an oversized one that must close the
-    // link.
+    // Send every kind of frame with each of these bodies, and then an oversized frame, which must
+    // make the replica close the link.
     let most = u64::MAX;
     let sample = format!(
         r#"{{"lag":{most},"scrub_progress":-1e308,"latencies":[[{most},{most}],[0,{most}]]}}"#
@@ -356,7 +357,8 @@ async fn invalid_frames_after_a_good_hello_harm_nobody() {
             .unwrap();
         socket.read_to_end(&mut Vec::new()).ok();
     }
-    // Wait until the samples have been combined, which happens once a second.
+    // Wait until the console has processed the status samples from its peers, which it does once a
+    // second.
     tokio::time::sleep(Duration::from_millis(1200)).await;
 
     open_accounts(&cluster.client_of(0)).await;

@@ -231,8 +231,8 @@ async fn a_bank_gets_its_own_first_outcome_whoever_else_used_the_id() {
     }
     assert_eq!(payer.pay(stored(1, 100)).await.unwrap(), position);
 
-    // An identical payment that the bank received is not one that it sent, so it does not count as
-    // a repeat.
+    // The payee resubmits a payment with the same ID and contents as one that it received. IDs are
+    // per sender, so this must be treated as a new transfer, and not as a repeat.
     let payee = cluster.client_as("certs/bank-2");
     assert_eq!(
         payee.resubmit(&[stored(1, 100)]).await.unwrap()[0].outcome,

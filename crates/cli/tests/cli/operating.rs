@@ -104,7 +104,8 @@ async fn the_metrics_count_what_happened_and_have_all_that_the_alerts_ask_for() 
         1.0
     );
 
-    // The forecast of disk space appears only after the log has been seen to grow.
+    // Check the metrics that the alerts use. The forecast of disk space is among them, and appears
+    // only after the log has been seen to grow.
     let words = include_str!("../../../../deploy/alerts.yml")
         .split(|c: char| !c.is_alphanumeric() && c != '_');
     let wanted: BTreeSet<_> = words.filter(|word| word.starts_with("mendlog_")).collect();

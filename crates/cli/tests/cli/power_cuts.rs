@@ -244,8 +244,9 @@ fn failing_flushes_and_then_a_power_cut_lose_no_acknowledged_payment_on_io_uring
 }
 
 fn fail_flushes_and_cut_power(io: Io) {
-    /// One flush in this many fails, which is rare enough for payments to commit. It is odd, so
-    /// that failures alternate between the log and the superblock.
+    /// The test makes one flush in this many fail, which is rare enough that payments still commit.
+    /// Flushes alternate between the log and the superblock, so an odd number makes the failures
+    /// hit both.
     const FAILURE_PERIOD: u32 = 23;
     const FAILURES: u32 = 10;
 

@@ -197,15 +197,15 @@ async fn one_disk_is_recovered_machine_by_machine_and_a_longer_log_that_was_left
         "the disk that was left out has been written to"
     );
 
-    // With the saved surveys, the operator can still see what the disk that was left out would have
-    // added.
+    // Planning again from the saved surveys still shows the operator what the disk that was left
+    // out would have added.
     let fuller = first_line(
         &cluster
             .run(&format!("recover --data 5 {surveys} --json"))
             .assert_ok(),
     );
     assert_eq!(fuller["kept"]["position"], 112);
-    // The old token must be refused for a disk that has been wiped since it was surveyed.
+    // The plan's token must be refused if one of its disks has been wiped since it was surveyed.
     wipe(cluster.kill([3]), 3);
     cluster
         .run(&confirm(3))

@@ -190,7 +190,8 @@ async fn overflow_tells_a_bank_nothing_about_the_payees_balance() {
         .unwrap();
     operator.pay(pay(10, 20, 1000)).await.unwrap();
 
-    // The second transfer of the chain always fails, so the probe moves no money.
+    // The hostile bank probes a balance with a chain whose second transfer always fails, so that
+    // the probe moves no money.
     let probe = async |client: &Client, amount| {
         client
             .submit(vec![pay(30, 20, amount).linked(), pay(30, 99, 1)])

@@ -242,8 +242,8 @@ impl Model {
         Ok(Handled::Returns(length))
     }
 
-    /// Performs the writes in an io_uring's submission queue. The kernel then repeats those that
-    /// succeeded.
+    /// Performs the writes in an io_uring's submission queue, so that the model sees them. The
+    /// kernel then performs again those that succeeded, which writes the same bytes.
     fn submit(&mut self, call: &SystemCall) -> io::Result<Handled> {
         uring::Queue::of(call)?.for_each_write(|write| {
             self.ring_writes += 1;
@@ -264,8 +264,8 @@ impl Model {
         if is_synchronous {
             write.apply_to(&mut file.medium);
         }
-        // Record a synchronous write here too, so that a later flush does not replay an earlier
-        // write over it.
+        // Add even a synchronous write to the list of unflushed writes. Otherwise a later flush
+        // would replay an earlier write over it.
         file.unflushed.push(write);
         Ok(())
     }
@@ -335,8 +335,8 @@ impl Model {
                 .remove(&inode)
                 .map(|file| file.medium)
                 .unwrap_or_default();
-            // This uses plain `write`, which is not intercepted, so it cannot deadlock on the
-            // model's lock.
+            // `fs::write` uses the plain `write` system call, which is not intercepted. So it
+            // cannot deadlock on the model's lock, which this thread holds.
             fs::write(directory.join(&name), &medium)?;
             self.file(&directory.join(&name))?.medium = medium;
         }
@@ -429,7 +429,7 @@ impl SystemCall {
         } else {
             0
         };
-        // `O_SYNC` includes the bit of `O_DSYNC`.
+        // Testing for `O_DSYNC` also covers `O_SYNC`, whose value includes that bit.
         Ok(call_flags & (libc::RWF_DSYNC | libc::RWF_SYNC) != 0
             || self.open_flags()? & libc::O_DSYNC != 0)
     }

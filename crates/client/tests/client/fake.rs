@@ -25,7 +25,8 @@ use tokio::sync::watch;
 
 /// A transfer of this amount is refused for insufficient funds.
 pub const TOO_MUCH: u64 = 999;
-/// A transfer of this amount is rejected as invalid, by a rule that the client does not check.
+/// The fake replicas reject a transfer of this amount as invalid. The client has no such rule, so
+/// it does send the transfer.
 pub const INVALID: u64 = 666;
 
 /// A transfer of this amount is reported as a duplicate ID, and no look-up finds the original.

@@ -13,8 +13,8 @@ use crate::{long_timeouts, of};
 /// The longest that a write can wait in a replica's queue and then in the primary's.
 const QUEUED: Duration = Duration::from_millis(1500);
 
-/// With these options, a replica that did not report a healthy status would be abandoned after 1.2
-/// s.
+/// Returns client options with which a write would leave a replica after 1.2 s, unless the
+/// replica's status showed that it was healthy.
 fn options() -> Options {
     Options {
         attempt_timeout: Duration::from_millis(400),

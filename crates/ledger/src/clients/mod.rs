@@ -2,7 +2,7 @@
 //! from a retry without reading the disk.
 //!
 //! A client numbers its requests upward, so its requests usually form one range of numbers. The
-//! table never evicts a client's session. It bounds its memory in three ways instead:
+//! table never forgets that a request has run. It bounds its memory in three ways:
 //!
 //! - A request that would take the table past a limit is *spilled*: the caller stores its request
 //!   ID in the ID index on disk instead.
@@ -32,7 +32,8 @@ use crate::{Caller, ClientId, RequestId};
 
 const GROUP: usize = 128;
 
-/// How many look-ups overlap their cache misses in [`Clients::check_all`].
+/// How many look-ups [`Clients::check_all`] prefetches together, so that their cache misses
+/// overlap.
 const WINDOW: usize = 32;
 
 /// Bounds on the client table's memory. They decide which requests spill, which is part of the
@@ -58,9 +59,9 @@ impl Default for ClientLimits {
     }
 }
 
-/// The table is flushed early once the number of visitors (clients that did not fit in the table)
-/// exceeds [`ClientLimits::clients`] divided by this constant. A larger divisor would limit the
-/// visitors' memory further, but would flush more often, and each flush visits every client.
+/// A *visitor* is a client that did not fit in the table. The table is flushed early once the
+/// number of visitors exceeds [`ClientLimits::clients`] divided by this constant. A larger divisor
+/// would save more memory, but would flush more often, and each flush must go through every client.
 const PLACES_PER_VISITOR: usize = 4;
 
 /// What the in-memory client table knows about whether a request has already run.
@@ -71,8 +72,8 @@ pub enum Seen {
     Used,
     /// The request has not run.
     New,
-    /// The request may have been spilled. It has run if and only if the ID index has its request
-    /// ID.
+    /// The table may have had no room for the request (it was *spilled*). The request has run if
+    /// and only if the ID index has its request ID.
     AskIndex,
     /// The client tables on disk must be read. The request cannot run if its number is at or below
     /// its client's request floor, which is the client's highest number in the epochs that have
@@ -116,15 +117,17 @@ impl Client {
     }
 }
 
-/// The client table. See the module's documentation.
+/// The in-memory client table, which records the request numbers that each client has used. The
+/// module's documentation explains how its size is bounded.
 pub struct Clients {
     limits: ClientLimits,
     /// The clients, in the order of their first requests, in groups of [`GROUP`].
     groups: Vec<Arc<Vec<Client>>>,
     count: usize,
-    /// The total number of ranges, not counting the first of each client.
+    /// The total number of ranges of request numbers, not counting the first range of each client.
     extra_ranges: usize,
-    /// How many of the clients are visitors, meaning that all their requests are spilled.
+    /// How many of the clients are *visitors*: clients that did not fit in the table, and whose
+    /// requests are all recorded in the ID index instead.
     visitors: usize,
     /// Whether any client has been dropped from memory. Once one has, a client that is not in
     /// memory may still have earlier requests in the client tables on disk.

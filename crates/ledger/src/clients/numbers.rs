@@ -31,8 +31,9 @@ impl Span {
     }
 }
 
-/// A lower bound on a client's future request floor (the number at or below which its requests are
-/// refused). Once `epoch` has left the ID window, the request floor is at least `number`.
+/// A request number that the client used in `epoch`. Once that epoch has left the ID window, all of
+/// the client's requests at or below `number` are refused. That threshold is called the client's
+/// *request floor*.
 #[derive(Clone, Copy, Default)]
 pub(super) struct NextRequestFloor {
     pub epoch: u32,
@@ -46,9 +47,10 @@ pub(super) struct Numbers {
     /// below the client's request floor. The ranges are sorted, and no two are adjacent. The list
     /// is empty for a client whose requests are all spilled to the ID index (a visitor).
     pub ranges: Vec<Span>,
-    /// The range from the lowest to the highest request number that was spilled to the ID index
-    /// since the last flush. A client that counts upward always sends numbers above this range, so
-    /// its new requests need no disk read even if they all spill.
+    /// The range from the lowest to the highest request number that was recorded in the ID index
+    /// (*spilled*) since the last flush, because the table had no room. A number outside this range
+    /// cannot have been spilled, so the new requests of a client that counts upward need no disk
+    /// read.
     pub spilled: Option<Span>,
     /// The range from the lowest to the highest request number used since the last flush.
     pub recent: Option<Span>,
@@ -56,8 +58,9 @@ pub(super) struct Numbers {
     pub flushed: u64,
     /// The last epoch in which the client sent a request, as of the last flush.
     pub last_epoch: u32,
-    /// A future value of the client's request floor. Once the request floor has reached this value,
-    /// the ranges below it are merged to save memory, without reading the disk. No request's
+    /// A request number at or below which this client's requests will be refused, once a given
+    /// epoch has left the ID window. When that happens, the ranges below the number are merged to
+    /// save memory. Remembering the number here avoids reading it from the disk. No request's
     /// outcome depends on this field.
     pub next_request_floor: NextRequestFloor,
 }
@@ -85,7 +88,7 @@ impl Numbers {
         }
     }
 
-    /// Adds a number. `room` says whether a new range may be created for it.
+    /// Records a request number as used. `room` says whether a new range may be created for it.
     pub fn insert(&mut self, number: u64, room: bool) -> TrackedBy {
         self.recent = Some(Span::covering(self.recent, number));
         if room && self.is_visitor() {
@@ -128,7 +131,8 @@ impl Numbers {
             self.flushed = self.flushed.max(recent.last);
             self.last_epoch = epoch;
         }
-        // Every spilled number is now at or below `flushed`.
+        // Every number that was spilled to the ID index is now at or below `flushed`, so the
+        // separate record of them is not needed.
         self.spilled = None;
         let has_lapsed = self.next_request_floor.epoch < horizon_epochs;
         if has_lapsed && !self.is_visitor() {
@@ -143,7 +147,8 @@ impl Numbers {
         recent
     }
 
-    /// Joins all the numbers from 1 through the request floor, `request_floor`, into one range.
+    /// Merges all the request numbers from 1 through `request_floor` into one range, since none of
+    /// them may run any more.
     fn close_gaps_through(&mut self, request_floor: u64) {
         if request_floor == 0 {
             return;

@@ -27,8 +27,8 @@ use tournament::Tournament;
 pub(crate) struct QueueId(u64);
 
 impl QueueId {
-    /// The bit that marks the operator's queue. It is packed above the bank's 32-bit number,
-    /// because one word is quicker to compare than two fields.
+    /// The bit of a [`QueueId`] that marks a queue of holds placed by the operator. It is packed
+    /// above the bank's 32-bit number, because one word is quicker to compare than two fields.
     const OPERATORS: u64 = 1 << 32;
 
     /// The queue for a hold that `sender` opens on an account of `bank`.

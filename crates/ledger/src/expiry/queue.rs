@@ -25,8 +25,8 @@ const SPARE_HOLDS: usize = 8;
 /// An ordered map from [`Key`] to [`Slot`].
 #[derive(Default)]
 pub(super) struct Queue {
-    /// All chunks but the last. No chunk is empty. Each chunk's map key is at or above every key in
-    /// that chunk, and below every key in the next chunk.
+    /// All chunks but the last. No chunk is empty. Each chunk is stored under an upper bound for
+    /// its holds' keys, and that bound is below every key in the next chunk.
     earlier: BTreeMap<Key, Chunk>,
     /// Every key in `earlier` is at or below this key, and every key in `last` is above this key.
     boundary: Key,
@@ -125,8 +125,9 @@ impl Queue {
 #[inline]
 fn remove_from(chunk: &mut Chunk, key: Key, spare: usize) {
     if chunk.pop_front_if(|(first, _)| *first == key).is_none() {
-        // Search linearly. An old chunk is not in the cache, and a binary search would take its
-        // cache misses one after another.
+        // Search linearly. An old chunk is not in the processor's cache. A linear scan lets the
+        // processor prefetch the chunk, whereas a binary search would wait for each cache miss in
+        // turn.
         let index = chunk
             .iter()
             .rposition(|&(other, _)| other == key)

@@ -295,8 +295,8 @@ impl Ledger {
     }
 
     /// Refuses a transfer whose ID is a duplicate, or whose date is outside the ID window so that
-    /// it may be a duplicate. These checks come first, because any other refusal tells the sender
-    /// that no money has ever moved under this ID.
+    /// it may be a duplicate. These checks come first because a sender takes any other refusal to
+    /// mean that no money has ever moved under this ID.
     #[inline(always)]
     fn check_is_new(
         &self,
@@ -337,9 +337,10 @@ impl Ledger {
         let is_expiry = matches!(kind, TransferKind::Expire { .. });
         match self.hold_between(id, debit, credit) {
             Some(hold) if self.holds.queues().is_released(hold.expiry_key.queue) => Ok(hold),
-            // The hold is not due, so the expiry was meant for an earlier hold with the same ID.
-            // The earlier hold has been closed, and the other possible sender (the operator or the
-            // account's bank) has since placed this hold.
+            // An expiry has found a hold that is not due yet. So the expiry was meant for an
+            // earlier hold with the same ID, which has been closed since. The other possible sender
+            // (the operator or the account's bank) has then placed this hold, which must not expire
+            // early.
             Some(hold) if is_expiry && hold.expiry_key.deadline > context.time => {
                 Err(Outcome::HoldNotOpen)
             }

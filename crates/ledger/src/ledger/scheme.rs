@@ -219,8 +219,8 @@ impl Ledger {
         self.returned(original) > 0 || self.returns.count(bank) < limit
     }
 
-    /// The slots of the settlement positions of the two accounts' banks, or `None` if both accounts
-    /// use the same position.
+    /// Finds the settlement positions of the two accounts' banks, and returns their slots. Returns
+    /// `None` if both accounts belong to one bank, since such a transfer needs no settlement.
     #[inline(always)]
     pub(crate) fn rows_between(&self, debit: Slot, credit: Slot) -> Option<(Slot, Slot)> {
         let from = self.accounts.records[debit].row;

@@ -166,8 +166,8 @@ impl Run {
         );
     }
 
-    /// Sometimes the account is one that the random transfers name, so that some stay within a
-    /// bank.
+    /// Has a bank open an account for itself. Sometimes the account is one that the random
+    /// transfers name, so that some of those transfers are between two accounts of one bank.
     fn open_own_account(&mut self, bank: BankId) {
         let account = Account {
             bank,
@@ -230,8 +230,8 @@ impl Run {
         self.send(caller, &transfers);
     }
 
-    /// A bank reuses the ID of an open hold, or closes it, with amounts near the most that banks
-    /// may move.
+    /// Sends a request in which a bank either reuses the ID of an open hold or closes the hold. The
+    /// amounts are near the most that a bank may move.
     fn request_from_a_party(&mut self) {
         let Some((_, held)) = self.rng.choice(self.model.holds()) else {
             return;
@@ -333,8 +333,8 @@ impl Run {
             },
             _ => recent,
         };
-        // Date some transfers at the latest date that is allowed, or a nanosecond after it. No
-        // history leaves the ID window in this test.
+        // Date some transfers as far in the future as is allowed, or a nanosecond further. Dates in
+        // the past are not tested here, because no entry leaves the ID window in this test.
         let latest = self.busy.time + MAX_DATE_LEAD;
         let is_dated = self.sent.len().is_multiple_of(16);
         let created_at = is_dated.then_some(latest + Duration::from_nanos(amount % 2));

@@ -166,7 +166,7 @@ fn idle_clients_and_old_gaps_leave_memory_with_the_window() {
     assert_eq!(sizes[10..20].iter().max(), sizes[50..].iter().max());
 }
 
-/// What the caller of [`Clients`] keeps on its disk.
+/// A model of what the caller of [`Clients`] keeps on its disk.
 #[derive(Default)]
 struct Disk {
     /// The rows of the client tables, each with the epoch in which it was flushed.

@@ -60,7 +60,8 @@ fn a_hold_that_commits_after_its_own_deadline_is_not_left_behind() {
     let early = world.accept(hold(1, 2, 1, 5));
     assert_eq!(world.ledger.due(Timestamp(6 * SECOND), 9), [expire(early)]);
 
-    // This hold was stamped at time 0, and has been waiting for a quorum since.
+    // Simulate a hold that was timestamped at time 0, but has been waiting for a quorum since, and
+    // is only now applied.
     let stalled = world.accept(hold(1, 2, 1, 1));
     world.wait(6);
     world.accept(expire(early));

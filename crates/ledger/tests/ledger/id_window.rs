@@ -39,7 +39,8 @@ fn dated(transfer: Transfer, date: Timestamp) -> Transfer {
 #[test]
 fn the_window_holds_both_a_day_and_four_billion_entries() {
     let mut world = World::new(1);
-    // Neither a clock that is a year fast nor a flood of entries is enough to empty the window.
+    // An entry leaves the ID window only when both enough time and enough entries have passed. So
+    // neither a clock that is a year fast nor a flood of entries can empty the window alone.
     world.time = at(365 * 86_400);
     world.next = Position(4_000_000_100);
     assert_eq!(move_horizon(&mut world, 1, 100, 5), NotPermitted);

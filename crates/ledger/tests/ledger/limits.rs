@@ -6,7 +6,7 @@ use mendlog_ledger::*;
 
 use crate::world::*;
 
-/// Account 4 is paid, and the others belong to banks 1 to 3.
+/// Creates a ledger in which accounts 1 to 3 belong to banks 1 to 3, and account 4 is the payee.
 fn world() -> World {
     World::with_limits([1000, 1000, 1000, 0])
 }

@@ -173,8 +173,8 @@ impl Model {
         refusals
     }
 
-    /// The refusals that only a return can get. Its MAC is taken to be the one that the ledger
-    /// gave.
+    /// Checks the rules that apply only to a return. The model does not check the return's
+    /// authentication code, and assumes that it is the one that the ledger issued.
     fn refusals_of_return(
         &self,
         caller: Caller,
@@ -360,7 +360,8 @@ impl Model {
         postings
     }
 
-    /// `chain` is the part of the history that the transfer's chain has added.
+    /// Checks a transfer against the rules. `chain` holds the transfers that have already been
+    /// accepted in the same chain.
     fn check_transfer(
         &self,
         caller: Caller,

@@ -24,7 +24,7 @@ fn set_status(world: &mut World, bank: u32, status: BankStatus) -> Outcome {
     })
 }
 
-/// Makes a payment, and returns it with what a return must state.
+/// Makes a payment. Returns the payment, and the details that a return of it must quote.
 fn paid(world: &mut World, debit: u64, credit: u64, amount: u64) -> (Transfer, Original) {
     let position = world.next;
     let payment = world.accept(pay(debit, credit, amount));

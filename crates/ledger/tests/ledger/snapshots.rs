@@ -5,8 +5,8 @@ use mendlog_ledger::*;
 
 use crate::world::*;
 
-/// The encoding of the payment scheme's part of [`small_world`]'s snapshot: cycle 1, no MAC key,
-/// and two banks' totals for one payment of 3.
+/// The payment scheme's part of the snapshot of [`small_world`]. It says that cycle 1 is open, that
+/// there is no key for authenticating returns, and that one bank has paid another 3.
 const SMALL_SCHEME: [u8; 30] =
     *b"\x01\x01\0\0\0\x02\0\0\x01GBP\x03\0\0\0\x01\0\0\x02GBP\0\0\x03\0\0\x01\0";
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::*;
 
-/// A new ledger's ID window, as a snapshot encodes it: the default policy, a horizon at the start
-/// of the log, and no transfer dated ahead.
+/// A new ledger's ID window, as a snapshot encodes it: the default size, starting at the start of
+/// the log, with no transfer dated in the future.
 pub const UNTOUCHED_WINDOW: [u8; 12] = [0x80, 0xa3, 5, 0x80, 0xd0, 0xac, 0xf3, 14, 0, 0, 0, 0];
 
 /// A new ledger's payment scheme state, as a snapshot encodes it: cycle 1, no MAC key, and no bank
@@ -165,7 +165,7 @@ fn outcomes(postings: Vec<Posting>) -> Vec<Outcome> {
     postings.iter().map(|posting| posting.outcome).collect()
 }
 
-/// An account in pounds, at the bank with its own number.
+/// Creates an account in pounds. Its bank has the same number as the account.
 pub fn account(id: u64, overdraft_limit: u64) -> Account {
     Account {
         id: AccountId(id),

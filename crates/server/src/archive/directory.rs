@@ -27,7 +27,8 @@ use super::{Caller, IfAbsent, unreachable};
 /// The subdirectory of the store's root for temporary files that are still being written.
 const INCOMING: &str = ".incoming";
 
-/// The archive holds every payment, so only its owner and its group may read it.
+/// The permissions of the archive's files. The archive holds every payment, so only the owner and
+/// the group may read it.
 const FILE_MODE: u32 = 0o640;
 const DIRECTORY_MODE: u32 = 0o750;
 
@@ -366,7 +367,8 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let real = open(&scratch.path().join("a/b"), IfAbsent::Create);
         let model = MemoryBucket::default();
-        // `-` and `.` sort before `/`, and digits after it.
+        // These keys test the order of a listing: `-` and `.` sort before `/`, and digits sort
+        // after it.
         let keys = ["p/a/1", "p/a-1", "p/a.b/1", "p/a0", "p/a/2/x", "q", "p/b/1"];
         for (mode, bytes) in [
             (PutMode::Create, "first"),

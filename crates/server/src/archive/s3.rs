@@ -253,7 +253,7 @@ mod tests {
     use super::*;
     use crate::archive::{ArchiveUrl, IfAbsent};
 
-    /// The result of a get from a server that gives this response.
+    /// Runs a get against a server that sends this HTTP response, and returns the result.
     fn get_answered_with(status: u16, body: &'static str) -> Result<Bytes, BucketError> {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let mut keys = tempfile::NamedTempFile::new().unwrap();

@@ -16,7 +16,8 @@ use rustix::fs::{FallocateFlags, OFlags};
 use super::directory::Directory;
 use crate::config::BALLAST_DIVISOR;
 
-/// Extra space to release for a write, which covers pre-zeroing and file system metadata.
+/// The extra ballast that is released for a write, beyond the write's own size. It covers the zeros
+/// that are written ahead of the log, and file system metadata.
 const MARGIN: u64 = 1 << 20;
 
 /// The ballast file and its length. `None` until the file has been created.

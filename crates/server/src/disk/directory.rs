@@ -142,8 +142,8 @@ impl Directory {
 
     /// The inode number of the file `name`, or `None` if there is no such file.
     pub fn inode(&self, name: &str) -> io::Result<Option<u64>> {
-        // Request only the inode number. Reading the timestamps would make the kernel update them
-        // with finer precision at the next write, which slows that write.
+        // Request only the inode number. Once a file's timestamps have been read, the kernel
+        // updates them with finer precision at the next write, which slows that write.
         let found = match rustix::fs::statx(self, name, AtFlags::empty(), StatxFlags::INO) {
             Err(Errno::NOSYS) => {
                 rustix::fs::statat(self, name, AtFlags::empty()).map(|stat| stat.st_ino)

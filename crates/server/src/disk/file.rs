@@ -273,11 +273,11 @@ impl RingFile {
         self.name
     }
 
-    /// Whether the file certainly still has its name, and `extents` lie within its current length.
-    /// This never blocks.
+    /// Whether the file is certain to still have its name in the directory, and `extents` lie
+    /// within its current length. This never blocks.
     ///
-    /// An extent that passes this check is safe from concurrent pre-zeroing, which writes only past
-    /// the end of a file.
+    /// An extent that passes this check cannot collide with the zeros that another thread may be
+    /// writing ahead of the log, since those go only past the end of the file.
     pub fn holds(&self, directory: &Directory, extents: &[Extent]) -> bool {
         let Some((inode, length)) = directory.cached_inode_and_length(&self.path) else {
             return false;

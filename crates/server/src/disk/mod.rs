@@ -197,8 +197,9 @@ impl FileDisk {
         let file = self
             .handle(name, Access::Create)?
             .ok_or(io::ErrorKind::NotFound)?;
-        // Record the write before it starts, so that a loss during the write is reported to this
-        // thread. Record it again afterwards, in case a concurrent flush cleared the first record.
+        // Record the write before it starts, so that if it is lost while in progress, this thread's
+        // next flush fails. Record it again afterwards, in case a concurrent flush cleared the
+        // first record.
         self.unflushed.record_write(name);
         file.write(first_block, blocks)?;
         self.unflushed.record_write(name);
@@ -241,7 +242,8 @@ impl Disk for FileDisk {
     fn write(&self, name: FileName, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
         self.check_writable()?;
         // Reuse a recycled file only for a table that is written from its start. A table that is
-        // fetched from peers is written out of order, and its gaps must read as zeros.
+        // fetched from peers is written out of order, and the blocks that have not arrived yet must
+        // read as zeros, not as the old table's bytes.
         if let (FileName::Table(table), 0) = (name, first_block) {
             self.recycled.reuse(&self.directory, table);
         }

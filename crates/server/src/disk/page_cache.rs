@@ -18,17 +18,18 @@ use mendlog_store::BLOCK_SIZE;
 use parking_lot::Mutex;
 use rustix::fs::{Advice, fadvise};
 
-/// On a cache miss in a busy file, this many neighboring blocks are read together. That costs a
-/// device about twice as much as one block.
+/// When a block of a frequently read file misses the page cache, this many neighboring blocks are
+/// read together. That costs the device only about twice as much as reading one block.
 const CLUSTER_BLOCKS: u64 = 16;
-/// A file counts as busy while its number of reads in each [`BUSY_PERIOD`] is at least its length
-/// in blocks divided by this constant. At that rate, each group of [`CLUSTER_BLOCKS`] blocks is
-/// read every 80 seconds on average, so prefetched neighbors are used before they are evicted.
+/// A file is *busy* if it is read so often that it is worth also reading the blocks around each
+/// requested block. That is the case if, in each [`BUSY_PERIOD`], it gets at least one read for
+/// every this many of its blocks. At that rate, each group of [`CLUSTER_BLOCKS`] blocks is read
+/// every 80 seconds on average, so the extra blocks are used before they are evicted.
 const BLOCKS_PER_READ: u64 = 128;
 /// The period over which a file's rate of reads is measured.
 const BUSY_PERIOD: Duration = Duration::from_secs(10);
-/// The fewest reads that make a file busy, so that one short statement does not make a small file
-/// busy.
+/// The fewest reads after which a file counts as frequently read. Without this minimum, one short
+/// statement would be enough for a small file.
 const MIN_BUSY_READS: u64 = 16;
 
 /// A read-only descriptor of one file, without `O_DIRECT`.
@@ -115,7 +116,8 @@ impl Demand {
 mod tests {
     use super::*;
 
-    /// Whether a file is busy after each of 1,000 evenly spaced reads.
+    /// Makes 1,000 evenly spaced reads, and returns whether the file counted as busy after each
+    /// one.
     fn busy_after_reads(file_blocks: u64, gap: Duration) -> Vec<bool> {
         let start = Instant::now();
         let mut demand = Demand::new(start, file_blocks, false);

@@ -99,8 +99,9 @@ impl Ring {
                 }
             }
         }
-        // Decline the write, so that it is repeated, if another thread's flush failed or the file
-        // was deleted while the write was in flight. Either event may have lost the data.
+        // If another thread's flush failed, or the file was deleted, while this write was in
+        // flight, the data may have been lost. Decline the write in that case, so that it is
+        // repeated with blocking calls.
         let is_undisturbed = disk.unflushed.failures() == failed_flushes;
         let is_in_place = file.holds(&disk.directory, &write.extents);
         if is_whole && is_undisturbed && is_in_place {
@@ -173,8 +174,8 @@ impl Ring {
 impl Outcome {
     fn of_error(error: io::Error) -> Self {
         match error.kind() {
-            // Retry these errors with blocking calls, which can free the ballast file's space and
-            // can wait.
+            // Repeat the write with blocking calls. Unlike the ring, those can release reserved
+            // disk space (the ballast) if the disk is full, and can wait.
             io::ErrorKind::StorageFull | io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted => {
                 Self::Declined
             }
@@ -275,8 +276,8 @@ mod tests {
     /// Runs `disturb` while a write is in flight, and checks that the ring does not report the
     /// write as durable.
     async fn assert_declined_after(disturb: impl Fn(&TempDir, &FileDisk)) {
-        // An in-memory file system may complete a write immediately, so try until one is caught in
-        // flight.
+        // An in-memory file system may complete a write immediately. The test needs a write that is
+        // still in flight, so try until there is one.
         for _ in 0..100 {
             let Some((directory, disk, mut ring, file)) = disk_with_ring() else {
                 return;

@@ -29,7 +29,8 @@ struct Writers {
     waiting: Vec<ThreadId>,
     /// Threads whose writes were lost, and whose next flush must fail.
     lost_by: Vec<ThreadId>,
-    /// Whether there has been a loss that no flush has reported yet.
+    /// Whether unflushed writes to this file have been lost, and no flush has returned an error for
+    /// that yet.
     has_unreported_loss: bool,
 }
 

@@ -112,8 +112,8 @@ struct RingFiles {
     superblock: Option<RingFile>,
 }
 
-/// A write for the blocking thread. If there is a ring, its files travel with the write so that the
-/// thread can update them.
+/// A write for the blocking thread. If io_uring is in use, its set of open files is passed along
+/// too, because opening a file can block, and so only this thread may update the set.
 struct BlockingWrite {
     write: Write,
     files: Option<RingFiles>,

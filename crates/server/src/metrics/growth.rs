@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 /// The time constant of the moving average from which the time until the disk fills is estimated.
-const HORIZON: Duration = Duration::from_secs(3600);
+const TIME_CONSTANT: Duration = Duration::from_secs(3600);
 
 /// The growth rate of a replica's data, as an exponentially weighted moving average.
 #[derive(Default)]
@@ -22,7 +22,7 @@ impl Growth {
     pub fn observe(&mut self, now: Instant, stored: Option<u64>) {
         if let (Some((then, before)), Some(stored)) = (self.last, stored) {
             let passed = now - then;
-            let kept = (-passed.div_duration_f64(HORIZON)).exp();
+            let kept = (-passed.div_duration_f64(TIME_CONSTANT)).exp();
             self.bytes = self.bytes * kept + (stored as f64 - before as f64);
             self.added_bytes = self.added_bytes * kept + stored.saturating_sub(before) as f64;
             self.seconds = self.seconds * kept + passed.as_secs_f64();

@@ -83,8 +83,9 @@ pub struct HandshakeQueue {
 
 struct Shared {
     pending: Mutex<Pending>,
-    /// Two FIFO locks, by which handshakes take turns: one for unknown source addresses, and one
-    /// for addresses that have authenticated before.
+    /// Two FIFO locks through which handshakes take turns to run. One is for source addresses that
+    /// have authenticated before, and one for all others, so that a flood from new addresses gets
+    /// at most half of the turns.
     lanes: [FifoMutex<()>; 2],
     time_budget: Arc<FifoMutex<TokenBucket<Instant>>>,
     metrics: Arc<CallerMetrics>,
@@ -180,8 +181,9 @@ impl HandshakeQueue {
     async fn permit(&mut self, address: IpAddr) -> HandshakePermit {
         self.accepted += 1;
         if self.accepted.is_multiple_of(batch_size(self.capacity)) {
-            // Yield, so that connections which have sent data leave the silent stage, and evicted
-            // ones close their sockets.
+            // Yield to the connections' tasks. Those that have received data can then stop being
+            // counted as silent, which protects them from eviction, and those that were evicted can
+            // close their sockets.
             tokio::task::yield_now().await;
         }
         {

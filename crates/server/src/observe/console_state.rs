@@ -18,8 +18,8 @@ use crate::metrics::{ConsoleEvent, EventHistory, latency_histogram};
 /// Prometheus.
 const POINTS: usize = 600;
 
-/// A console sample older than this is left out of the next point on the throughput and latency
-/// charts, because the previous point has already counted the sample.
+/// A replica's console sample that is older than this is left out of the next point on the
+/// throughput and latency charts, because the previous point has already counted it.
 const FRESH: Duration = Duration::from_millis(1250);
 
 /// The latest sample from each replica, and the history that is plotted from them.

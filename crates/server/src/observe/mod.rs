@@ -1,7 +1,8 @@
 //! Observability: the metrics page, health probes and the web console.
 //!
 //! All of it runs on the `monitor` thread, and reads what other modules record in
-//! [`crate::metrics`]. The driver pays for one status report a second, and one per scrape.
+//! [`crate::metrics`]. The only cost to the thread that runs the replica is one status report a
+//! second, and one per scrape.
 
 mod console_banks;
 mod console_sample;

@@ -64,7 +64,7 @@ impl Default for Coalescer {
 }
 
 impl Coalescer {
-    /// Called by the client thread when it has polled its sockets.
+    /// Records that the client thread has just polled its sockets.
     pub fn begin_turn(&self) {
         self.state.lock().begin_turn(Instant::now());
     }

@@ -22,8 +22,9 @@ const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
 
 /// The size of a connection's read buffer, all of which stays allocated while any slice of it is in
-/// use. The `h2` library keeps a pseudo-header such as `:path` as such a slice, even in the HPACK
-/// table. So a table entry that HPACK counts as 40 bytes can keep a whole buffer allocated.
+/// use. The `h2` library stores a pseudo-header such as `:path` as such a slice, even in its
+/// long-lived table of headers (the HPACK table). So each such entry is charged this much, although
+/// HPACK counts it as about 40 bytes.
 pub const PINNED_BUFFER_BYTES: usize = 32 << 10;
 
 /// How many pseudo-headers in a connection's HPACK table are covered by the connection's fixed

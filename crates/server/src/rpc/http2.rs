@@ -285,8 +285,9 @@ impl Received {
     }
 
     fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<io::Result<Bytes>>> {
-        // Release the charge for the previous chunk. By now the reader has either finished with
-        // that chunk or charged for it separately.
+        // Release the memory that was reserved for the chunk that the call read last. The call is
+        // asking for more, so it has either finished with that chunk or reserved memory for it
+        // separately.
         self.charge.set(self.copied_bytes);
         if let Some(chunk) = self.chunks.pop_front() {
             if self.copies > 0 {

@@ -349,8 +349,8 @@ mod tests {
         let honest = r#"{"reference": "\"{,{,{,{,{,{,{,{,{,{,{,{,{,{,{,\\"},"#
             .repeat(MAX_ITEMS)
             .into_bytes();
-        // A message whose length byte is a quotation mark, which must not be taken for the start of
-        // a JSON string.
+        // Build a message whose length prefix contains the byte for a quotation mark. The scanner
+        // must not mistake that byte for the start of a JSON string.
         let decoy = prefixed(&[b' '; b'"' as usize]);
 
         assert_eq!(outcome("application/json", &bomb), invalid);

@@ -32,8 +32,9 @@ use super::wake_queue::WakeQueue;
 use crate::metrics::{Metrics, QueueName};
 use crate::quota::MemoryPool;
 
-/// A feed with no new entries is woken once the in-memory tail of the log has advanced by this many
-/// positions. Otherwise the feed's cursor would fall behind the start of the tail.
+/// A feed that has had no new entries of its own is still woken once the log has advanced by this
+/// many positions, so that its cursor advances too. Otherwise the cursor would fall behind the
+/// start of the in-memory tail.
 const MAX_UNSEEN_POSITIONS: u64 = Tail::CAPACITY as u64 / 2;
 
 /// The shared state of all subscribers on one replica.

@@ -69,7 +69,8 @@ impl InlineJobs {
 #[derive(Default)]
 struct Backoff {
     skips: u32,
-    /// How many jobs the next failure will cause to be skipped.
+    /// How many later jobs will go straight to their thread pool if the next attempt to run one
+    /// inline fails.
     penalty: u32,
 }
 

@@ -12,7 +12,8 @@ const SHORT_SLICE_NANOS: u64 = 300_000;
 /// threads.
 const NICE_OFFSET: i32 = 10;
 /// How much higher the nice value of the archive's threads is than that of the process's other
-/// threads. The archive's threads still get a quarter of a contended core, so uploads never starve.
+/// threads. The difference is small enough that they still get a quarter of a contended core, so
+/// uploads never starve.
 const ARCHIVE_NICENESS: i32 = 5;
 
 /// How urgent a thread's work is.

@@ -24,7 +24,8 @@ fn three_batches() -> ([Head; 3], Vec<Block>) {
 
 #[test]
 fn entries_of_every_length_come_back_in_order_in_blocks_that_are_full() {
-    // The tag in each entry is the low 15 bits of its position, which here wrap around.
+    // Each entry is tagged with the low 15 bits of its position. Start at a position where those
+    // bits wrap around within the batch.
     let parent = Head {
         blocks: 9,
         position: Position(65_500),

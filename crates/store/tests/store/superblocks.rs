@@ -16,8 +16,8 @@ const SPARE: [Place; 2] = [
     (FileName::SpareSuperblock, 256),
 ];
 
-/// Returns a disk on which versions 0 to 3 were critical changes, and later ones are as `later`
-/// says. Each version holds its own number.
+/// Returns a disk on which superblock versions 0 to 3 were critical changes, followed by one
+/// version for each change in `later`. The contents of each version are its own number.
 fn disk_after(later: &[Change]) -> FallibleDisk {
     let disk = FallibleDisk::default();
     for (&change, sequence) in [Change::Critical; 4].iter().chain(later).zip(0..) {
@@ -79,8 +79,8 @@ fn one_sector_of_the_sixteen_is_enough() {
 
 #[test]
 fn the_doubt_depends_on_which_pairs_are_gone() {
-    // Version 3 is the last critical change. The log then grew three times, so the main pairs hold
-    // 6 and 5.
+    // Version 3 is the last critical change, so the spare file holds it. The log then grew three
+    // times, so the two pairs of slots in the main file hold versions 6 and 5.
     for (gone, newest, doubt) in [
         (vec![], Some(6), Doubt::None),
         (vec![SPARE], Some(6), Doubt::None),

@@ -61,8 +61,8 @@ struct Shared<'a> {
 /// Sends the load for the run's duration, and returns the merged results of all threads.
 pub fn run(args: &Args, expected: &ExpectedBalances) -> Result<Tally> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    // Allow up to eight threads. Four are nearly saturated at 150,000 single transfers a second,
-    // and would add to the measured latency.
+    // Use up to eight load threads. Four would be nearly saturated at 150,000 single transfers a
+    // second, and would add to the measured latency.
     let usual_threads = (cores / 2).clamp(1, 8);
     let threads = args
         .threads
@@ -108,8 +108,9 @@ pub fn run(args: &Args, expected: &ExpectedBalances) -> Result<Tally> {
 
     let tally = thread::scope(|scope| {
         let spawn = |(index, runtime): (_, tokio::runtime::Runtime)| {
-            // Turn off Tokio's cooperative budget. It would make the thread yield after 128
-            // answers, and poll all other requests without progress.
+            // Turn off Tokio's cooperative budget for this task. With the budget, the task would
+            // have to yield after every 128 answers, and each time it would first poll all its
+            // other requests without making progress.
             let drive =
                 move || runtime.block_on(tokio::task::unconstrained(Driver::run(shared, index)));
             let thread = thread::Builder::new().name(format!("load-{index}"));
@@ -254,8 +255,8 @@ impl<'a> Driver<'a> {
             .iter()
             .flat_map(|sender| std::iter::repeat_n(sender, args.in_flight.into()));
         let keep_sending = async |sender| {
-            // The first request is due at time zero, so that all `--in-flight` requests are sent
-            // however long it takes to create them.
+            // Treat the first requests as due at time zero. All `--in-flight` of them are then
+            // sent, however long it takes to create them.
             self.request(sender, Duration::ZERO).await;
             while self.start.elapsed() < args.duration {
                 self.request(sender, self.start.elapsed()).await;

@@ -163,8 +163,8 @@ impl ExpectedBalances {
         Some(self.first_bank + (index % u64::from(self.banks)) as u32)
     }
 
-    /// The index of an account that belongs to `bank` and is close to `index`. Choosing a nearby
-    /// one preserves the skew of the workload.
+    /// Returns the index of one of `bank`'s accounts that is close to `index`. Accounts with nearby
+    /// indexes are about equally busy, so this preserves the workload's skew.
     pub fn nearby_index_of(&self, bank: u32, index: u64) -> u64 {
         let banks = u64::from(self.banks);
         let nearby = index - index % banks + u64::from(bank - self.first_bank);

@@ -69,7 +69,8 @@ struct Seen {
     settled: Latencies,
     behind_until: Duration,
     unanswered_posts: usize,
-    /// Holds this follower's counts of wrong and unknown answers, and the holds that it left open.
+    /// This follower's counts of wrong and unknown answers, and the list of holds that it left
+    /// open.
     tally: Tally,
 }
 

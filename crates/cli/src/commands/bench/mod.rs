@@ -76,13 +76,13 @@ pub struct Args {
     /// How unevenly accounts are used, as the exponent of Zipf's law; 0 is evenly
     #[arg(long, value_name = "EXPONENT", default_value_t = 0.9, value_parser = up_to(3.0))]
     account_skew: f64,
-    /// With --rate: how unevenly clients send, likewise
+    /// With --rate: how unevenly clients send, as the exponent of Zipf's law; 0 is evenly
     #[arg(long, value_name = "EXPONENT", default_value_t = 1.0, value_parser = up_to(3.0))]
     client_skew: f64,
     /// The share of payments, from 0 to 1, that are a hold and then its post or void
     #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = up_to(1.0))]
     holds: f64,
-    /// Banks to deal the accounts out among [default: as many as --followers, or 1]
+    /// How many banks own the accounts [default: as many as --followers, or 1]
     #[arg(long, value_parser = value_parser!(u32).range(1..=1_000_000))]
     banks: Option<u32>,
     /// The first bank's number
@@ -92,7 +92,8 @@ pub struct Args {
     /// as the operator]
     #[arg(long, value_name = "DIR", requires = "tls_ca")]
     bank_certs: Option<PathBuf>,
-    /// Follow so many banks' feeds, check that each has exactly its entries, and measure their lag
+    /// Follow this many banks' feeds, check that each has exactly its own entries, and measure
+    /// their lag
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = value_parser!(u32).range(..=100_000))]
     followers: u32,
     /// The followers stay away for this long at the start, and then all catch up together
@@ -105,7 +106,7 @@ pub struct Args {
     /// Threads that make the load [default: half the cores, and at most 8]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
     threads: Option<u16>,
-    /// The step of the timeline in --json
+    /// The length of each interval of the timeline that --json prints
     #[arg(long, value_name = "TIME", default_value = "1s", value_parser = parse_span)]
     interval: Duration,
     #[command(flatten)]
@@ -197,8 +198,8 @@ pub async fn run(args: Args) -> Result {
         followers =
             Some(Followers::start(&args, &expected, (first_entry.incarnation(), log_end)).await?);
     }
-    // The load has its own threads and clients. This client would sit idle for the whole run, so a
-    // new one is made afterwards.
+    // Close this client, which would sit idle for the whole run. The load threads have their own
+    // clients, and a new one is made afterwards for the checks.
     drop(client);
     let mut tally = driver::run(&args, &expected)?;
     let mut feeds = None;

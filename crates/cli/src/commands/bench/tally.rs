@@ -259,8 +259,8 @@ mod tests {
         let mut one = Tally::new(ms(1000));
         let mut other = Tally::new(ms(1000));
         one.answered(ms(0), ms(2), 1);
-        // Five idle seconds do not count as a pause. Then one thread waits 900 ms, but the other
-        // gets an answer meanwhile.
+        // The five seconds in which no request was waiting do not count as a pause. After that, one
+        // thread waits 900 ms, but the other gets an answer meanwhile, which ends the pause.
         one.answered(ms(5000), ms(5900), 1);
         other.answered(ms(5100), ms(5200), 1);
         assert_eq!(one.merge(other).longest_pause(), (ms(700), ms(5200)));

@@ -17,8 +17,8 @@ use super::expected_balances::ExpectedBalances;
 const HOLD_TIMEOUT: Duration = Duration::from_secs(3600);
 /// The fraction of holds that are voided instead of posted.
 const VOID_SHARE: f64 = 0.1;
-/// A prime larger than any number of accounts. Multiplying ranks by it scatters the busy accounts
-/// among the rest.
+/// A prime larger than any number of accounts. An account's popularity rank is multiplied by this,
+/// modulo the number of accounts, so that the busy accounts are scattered among the rest.
 const SCATTER: u128 = (1 << 32) + 15;
 
 /// One thread's generator of transfers.

@@ -99,7 +99,7 @@ async fn perform(cluster: &mut LocalCluster) -> Result {
     cluster.start_all().await?;
     let primary = cluster.settle().await?.replica as usize;
     detail(format!("replica {primary} is the primary"))?;
-    // Point to a backup's console, because the primary will be killed.
+    // Print the address of a backup's console, because the demo will kill the primary.
     detail(format!(
         "watch on the console, at {}",
         cluster.console((primary + REPLICAS - 1) % REPLICAS)

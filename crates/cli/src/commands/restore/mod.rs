@@ -78,8 +78,8 @@ pub struct Args {
     /// Keep the log only up to this time, in UTC, such as 2027-03-01T09:00:00.250Z
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     to_time: Option<Timestamp>,
-    /// Restore this incarnation and not the newest, such as to undo a restore that went back too
-    /// far
+    /// Restore this incarnation of the ledger instead of the newest, for example to undo a restore
+    /// that went back too far
     #[arg(long, value_name = "N")]
     from_incarnation: Option<u64>,
     /// Make a copy for a drill: write nothing to the archive, and leave the real cluster running
@@ -88,7 +88,8 @@ pub struct Args {
     /// How much history to copy to the disks [default: recent, or all for a rehearsal]
     #[arg(long, value_name = "HOW_MUCH")]
     history: Option<HistoryFlag>,
-    /// Carry out the plan that makes this incarnation, without a prompt
+    /// Carry out the plan without a prompt, if this is the number of the incarnation that it
+    /// creates
     #[arg(long, value_name = "INCARNATION")]
     confirm: Option<u64>,
     /// Carry out the plan without a prompt, unless it needs a person's attention
@@ -100,7 +101,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum HistoryFlag {
-    /// The last epochs. The cluster reads older history from the archive
+    /// Only the most recent epochs. The cluster reads older history from the archive
     Recent,
     /// Everything, so that the cluster can run without the archive
     All,
@@ -218,8 +219,8 @@ fn find_begun_plan(directories: &[PathBuf]) -> Result<Option<Plan>> {
         };
         let disk = FileDisk::open_stopped(path).map_err(|error| data::unusable(path, error))?;
         let plan = Plan::on_disk(&disk).context(format!("cannot read {}", path.display()))?;
-        // Allow `recovery-` files here. The restore itself decides whether such a file is its own
-        // partly written marker.
+        // Do not reject `recovery-` files here. The restore's own marker file has such a name, and
+        // the restore itself checks whether the file is its own.
         let is_in_the_way =
             |name: &&String| *name != "lost+found" && !name.starts_with("recovery-");
         match (plan, names.iter().find(is_in_the_way)) {

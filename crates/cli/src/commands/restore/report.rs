@@ -24,7 +24,8 @@ pub fn concerns(plan: &Plan, sources: &Sources) -> Result<Vec<String>, RestoreEr
         concerns.push("one of the stores is empty; if it should not be, check its URL, and that it is mounted".to_owned());
     }
     // Warn if the incarnation to restore was itself created by a restore and has not been used.
-    // Otherwise running the same command on six machines would make six successive restores.
+    // Without the warning, an operator who ran the same command on six machines would make six
+    // successive restores.
     if let Some(earlier) = Plan::published(sources, plan.parent)?
         && (plan.target, plan.is_rehearsal) == (Target::End, false)
         && earlier.head() == plan.kept

@@ -129,7 +129,8 @@ struct Row {
     passed: bool,
 }
 
-/// Measures one attack. If that panics, as it does when a replica dies, only this row fails.
+/// Measures one attack. If the measurement panics, as it does when a replica dies, this attack's
+/// row is marked as failed and the other attacks still run.
 async fn row_of(attack: &Attack, banks: u32, seconds: u32) -> Row {
     eprintln!("measuring {} for {seconds} s", attack.name);
     let row = AssertUnwindSafe(measure(attack, banks, seconds))
@@ -311,8 +312,8 @@ async fn nine_hundred_honest_banks_fit_on_one_replica() {
                     .await
                     .unwrap();
             }
-            // Wait for the bank's account, its own payments, and those that it receives from the
-            // previous bank.
+            // Wait until the bank's feed has shown its account, its own payments, and the payments
+            // that it receives from the previous bank.
             let mut seen = 0;
             while seen < 1 + 2 * clients.len() {
                 seen += feed.next().await.unwrap().unwrap().len();

@@ -105,7 +105,8 @@ attacks! {
         attacker.http2(60, 1, Read, |id| [frame(HEADERS, 0, id, &huge_value), more(id)].concat()).await
     }
 
-    /// Fills HPACK's table with `:path` entries, each of which keeps a whole read buffer allocated.
+    /// Fills the connection's table of compressed headers (HPACK) with `:path` entries, each of
+    /// which keeps a whole read buffer allocated in the server.
     bank header_table_pinning ["memory_overdraft", "memory_quota", "memory_pool"] |attacker| {
         let block = [&b"\x83\x87\x44\x01/"[..], &field(":authority", "x"), &[0x80 | 19; 10]].concat();
         let junk = frame(UNKNOWN, 0, 0, &[0; MAX_FRAME]);
@@ -145,8 +146,9 @@ attacks! {
         attacker.http2(30, 200, NoWindow, |id| call(id, GET_ACCOUNTS, JSON, request.as_bytes())).await
     }
 
-    /// Never reads its sockets. Either its responses overdraw its quota, or the quota refuses its
-    /// calls first and the stalled connections are then closed.
+    /// Sends calls, and never reads its sockets. The replica must stop it in one of two ways: by
+    /// disconnecting it when the unread responses exceed its memory quota, or by refusing its calls
+    /// at the quota and then closing the stalled connections.
     bank stalled_connections ["memory_overdraft", "memory_reclaimed"] |attacker| {
         let requests = reflection_request().repeat(100);
         attacker.http2(60, 256, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
@@ -247,7 +249,7 @@ let ports = [attacker.peer_port, attacker.client_port];
     }
 
     stranger unfinished_handshakes ["handshake_queue_full"] |attacker| {
-        // Four TLS records of a ClientHello that claims to be 64 KiB long.
+        // Build the first four TLS records of a ClientHello that claims to be 64 KiB long.
         let record = |start: &[u8]| [&[0x16, 3, 1, 0x3e, 0x80], start, &vec![0; 16_000 - start.len()]].concat();
         let start = [record(&[1, 0, 0xff, 0xff]), record(&[]).repeat(3)].concat();
         let ports = [attacker.peer_port, attacker.client_port];

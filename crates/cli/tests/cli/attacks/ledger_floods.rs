@@ -42,7 +42,8 @@ pub const ALL: &[Attack] = &[
         reasons: &["open_hold_limit"],
         run: |attacker| Box::pin(expiry_flood(attacker.client, 2_080_000)),
     },
-    // The same flood from the operator, who has no limit on holds.
+    // The same flood of holds that all expire together, but sent by the operator, who has no limit
+    // on holds.
     Attack {
         name: "expiry_flood_by_the_operator",
         has_certificate: false,

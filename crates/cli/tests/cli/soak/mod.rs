@@ -98,8 +98,9 @@ fn bucket(cluster: &Cluster, nth: usize) -> PathBuf {
     cluster.root().join(format!("bucket-{nth}"))
 }
 
-/// Sends the ledger's very first request to one replica, until that answers. It opens two accounts,
-/// so running it again would give other outcomes as well as another position.
+/// Sends the ledger's very first request again, to one replica, until the replica answers. The
+/// request opens two accounts, so if it wrongly ran a second time, its outcomes would differ as
+/// well as its position.
 async fn first_request(cluster: &Cluster, replica: usize) -> Value {
     let account = |id: u64| json!({"id": id, "bank": 1, "currency": "GBP"});
     let accounts = [account(1 << 40), account(1 << 41)];

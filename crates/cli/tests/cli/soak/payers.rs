@@ -186,7 +186,8 @@ async fn pay(connect: impl Fn() -> Client, payer: u64, ending: Arc<AtomicBool>) 
     paid
 }
 
-/// One transfer in each request is to the shop. The others are between an even and an odd account.
+/// Generates one transfer of a request. One transfer in each request pays the `SHOP` account, and
+/// the others are between an even-numbered and an odd-numbered account.
 fn transfer(nth: u64) -> Transfer {
     let even = || 2 * rand::random_range(1..ACCOUNTS / 2);
     let credit = if nth == 0 {

@@ -39,8 +39,8 @@ pub struct Restart {
     pub processor: Duration,
 }
 
-/// A measurement that must not grow: its title, and a function that computes it over some ID
-/// windows.
+/// A measurement that must not grow during the soak test: its title, and a function that computes
+/// it over some ID windows.
 type Figure = (&'static str, fn(&[Window]) -> f64);
 
 const FIGURES: [Figure; 5] = [
@@ -74,7 +74,7 @@ fn median_ms(windows: &[Window], time: fn(&Restart) -> Duration) -> f64 {
 
 const HEADER: &str = "window,fault,entries,pruned_epochs,horizon,disk_mib,resident_mib,index_mib,restart_ms,restart_processor_ms";
 
-/// A row under [`HEADER`].
+/// Formats the window's measurements as one CSV row, with the columns of [`HEADER`].
 impl fmt::Display for Window {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self {
@@ -110,7 +110,8 @@ pub fn assert_flat(windows: &[Window]) {
             "{title} has grown by more than a tenth"
         );
     }
-    // The start of the ID window trails the log by one window, plus the time to archive an epoch.
+    // Check that the start of the ID window keeps up. It trails the log by one window, plus the
+    // time to archive an epoch, so it must have passed where the log ended three windows earlier.
     for [then, _, _, now] in windows.array_windows() {
         assert!(
             now.horizon >= then.entries,

@@ -80,9 +80,10 @@ impl<'a> Queue<'a> {
         })
     }
 
-    /// Calls `make` with each queued write, whose arguments are arranged as for `pwrite64` and
-    /// flags as for `pwritev2`. The write fails if `make` does. Entries are assumed to be used in
-    /// order, as every library does.
+    /// Calls `make` for each write in the submission queue. The write's arguments are arranged as
+    /// for `pwrite64`, and its flags as for `pwritev2`. If `make` fails, the write is made to fail.
+    /// The queue's entries are assumed to be used in order, which is how every io_uring library
+    /// uses them.
     pub(super) fn for_each_write(self, mut make: impl FnMut(&SystemCall) -> io::Result<()>) {
         for index in (self.head..).take(self.enter.argument(1) as usize) {
             // SAFETY: the entry is within the mapping, and the process that owns it is stopped.

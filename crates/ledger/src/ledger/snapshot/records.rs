@@ -13,8 +13,8 @@ use crate::{
     Account, BankId, Caller, Horizon, IdWindow, Limits, MAX_DATE_LEAD, PackedLink, WindowState,
 };
 
-/// The number of bytes that writing one account is charged against a scan's budget. The charge is
-/// fixed however short the encoding is, because visiting the account is most of the work.
+/// A snapshot is written in slices, each with a budget in bytes. Every account is charged this many
+/// bytes, however short its encoding is, because visiting the account is most of the work.
 pub(super) const ACCOUNT_WEIGHT: u64 = 26;
 /// The typical size of a hold's record, in bytes.
 pub(super) const USUAL_HOLD_SIZE: u64 = 34;

@@ -23,8 +23,8 @@ use crate::holds::{Hold, Holds};
 use crate::ledger::rules::Change;
 use crate::{Ledger, Limits, PackedLink, Restores, WindowState};
 
-/// A scan saves accounts' old balances in unsorted lists, with one list for each range of this many
-/// account slots.
+/// While a snapshot is being written, the old balances of changed accounts are saved in unsorted
+/// lists. There is one list for each range of this many account slots.
 const SAVED_RANGE: Slot = 2048;
 
 /// Identifies an open scan. See [`Ledger::begin_scan`].
@@ -112,9 +112,9 @@ impl Ledger {
         let end = out
             .len()
             .saturating_add(budget.saturating_sub(walk * ACCOUNT_WEIGHT) as usize);
-        // Limit how many holds this call may skip. Holds opened after the scan began must be
-        // skipped, which takes time but writes nothing. The limit exceeds the number of holds that
-        // can have been opened since the last call, so the scan always makes progress.
+        // Limit how many holds this call may skip. Holds that were opened after the scan began must
+        // be skipped, which takes time but writes nothing. The limit is greater than the number of
+        // holds that can have been opened since the last call, so the scan always gains on them.
         let arrived = self.applied - std::mem::replace(&mut scan.last_slice, self.applied);
         scan.write_holds(
             &self.holds,

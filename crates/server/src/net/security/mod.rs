@@ -147,8 +147,8 @@ impl Security {
             return Ok((Box::new(socket), None, ConnectionGrant::default()));
         };
         // Use a one-byte read buffer during the handshake, so that unauthenticated connections cost
-        // no buffer memory. Every read bypasses so small a buffer. It is replaced by a full-sized
-        // buffer after authentication.
+        // no buffer memory. Reads larger than the buffer bypass it, so this is no slower. A
+        // full-sized buffer replaces it after authentication.
         let trust = cert_reloader.trust();
         let socket = BufReader::with_capacity(1, socket);
         match TlsAcceptor::from(config(&trust).clone())

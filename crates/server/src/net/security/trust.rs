@@ -123,9 +123,9 @@ fn provider() -> Arc<CryptoProvider> {
         reason = "ring has no post-quantum key exchange, but builds anywhere"
     )]
     let mut provider = ring::default_provider();
-    // Disable the P-384 key exchange. When both sides support P-384, rustls insists on it even at
-    // the cost of an extra round trip. P-384 would then be most of a handshake's work, and
-    // handshakes must be cheap, because a sixth of the banks reconnect at once when a replica
+    // Disable the P-384 key exchange. When both sides support it, rustls insists on it, even at the
+    // cost of an extra round trip, and it then takes most of the handshake's processor time.
+    // Handshakes must be cheap, because a sixth of the banks reconnect at once when a replica
     // fails.
     provider
         .kx_groups
