@@ -406,7 +406,7 @@ impl Transfer {
     }
 }
 
-/// Takes `N` bytes from the front of `bytes`.
+/// Removes `N` bytes from the front of `bytes`, and returns them.
 #[inline]
 pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     let (array, rest) = bytes.split_first_chunk()?;
@@ -414,13 +414,13 @@ pub(crate) fn take_array<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     Some(*array)
 }
 
-/// Takes a varint that must fit in 32 bits.
+/// Decodes a varint from the front of `bytes`. It must fit in 32 bits.
 #[inline]
 pub(crate) fn take_u32(bytes: &mut &[u8]) -> Option<u32> {
     varint::take(bytes)?.try_into().ok()
 }
 
-/// Takes a byte that must be 0 or 1.
+/// Decodes a byte from the front of `bytes`. It must be 0 or 1.
 pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
     take_array(bytes)
         .filter(|&[flag]| flag <= 1)
@@ -455,7 +455,7 @@ fn take_reason(flags: u8, bytes: &mut &[u8]) -> Option<Reason> {
     Reason::new(code).filter(|&reason| reason != Reason::NONE)
 }
 
-/// Takes a big-endian transfer ID.
+/// Decodes a big-endian transfer ID from the front of `bytes`.
 pub(crate) fn take_transfer_id(bytes: &mut &[u8]) -> Option<TransferId> {
     take_array(bytes).map(u128::from_be_bytes).map(TransferId)
 }

@@ -50,8 +50,8 @@ impl Aimd {
         }
     }
 
-    /// Takes a latency report, and `used`: how much of the limit the background work consumed since
-    /// the last report. Returns the new limit.
+    /// Adjusts the limit, given a latency report and `used`: how much of the limit the background
+    /// work consumed since the last report. Returns the new limit.
     pub fn adjust(&mut self, latency: Duration, used: f64) -> f64 {
         let AimdConfig {
             floor,

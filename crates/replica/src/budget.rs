@@ -103,7 +103,7 @@ struct Speed {
 }
 
 impl Speed {
-    /// Takes a sample, and returns the average in entries a second.
+    /// Records a sample, and returns the average in entries a second.
     fn observe(&mut self, cx: &Context, position: Position) -> f64 {
         // Do not keep position 0 as a sample. When a state machine opens, its position jumps from 0
         // to its checkpoint, and that jump would be mistaken for traffic.

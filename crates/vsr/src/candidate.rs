@@ -103,7 +103,7 @@ impl Candidate {
         self.reports.get(&from).is_none_or(|first| *first == report)
     }
 
-    /// Takes the result of a fetch. If no intact copy of the log could be fetched, the reports of
+    /// Handles the result of a fetch. If no intact copy of the log could be fetched, the reports of
     /// that log are ignored and another log is chosen (rule 8).
     pub fn on_fetched(&mut self, common: &mut Common, head: Head, intact: bool) {
         if self.stage != Stage::Fetching(head) {

@@ -1,5 +1,6 @@
 //! What the caller tells the protocol about this replica's log and superblock. The superblock is
-//! the small, replicated record on each disk that holds the [`HardState`] and the head of the log.
+//! the small record, stored in several copies on each disk, that holds the [`HardState`] and the
+//! head of the log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, View};

@@ -303,7 +303,7 @@ impl Applier {
         cx.wake = cx.now;
     }
 
-    /// Takes the result of a job. Returns the batches that it applied, if any.
+    /// Handles the result of a job. Returns the batches that it applied, if any.
     pub fn on_finished(
         &mut self,
         cx: &mut Context,
@@ -410,7 +410,7 @@ impl Applier {
             .on_swept(cx, id, swept, repairer, &self.checkpoints);
     }
 
-    /// Takes a list of the files on the disk, and deletes the obsolete ones.
+    /// Handles a listing of the files on the disk, and deletes the obsolete ones.
     pub fn on_listed(
         &mut self,
         cx: &mut Context,

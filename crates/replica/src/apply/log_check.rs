@@ -32,8 +32,9 @@ pub(crate) struct Check {
 }
 
 impl Check {
-    /// Creates a check that goes backward from the commit point. If `spare_history` is set, the
-    /// check stops at the checkpoint, since state transfer may not have fetched the older log yet.
+    /// Creates a check that goes backward from the commit point to the checkpoint. It normally goes
+    /// further if that is needed to cover `MIN_STARTUP_CHECK_BLOCKS` blocks. Set `spare_history` to
+    /// prevent that, when state transfer may not have fetched the log before the checkpoint yet.
     pub fn new(commit: Head, tail: &Tail, spare_history: bool) -> Self {
         let floor = tail.base().min(if spare_history {
             u64::MAX
@@ -84,8 +85,8 @@ impl Check {
         });
     }
 
-    /// Takes the result of a verification job, and starts a repair if the job stopped at a damaged
-    /// block.
+    /// Handles the result of a verification job, and starts a repair if the job stopped at a
+    /// damaged block.
     pub fn on_walked(
         &mut self,
         cx: &mut Context,

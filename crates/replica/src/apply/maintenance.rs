@@ -104,7 +104,7 @@ impl MaintenanceRunner {
         }
     }
 
-    /// Takes the result of a step. Returns the new checkpoint's manifest if the step finished
+    /// Handles the result of a step. Returns the new checkpoint's manifest if the step finished
     /// writing a checkpoint.
     pub fn on_stepped(
         &mut self,

@@ -142,7 +142,7 @@ impl ApplyPipeline {
         }
     }
 
-    /// Takes the result of a job. Returns the batches that it applied, if any.
+    /// Handles the result of a job. Returns the batches that it applied, if any.
     pub fn on_progress(
         &mut self,
         cx: &mut Context,

@@ -117,7 +117,7 @@ impl StateTransfer {
         }
     }
 
-    /// Takes the result of one of the sweep's jobs.
+    /// Handles the result of one of the sweep's jobs.
     pub fn on_swept(
         &mut self,
         cx: &mut Context,

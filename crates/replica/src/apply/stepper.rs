@@ -66,7 +66,7 @@ impl<T: 'static> Stepper<T> {
         cx.effects.push(Effect::Run(job));
     }
 
-    /// Takes the result of a step. Returns the output if the work is finished.
+    /// Handles the result of a step. Returns the output if the work is finished.
     pub fn on_stepped(
         &mut self,
         cx: &mut Context,

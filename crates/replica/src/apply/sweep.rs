@@ -252,7 +252,7 @@ impl Sweep {
         }
     }
 
-    /// Takes the result of a step and starts its repairs. It does nothing if the step belongs to
+    /// Handles the result of a step and starts its repairs. It does nothing if the step belongs to
     /// another sweep.
     pub fn on_swept(
         &mut self,

@@ -24,8 +24,8 @@ pub(super) struct EpochMarkers {
     /// that have read it back.
     matched: BTreeMap<u32, ReplicaSet>,
     /// The epoch markers that have not been compared with this replica's base checkpoints yet,
-    /// usually because it has not reached their epochs. The key is the epoch marker's epoch count
-    /// and root hash, and the value is its readers.
+    /// usually because it has not reached their epochs. The key is the number of epochs that the
+    /// marker covers and its root hash, and the value is its readers.
     ahead: BTreeMap<(u32, Hash), ReplicaSet>,
     verified: u32,
     /// How many listings in a row have left out the newest verified epoch marker.
@@ -38,7 +38,7 @@ impl EpochMarkers {
         EPOCH_READERS.min(cx.quorums.everyone().len())
     }
 
-    /// Takes the result of listing the bucket's epoch markers that cover at least `from` epochs.
+    /// Handles the result of listing the bucket's epoch markers that cover at least `from` epochs.
     /// The newest verified marker covered exactly `from` epochs when the listing began, so a
     /// listing that lacks it counts as an omission.
     pub fn on_listed(&mut self, cx: &Context, from: u32, listed: &[ListedEpochMarker]) {
@@ -104,8 +104,8 @@ impl EpochMarkers {
         !self.ahead.is_empty()
     }
 
-    /// The epoch count of the newest epoch marker that covers fewer than `epochs` epochs, or 0 if
-    /// there is none.
+    /// How many epochs are covered by the newest epoch marker that covers fewer than `epochs`.
+    /// Returns 0 if there is no such marker.
     pub fn before(&self, epochs: u32) -> u32 {
         self.matched
             .range(..epochs)

@@ -167,7 +167,7 @@ impl LogUpload {
         start..u64::MAX
     }
 
-    /// Takes the result of the upload that began at block `first`. `end` is where the uploaded
+    /// Handles the result of the upload that began at block `first`. `end` is where the uploaded
     /// blocks end, or `None` if the upload failed.
     pub fn on_finished(&mut self, now: Instant, first: u64, end: Option<LogEnd>) {
         let Some(nth) = self.puts.iter().position(|put| put.blocks.start == first) else {

@@ -252,7 +252,7 @@ impl Archiver {
         connected.review(cx, replica);
     }
 
-    /// Takes the result of one of the archiver's jobs.
+    /// Handles the result of one of the archiver's jobs.
     pub fn on_finished(&mut self, cx: &mut Context, job: ArchiveJob) -> Option<Discovery> {
         self.review_at = cx.now;
         self.connected.as_mut()?.targets[job.target].on_finished(cx, job.outcome)

@@ -20,8 +20,8 @@ pub(super) struct Pass {
     /// and writes no epoch marker or read-back statement.
     pub only: Option<Address>,
     /// Whether the pass covers only the log blocks after the last fully uploaded epoch. If so,
-    /// `epochs` is the epoch count of the next epoch marker, and the pass is dropped once that
-    /// marker exists.
+    /// `epochs` is how many epochs the next epoch marker will cover, and the pass is dropped once
+    /// that marker exists.
     pub is_for_log_tail: bool,
     tasks: VecDeque<Task>,
     running: usize,
@@ -84,9 +84,9 @@ impl Pass {
         }
     }
 
-    /// Creates a pass over the log blocks after the last fully uploaded epoch. `epochs` is the
-    /// epoch count of the next epoch marker, which will cover those blocks. This pass writes no
-    /// marker itself.
+    /// Creates a pass over the log blocks after the last fully uploaded epoch. `epochs` is how many
+    /// epochs the next epoch marker will cover, including those blocks. This pass writes no marker
+    /// itself.
     pub fn over_log_tail(id: u64, now: Instant, epochs: u32, tasks: Vec<Task>) -> Self {
         Self {
             id,

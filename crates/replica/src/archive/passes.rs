@@ -53,8 +53,8 @@ struct Slot {
     /// When this replica first saw that this kind of pass was needed, and that too few replicas
     /// were making one. The wait for this replica's turn is measured from this time.
     needed_since: Option<Instant>,
-    /// The epoch count of the newest base checkpoint whose pass was abandoned, because the
-    /// checkpoint's own tables could not be found.
+    /// The last epoch, counted from 1, whose pass was abandoned because the tables of the
+    /// checkpoint at its end could not be found.
     given_up: u32,
     /// Whether the pass has just failed to find one of the base checkpoint's own tables.
     lacks_base: bool,
@@ -134,8 +134,8 @@ impl Passes {
         self.to_patch = Some(blocks);
     }
 
-    /// The epoch count of the epoch marker that this replica's pass for `goal` is working on, if
-    /// that pass is making progress.
+    /// If this replica's pass for `goal` is making progress, the number of epochs that the pass
+    /// will have covered when it ends.
     pub fn working_on(&self, now: Instant, goal: Goal) -> Option<u32> {
         self.slots[goal as usize]
             .pass
@@ -456,7 +456,7 @@ impl Passes {
         None
     }
 
-    /// Takes the result of a step, and returns whether its pass is still under way.
+    /// Handles the result of a step, and returns whether its pass is still under way.
     pub fn on_step(
         &mut self,
         cx: &mut Context,
@@ -490,7 +490,7 @@ impl Passes {
 struct Wanted {
     /// The number of the first epoch to cover. Earlier epochs are already done.
     from: u32,
-    /// The epoch count of the epoch marker to write or read back.
+    /// How many epochs are covered by the epoch marker that is to be written or read back.
     epochs: u32,
     /// How many takeover timeouts to wait before starting, so that replicas earlier in the turn
     /// order can start first.

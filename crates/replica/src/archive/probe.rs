@@ -41,7 +41,7 @@ pub(super) struct ProbeRequest {
     pub may_write: bool,
     /// The bucket's ID at the last probe.
     pub known: Option<BucketId>,
-    /// The epoch count of the newest verified epoch marker at the last probe.
+    /// How many epochs the newest verified epoch marker covered at the last probe.
     pub verified: u32,
     /// Log blocks that were uploaded earlier. The probe checks that the bucket still lists them.
     pub relist: Option<Range<u64>>,

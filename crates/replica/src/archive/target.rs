@@ -437,7 +437,7 @@ impl Target {
         });
     }
 
-    /// Takes the result of one of this bucket's jobs.
+    /// Handles the result of one of this bucket's jobs.
     pub fn on_finished(&mut self, cx: &mut Context, outcome: Outcome) -> Option<Discovery> {
         match outcome {
             Outcome::Probed(result) => self.on_probed(cx, result),

@@ -43,7 +43,8 @@ impl Health {
         }
     }
 
-    /// Takes a measurement, and reports it if the disk has become full or has room again.
+    /// Records a measurement of free space, and reports it if the disk has become full or has room
+    /// again.
     pub fn on_measured(&mut self, cx: &mut Context, free_bytes: io::Result<u64>) {
         let was_full = self.is_full(cx);
         self.free_bytes = free_bytes.ok().or(self.free_bytes);

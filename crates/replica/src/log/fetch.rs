@@ -92,7 +92,7 @@ impl Fetch {
         None
     }
 
-    /// Takes the blocks that a job read from the local disk. If the job stopped at a missing or
+    /// Handles the blocks that a job read from the local disk. If the job stopped at a missing or
     /// damaged block, asks the peers for that block.
     pub fn on_walked(
         &mut self,

@@ -168,7 +168,7 @@ impl Log {
         }
     }
 
-    /// Takes the result of verifying the uncommitted blocks.
+    /// Handles the result of verifying the uncommitted blocks.
     pub fn on_checked(&mut self, cx: &mut Context, walked: &Walked<Hash>) {
         self.tail.learn_walk(walked);
         self.uncommitted = Uncommitted::Intact;
@@ -409,8 +409,8 @@ impl Log {
                 .is_some_and(|ours| ours != theirs)
     }
 
-    /// Takes a commit point from the protocol. The local commit point advances toward it, as far as
-    /// the local log is known to match the view's.
+    /// Records a commit point from the protocol. The local commit point advances toward it, as far
+    /// as the local log is known to match the view's.
     pub fn on_commit(&mut self, cx: &mut Context, commit: Head) {
         self.heard_commit = self.heard_commit.max(commit);
         self.advance(cx);
@@ -576,7 +576,7 @@ impl Log {
         });
     }
 
-    /// Takes the result of a write. A failed one is retried after a pause.
+    /// Handles the result of a write. A failed one is retried after a pause.
     pub fn on_appended(&mut self, cx: &mut Context, result: io::Result<Vec<Hash>>) {
         self.writing = false;
         let took = cx.now - self.writing_since;

@@ -51,7 +51,7 @@ impl LogPuller {
         }
     }
 
-    /// Takes the response to a pull.
+    /// Handles the response to a pull.
     pub fn on_pulled(
         &mut self,
         cx: &mut Context,

@@ -3,8 +3,8 @@
 //!
 //! The plan chooses as a view change does: it takes the complete log that ranks highest by view and
 //! then by length. There are three differences from a view change. A log is considered even if no
-//! superblock mentions it. A damaged log is kept up to the damage. And if too few disks vouch for
-//! the choice, the plan reports that fact instead of refusing.
+//! superblock mentions it. A damaged log is kept up to the damage. And if too few disks survive to
+//! prove that the choice loses nothing, the plan reports that fact instead of refusing.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -537,8 +537,9 @@ pub(super) struct Backup {
 }
 
 impl Backup {
-    /// The backup made by the recovery plan that wrote the superblock `state`. Returns `None` if no
-    /// plan wrote it, or if the replica has installed a view or logged an entry since.
+    /// Reads the backup file of a recovery that has not taken effect yet: a recovery plan wrote the
+    /// superblock `state`, and the replica has not installed a view or logged an entry since.
+    /// Returns `None` if that is not the case.
     pub fn pending(disk: &dyn Disk, state: &State) -> io::Result<Option<Self>> {
         let Some(founding) = state.critical.membership.founding() else {
             return Ok(None);

@@ -241,7 +241,7 @@ impl BlockRepair {
         self.lost_at.is_some() && self.archive.has_failed()
     }
 
-    /// Takes the result of rereading the local disk. Returns the blocks to write if the search is
+    /// Handles the result of rereading the local disk. Returns the blocks to write if the search is
     /// now complete. `parent` is the hash of the preceding block, if known, and `pruned` is the
     /// head of the log at the prune floor.
     pub fn on_examined(

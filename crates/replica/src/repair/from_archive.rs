@@ -65,7 +65,7 @@ impl ArchiveFetcher {
         }
     }
 
-    /// Takes a bucket's answers, and returns the blocks to write.
+    /// Handles a bucket's answers, and returns the blocks to write.
     pub fn on_fetched(
         &mut self,
         cx: &mut Context,

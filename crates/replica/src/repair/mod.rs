@@ -395,7 +395,7 @@ impl Repairer {
         self.summarize();
     }
 
-    /// Takes a peer's response. Writes any wanted blocks that the response supplies, or that can
+    /// Handles a peer's response. Writes any wanted blocks that the response supplies, or that can
     /// now be spliced.
     pub fn on_blocks(
         &mut self,
@@ -452,7 +452,7 @@ impl Repairer {
         self.write(cx, to_write);
     }
 
-    /// Takes a bucket's answers.
+    /// Handles a bucket's answers to a request for blocks.
     pub fn on_fetched_from_archive(&mut self, cx: &mut Context, fetched: FetchedFromArchive) {
         self.review_at = cx.now;
         let to_write = self.archive.on_fetched(cx, fetched, &mut self.wants);
@@ -467,7 +467,7 @@ impl Repairer {
         self.summarize();
     }
 
-    /// Takes the result of rereading a block from the local disk. `pruned` is the head of the log
+    /// Handles the result of rereading a block from the local disk. `pruned` is the head of the log
     /// at the prune floor.
     pub fn on_examined(&mut self, cx: &mut Context, examined: Examined, pruned: Head) {
         self.examining -= 1;
@@ -483,7 +483,7 @@ impl Repairer {
         }
     }
 
-    /// Takes the result of writing repaired blocks. If the write failed, the search for each of
+    /// Handles the result of writing repaired blocks. If the write failed, the search for each of
     /// those blocks starts again.
     pub fn on_written(&mut self, cx: &mut Context, blocks: &[BlockRef], result: io::Result<()>) {
         if let Err(error) = result {

@@ -167,7 +167,8 @@ impl Divergence {
             || self.compare(cx, Comparison::new(peer, theirs, Source::DoViewChange), own)
     }
 
-    /// Takes the result of a job that read history. `ours` is `None` if the hash could not be read.
+    /// Handles the result of a job that read history. `ours` is `None` if the hash could not be
+    /// read.
     pub fn on_looked_up(
         &mut self,
         cx: &mut Context,

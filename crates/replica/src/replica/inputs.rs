@@ -19,8 +19,8 @@ use crate::repair::StepId;
 use crate::{Call, CallToken, Done, Message, Now, Reply, StopReason};
 
 impl Replica {
-    /// Takes a client's call. Its reply will be an [`Effect::Reply`](crate::Effect::Reply) with the
-    /// same token.
+    /// Accepts a client's call. Its reply will be an [`Effect::Reply`](crate::Effect::Reply) with
+    /// the same token.
     pub fn call(&mut self, now: Now, token: CallToken, call: Call) {
         self.tick(now);
         if let Some(call) = self.defer(token, call) {
@@ -60,7 +60,7 @@ impl Replica {
         }
     }
 
-    /// Takes a message from a peer. The host must have authenticated the connection as that of
+    /// Handles a message from a peer. The host must have authenticated the connection as that of
     /// `from`.
     pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
         self.tick(now);
@@ -70,7 +70,7 @@ impl Replica {
         }
     }
 
-    /// Takes the result of a job or a write.
+    /// Handles the result of a job or a write.
     pub fn finish(&mut self, now: Now, done: Done) {
         self.tick(now);
         if self.stopped.is_some() && !matches!(done.0, Finished::HashLookedUp(..)) {

@@ -175,7 +175,7 @@ impl Unreadable {
 }
 
 impl Replica {
-    /// Takes the result of an attempt to read the disk. If the attempt succeeded, this idle
+    /// Handles the result of an attempt to read the disk. If the attempt succeeded, this idle
     /// placeholder replica is replaced with a real one. Replacing it is safe because no other job
     /// can be running: no other module has been polled yet.
     pub(super) fn on_recovered(&mut self, now: Now, attempt: Attempt) {

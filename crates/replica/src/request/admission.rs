@@ -42,8 +42,8 @@ const FREE_ROOM_MULTIPLE: usize = 4;
 
 /// A bank counts as *light* while it has fewer than `limit / LIGHT_BANK_DIVISOR` transfers in
 /// flight, where `limit` is the admission limit. A light bank's small writes are admitted even
-/// slightly beyond the limit. So small a share is enough for a bank without a backlog, whose
-/// requests go first at the primary.
+/// slightly beyond the limit. The threshold can be low because a bank without a backlog goes first
+/// at the primary, and so has little in flight.
 const LIGHT_BANK_DIVISOR: usize = 16;
 
 /// Light banks may together exceed the admission limit by up to `limit / HEADROOM_DIVISOR`

@@ -99,8 +99,8 @@ struct InflightBatch {
 #[derive(Clone, Copy)]
 enum Doubt {
     /// Requests with holds are dropped without an answer, so that their frontends send them again
-    /// later. This lasts until the given time. So short a disagreement may only mean that a peer's
-    /// clock has not been heard yet.
+    /// later. This lasts until the given time. They are not rejected yet, because the cause may
+    /// only be that a peer's clock has not been heard.
     Until(Instant),
     /// The disagreement has lasted too long. Requests with holds are rejected, so that they do not
     /// pile up in the frontends.
@@ -498,7 +498,7 @@ impl Sequencer {
         }
     }
 
-    /// Takes the result of a search for expired holds.
+    /// Handles the result of a search for expired holds.
     pub fn on_expiries(&mut self, cx: &Context, found: Vec<Transfer>) {
         self.expiries = if found.is_empty() {
             Expiries::NotBefore(cx.now + EXPIRY_BATCH_INTERVAL)

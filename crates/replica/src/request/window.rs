@@ -172,7 +172,7 @@ impl ReplicationWindow {
         self.in_flight + transfers <= limits.all && most_of_one_bank + transfers <= limits.one_bank
     }
 
-    /// Takes room for a request that is being sealed.
+    /// Reserves room in the window for a request that is being sealed.
     pub fn reserve(&mut self, request: &Request) {
         self.in_flight += request.count();
         match Size::of(request.count()) {
@@ -208,7 +208,7 @@ impl ReplicationWindow {
         }
     }
 
-    /// Takes the time in which a majority last answered a heartbeat.
+    /// Records how long a majority took to answer the last timed heartbeat.
     pub fn on_round_trip(&mut self, now: Instant, round_trip: Duration) {
         self.round_trip
             .observe(now, ROUND_TRIP_MEMORY, round_trip, Duration::min);

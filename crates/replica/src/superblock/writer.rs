@@ -192,7 +192,7 @@ impl SuperblockWriter {
         }
     }
 
-    /// Takes the result of a write. A failed one is retried after a pause.
+    /// Handles the result of a write. A failed one is retried after a pause.
     pub fn on_written(&mut self, cx: &mut Context, writer: Writer, result: io::Result<()>) {
         cx.counters
             .superblock_flushes
@@ -214,7 +214,7 @@ impl SuperblockWriter {
         self.conclude_check(cx);
     }
 
-    /// Takes the result of reading the superblock's copies back from the disk. If any copy is
+    /// Handles the result of reading the superblock's copies back from the disk. If any copy is
     /// damaged, or is older than it should be, this schedules writes that replace them all.
     pub fn on_checked(&mut self, cx: &mut Context, writer: Writer, reading: &Reading) {
         self.busy = false;

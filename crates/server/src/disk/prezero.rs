@@ -9,8 +9,8 @@ use std::hash::{BuildHasher, RandomState};
 
 use mendlog_store::BLOCK_SIZE;
 
-/// A log append of at least this many bytes is not followed by zeros. So large an append already
-/// amortizes the cost of allocation, and zeroing ahead would double the bytes written.
+/// A log append of at least this many bytes is not followed by zeros. An append of that size
+/// already amortizes the cost of allocation, and zeroing ahead would double the bytes written.
 const LARGE: u64 = 32 * BLOCK_SIZE as u64;
 /// The minimum number of zero blocks written ahead of the log. The actual number is random, up to
 /// twice this.

@@ -36,7 +36,8 @@ pub(super) struct Session {
     pub offload_thread: OffloadThread,
 }
 
-/// A call's guard, and whether the call was admitted or must be refused.
+/// The guard that counts a call as open, and either `Ok` if the call was admitted or the error with
+/// which to refuse it.
 pub(super) type Admission = (OpenCall, Result<(), ConnectError>);
 
 impl Session {

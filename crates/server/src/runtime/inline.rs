@@ -65,7 +65,8 @@ impl InlineJobs {
     }
 }
 
-/// Exponential back-off, counted in jobs.
+/// Exponential back-off for running jobs inline. After an attempt fails, a growing number of later
+/// jobs go straight to their thread pools.
 #[derive(Default)]
 struct Backoff {
     skips: u32,

@@ -178,13 +178,13 @@ test("it is not healthy when a disk is about to fill, or has filled", async () =
     [{}, "Healthy"],
   ];
   // A test cannot fill the machine's disk, so it changes those figures on their way to the page.
-  const board = await (await fetch(`${address}console.json`)).json();
+  const state = await (await fetch(`${address}console.json`)).json();
   const roomy = { disk_seconds_left: 1e7, free_bytes: 1e12 };
   const well = { role: "primary", ready: true, trouble: "", archive_trouble: null, archive_lag_seconds: 0, catch_up_progress: null };
-  board.replicas.forEach((it) => Object.assign(it, { silent_seconds: 0 }, { sample: { ...it.sample, ...well } }));
+  state.replicas.forEach((it) => Object.assign(it, { silent_seconds: 0 }, { sample: { ...it.sample, ...well } }));
   for (const [disk, verdict] of cases) {
-    board.replicas.forEach((it, number) => Object.assign(it.sample, roomy, number === 2 ? disk : {}));
-    await page.route("**/console.json", (route) => route.fulfill({ json: board }));
+    state.replicas.forEach((it, number) => Object.assign(it.sample, roomy, number === 2 ? disk : {}));
+    await page.route("**/console.json", (route) => route.fulfill({ json: state }));
     await sees(page.locator("#verdict"), verdict);
   }
   await page.unrouteAll({ behavior: "wait" });

@@ -44,7 +44,7 @@ impl BucketFaults {
     }
 
     /// Gives a third of the seeds an archive. In half of the runs with an archive, replicas also
-    /// keep local history for so short a time that they prune it.
+    /// keep local history only briefly, so that they prune it during the run.
     pub(super) fn configure(&mut self, setup: &mut Setup) {
         if self.rng.one_in(3) {
             setup.buckets = self.rng.of(&[1, 2, 2]);

@@ -36,7 +36,8 @@ const SLICES_PER_STEP: usize = STEP_BLOCKS * BLOCK_SIZE / SLICE_BYTES;
 
 /// The next snapshot is due when the log has grown by this multiple of the snapshot's size.
 const LOG_PER_SNAPSHOT: u64 = 8;
-/// A snapshot smaller than this many bytes is due as soon as the log has grown by its size.
+/// If a snapshot is smaller than this many bytes, the next one is scheduled as soon as the log has
+/// grown by the snapshot's size, instead of by [`LOG_PER_SNAPSHOT`] times that size.
 const CHEAP_SNAPSHOT: u64 = 4 << 20;
 /// A number of entries that takes about five seconds to replay. Once the log has grown by this many
 /// since the last checkpoint, the next is scheduled sooner than [`LOG_PER_SNAPSHOT`] alone would

@@ -282,12 +282,12 @@ function get(path) {
 }
 
 for (;;) {
-  const board = await get("console.json");
+  const state = await get("console.json");
   // Over plain HTTP, a cluster with TLS would refuse this.
-  const mayAsk = board && (!board.tls || location.protocol === "https:");
+  const mayAsk = state && (!state.tls || location.protocol === "https:");
   const banks = mayAsk ? await get("banks.json") : null;
-  document.body.classList.toggle("stale", !board);
-  if (board) draw(board, banks);
+  document.body.classList.toggle("stale", !state);
+  if (state) draw(state, banks);
   else put($("#verdict"), "This replica does not answer; try another's console", "bad");
   await new Promise((resume) => setTimeout(resume, 1000));
 }
