@@ -1,7 +1,7 @@
 # Old and new names
 
 On 2 January 2027 the code and documents were renamed to use the field's usual terms. The journal and `results/` keep the names
-that were in use when each page was written. This table translates them.
+that were in use when each page was written. These tables translate them, and the last section tells how the result was tested on readers.
 
 | Old name | What it is | New name |
 |---|---|---|
@@ -11,8 +11,8 @@ that were in use when each page was written. This table translates them.
 | `Office`, `working_view` | The role, as seen from outside | `RoleInfo`, `active_view` |
 | `Watch`, lapse, `stand` | Election timer and pre-vote | `ElectionTimer`, expire, `campaign` |
 | `Canvass`, `Support` | Pre-vote | `PreVote`, `PreVoteOk` |
-| `Propose`, `Promise` | View change, round one | `StartViewChange`, `DoViewChange`  |
-| `Recheck`, `Rechecked` | Round two | `ConfirmViewChange`, `…Ok` |
+| `Propose`, `Promise` | View change, round one | `StartViewChange`, `DoViewChange` |
+| `Recheck`, `Rechecked` | Round two | `ConfirmViewChange`, `ConfirmViewChangeOk` |
 | `Lead`, `Follow` | StartView and heartbeat; the backup's ack | `Heartbeat`, `PrepareOk` |
 | `Poll`, `Polled` | Rejoining | `Recovery`, `RecoveryResponse` |
 | `AskRead`, `GrantRead`, vouch | Read index | `ReadIndex`, `ReadIndexOk` |
@@ -26,17 +26,17 @@ that were in use when each page was written. This table translates them.
 | `Placings`, `Placed` | Where a forwarded write sits in a batch | `BatchSlots` |
 | `Reader`, `Errand`, `Recall` | Runs queries and retries' look-ups | `QueryScheduler`, `Lookup`, `RetryLookup` |
 | `Pace` | Limit on uncommitted blocks | `ReplicationWindow` |
-| `Congestion` | CoDel-like shedding | (into `Admission`) |
+| `Congestion` | CoDel-like shedding | (removed; `Admission` does its job) |
 | `Shelf` | Which checkpoints are held | `CheckpointSet` |
 | `Keeper`, `Edition` | Opens and feeds the state machine | `Applier`, `Generation` |
 | `Filler`, `Remedy`, `Tidy` | | `StateTransfer`, `ReloadAction`, `FileGc` |
 | `Mender`, `Want`, `Ask`, `Give` | | `Repairer`, `BlockRepair`, `RequestBlocks`, `Blocks` |
-| `Donor`, `Conduct`, `Appetite`, `Piece`, remains | | `BlockServer`, `PeerScore`, `ReadAhead`, `Extent`, damaged copies |
+| `Donor`, `Conduct`, `Appetite`, `Piece`, remains | | `BlockServer`, `RequestHistory` (in the failure detector), `ReadAhead`, `ScanRange`, damaged copies |
 | `Follower`, `Router`, `Expected` | Pulls missed batches; relays | `LogPuller`, `RelayPicker`, `PendingRelays` |
-| record, `Recorder`, `Terms`, twins | Replicated local metadata | superblock, `SuperblockWriter`, `Critical`, copies |
-| `Hiccups`, `Misses`, `Straggler`, `Gauge` | Adaptive timeout; lossy links; lag; free-space probe | `AdaptiveTimeout`, `PullRate`, `Lag`, `FreeSpaceProbe` |
+| record, `Recorder`, `Terms`, twins | A replica's own metadata, in several copies on its disk | superblock, `SuperblockWriter`, `Critical`, copies |
+| `Hiccups`, `Misses`, `Straggler`, `Gauge` | Adaptive timeout; lossy links; lag; free-space probe | `FailureDetector`, `PullRate`, `Lag`, `FreeSpaceProbe` |
 | `Chime` | A clock sample with echoes | `ClockSample` |
-| `Allowance`, `Throttle`, `Duty` | | `TokenBucket`, `Aimd`, `DutyCycle` |
+| `Allowance`, `Throttle`, `Duty` | | `RateLimit`, `Aimd`, (removed) |
 | `Note`, `Ticket`, `Refusal` | | `Event`, `CallToken`, `Rejection` |
 | **State** | | |
 | `books`, `Books`, `Glance` | The state machine with its indexes | `state`, `StateMachine`, `Stats` |
@@ -49,15 +49,32 @@ that were in use when each page was written. This table translates them.
 | `Lobby`, `Seat` | Connections that have yet to authenticate | `HandshakeQueue`, `HandshakePermit` |
 | `Guests`, `Party`, `Place`, `Visitor`, `House` | | `Connections`, `CallerConnections`, `ConnectionSlot`, `Session`, `Shared` |
 | `Ration`, `Charge`, `Meter` | | `MemoryQuota`, `Reservation`, `BodyAccount` |
-| `Crowd` | Adaptive concurrency limit | `Admission` |
+| `Crowd` | Adaptive concurrency limit | (removed; the replica's `Admission` does its job) |
 | `BackRoom`, `express` | A second runtime for large calls; own gRPC framing | `OffloadThread`, `grpc_stream` |
 | `Warden`, `Pass`, `Stub`, `Judge`, shut-out | | `CertReloader`, `ConnectionGrant`, `GrantEntry`, `CertVerifier`, deny list (`--deny-list`) |
 | `Muffler` | | `LogRateLimiter` |
 | `gait`, `runway`, `Spent` | I/O pacing; zero-fill ahead; file recycling | (removed), `prezero`, `RecycledFiles` |
-| home, usher, `Resident`, `Stay`, `--roam` | CPU affinity | (removed), `--cpu-affinity` |
+| home, usher, `Resident`, `Stay`, `--roam` | CPU affinity | (all removed) |
 | `Urgency`, janitor, warmer, trimmer, herald, `Board`, `Vitals`, `Alarm` | | `ThreadPriority`, space keeper, prefault, (removed), `broadcast_status`, `ConsoleState`, `ConsoleSample`, `Timer` |
 | `Cadence`; `take_off`, `ground`, `land`, `board`; vigil, `sit_out` | Write coalescing; send, requeue, complete, build; stall timer | described in those words |
 | `Dice`, `ambush`, `siege`, `vandal`, witness | | `Rng`, `targeted_faults`, `quorum_stress`, `corruption`, black-box checker |
+
+A second round gave one meaning each to ordinary words that had several.
+
+| Old name | What it is | New name |
+|---|---|---|
+| confirmed, `Confirmed` | A replica that has caught up since it started, and counts in quorums | caught up, `CaughtUp`. *Confirm* now refers only to a view change's second round, and to reads |
+| `Event::Confirmed`, `Event::CaughtUp` | | `Event::Rejoined`, `Event::HistoryFetched` |
+| `HardState::empty`, `ceiling` | The disk lost its state; a bound on what it had acked | `lost_state`, `max_acked_blocks` |
+| merge, `Merge` | LSM compaction | compaction, `Compaction`. *Merge* remains for combining sorted inputs, and in `merge_width` |
+| seal, `Seal`, to seal an epoch | The archive's record that an epoch is complete | epoch marker, `EpochMarker`, to upload an epoch |
+| seal, `SealKey` | The code that authenticates a returnable payment | MAC, `MacKey`. *Seal* now means only to finish a batch or a block |
+| `horizon` as a number of epochs; `admission_horizon` | | `horizon_epochs`; `admission_period`. *Horizon* now means only the start of the ID window |
+| The simulator's `Followers` | Clients that read a feed | `FeedSubscribers` |
+
+Names that other programs match on did not change in that round: the log events `Confirmed`, `CaughtUp` and `EpochSealed`, the metric
+`mendlog_archive_sealed_epochs`, the reason `too_few_confirmed`, and the API's field `seal`. The simulator's combined digest for seeds 1 to
+200 was the same before and after it.
 
 | Old path | New path |
 |---|---|
@@ -67,3 +84,34 @@ that were in use when each page was written. This table translates them.
 | `docs/performance-six-machines.md`, and the dated runs in other pages | `results/` |
 | `crates/books/` | `crates/state/` |
 | `planted-bugs/`, `tools/witness/`, `scripts/bench/` | `testing/planted-bugs/`, `testing/black-box/`, `benchmarks/` |
+
+## Testing the comments on readers
+
+The aim was that a reader who knows VSR, Raft and LSM trees, but not this project, finds at least 48 of 50 comments clear. The 50
+are drawn at random from about 9,900, and each is judged with only the code beside it. Each draw had a new reader.
+
+| Draw | Before it | Clear |
+|---|---|---|
+| 1 | The renames above, and a rewrite of the comments | 41 of 50 |
+| 2 | A rewording pass | 43 of 50 |
+| 3 | Another rewording pass | 44 of 50 |
+
+A draw of 50 cannot tell 41 from 44, so the two rewording passes may have done little. Mending the comments that a reader stumbled
+on cannot help either, since the next draw will almost certainly have none of them. For a draw to reach 48 nine times in ten, about 98%
+of all comments must be clear.
+
+The readers stumbled mostly on two things. One was an ordinary word that the project used in a private sense or in two senses, which
+the second round of renames removed. The other was a conclusion without the step that leads to it. For example:
+
+> Before: A batch that is applied this soon after it was sealed lets a slow start widen the window. It leaves a call time to wait in the queues first.
+>
+> After: During a slow start, the replication window widens only if batches are applied within this long of being sealed. The value is
+> well below the call timeout, since a call also waits in queues before it is sealed.
+
+We expected the unclear comments to be concentrated in the protocol's crates, and drew 150 to find out where. They were in every
+crate. So all 9,900 were read in order, and about 900 were rewritten. The densest were the comments inside scripted simulator tests,
+which assumed that the reader had followed the test from its first line, and those on constants, which gave the reason for a
+value before saying what it was. Besides the missing steps, the usual faults were a term that is defined only at the top of its module
+(*witness*, *visitor*, *part*, *slot*), a comment that only pointed to another item, and "Takes" for a function that handles a result.
+
+Whoever rewrites a comment cannot judge it, so this page claims no score for that pass.
