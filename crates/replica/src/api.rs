@@ -604,7 +604,8 @@ pub enum PruneReason {
     #[error("the peers have pruned it too")]
     Peers,
     /// The epochs' files were missing at startup, although the superblock did not record them as
-    /// pruned. Either the superblock is an old copy, or the files have been lost.
+    /// pruned. Either the superblock is an old copy, or the files have been lost and were due to be
+    /// pruned anyway.
     #[error("its files were missing at startup")]
     Absent,
 }

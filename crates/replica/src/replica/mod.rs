@@ -135,7 +135,13 @@ impl Replica {
     }
 
     /// Builds a replica from what was found on its disk.
-    fn boot(config: Config, disk: Arc<dyn Disk>, found: Recovered, seed: u64, now: Now) -> Self {
+    fn boot(
+        config: Config,
+        disk: Arc<dyn Disk>,
+        mut found: Recovered,
+        seed: u64,
+        now: Now,
+    ) -> Self {
         let Config {
             cluster,
             me,
@@ -144,13 +150,16 @@ impl Replica {
             key_seed,
         } = config;
         let archiver = Archiver::new(archive, cluster.clone());
+        found.doubt_pruning(|epoch| {
+            archiver.is_configured() && now.wall - epoch.end.time >= archiver.keep()
+        });
         let Recovered {
             has_superblock,
             state,
             reading,
             debris_end,
             logged,
-            absent_epoch,
+            absent,
             ..
         } = found;
         let membership = state.critical.membership;
@@ -188,7 +197,7 @@ impl Replica {
         } else if reading.doubt == Doubt::Growth {
             cx.event(Event::SuperblockRebuilt);
         }
-        if let Some(epoch) = absent_epoch {
+        if let Some(epoch) = absent.map(|it| it.epoch) {
             cx.event(Event::Pruned {
                 through: epoch.end.position,
                 epochs: epoch.number + 1,

@@ -8,9 +8,20 @@
 use std::io;
 
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
-use mendlog_store::{FileName, PruneFloor, Store, TableName};
+use mendlog_store::{Address, FileName, PruneFloor, Store, TableName};
 
-use super::{Gap, State, checkpoints_on_disk};
+use super::{Critical, Gap, State, checkpoints_on_disk};
+
+/// History that is taken for pruned because its files are missing, although the superblock does not
+/// record it as pruned.
+#[derive(Clone, Copy)]
+pub(crate) struct AbsentHistory {
+    /// The last epoch whose files are missing.
+    pub epoch: Epoch,
+    /// The superblock's own record, if the files may instead have been lost. It is `None` if the
+    /// disk looks just as pruning leaves it, or if even the superblock's checkpoint is gone.
+    pub if_lost: Option<Critical>,
+}
 
 /// The prune floor that the disk's files imply: the end of the last epoch that `checkpoint` records
 /// as archived, and whose files are gone. `files` must be sorted.
@@ -42,8 +53,11 @@ fn last_absent_epoch(store: &Store, files: &[FileName], checkpoint: Checkpoint) 
 /// transfer. Nothing is changed for a replica that has never pruned, since it can replay its whole
 /// history instead.
 ///
-/// Returns the last pruned epoch, if the floor rose.
-pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Result<Option<Epoch>> {
+/// Returns the missing history, if the floor rose.
+pub(super) fn account_for_pruning(
+    store: &Store,
+    state: &mut State,
+) -> io::Result<Option<AbsentHistory>> {
     let critical = &mut state.critical;
     let recorded = critical.floor;
     let files = store.disk().list()?;
@@ -72,7 +86,14 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
     // Do not keep a checkpoint that state transfer was still fetching. Its tables may never have
     // arrived.
     let is_whole = critical.gap.is_none_or(|gap| !gap.lacks_checkpoint_tables);
+    let mut if_lost = None;
     if is_whole && critical.checkpoint.is_some_and(|it| is_usable(&it, floor)) {
+        // Pruning removes every epoch table up to the floor, and then the log from its start.
+        let first_log_file = geometry.place(Address::Log(recorded.blocks)).0;
+        let mut epochs = recorded.epochs(geometry)..floor.epochs(geometry);
+        let is_partly_here = files.binary_search(&first_log_file).is_ok()
+            || epochs.any(|number| has(Epoch::table_name(number, geometry)));
+        if_lost = is_partly_here.then_some(*critical);
         critical.floor = floor;
         critical
             .previous
@@ -90,5 +111,6 @@ pub(super) fn account_for_pruning(store: &Store, state: &mut State) -> io::Resul
     critical
         .loss
         .take_if(|loss| critical.floor.covers(loss.block.address));
-    Ok(absent.filter(|_| critical.floor > recorded))
+    let absent = absent.filter(|_| critical.floor > recorded);
+    Ok(absent.map(|epoch| AbsentHistory { epoch, if_lost }))
 }

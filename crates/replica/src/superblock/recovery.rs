@@ -18,8 +18,8 @@ use mendlog_store::{
 use mendlog_vsr::HardState;
 
 use super::origin::ledgers_in_log;
-use super::pruned::account_for_pruning;
-use super::{LogOrigin, OpenError, State, Superblock, checkpoints_on_disk};
+use super::pruned::{AbsentHistory, account_for_pruning};
+use super::{Critical, LogOrigin, OpenError, State, Superblock, checkpoints_on_disk};
 use crate::config::{FLUSH_ATTEMPTS, MAX_WRITE_BLOCKS};
 use crate::walk::last_block;
 use crate::{Cluster, Founding};
@@ -49,9 +49,8 @@ pub(crate) struct Recovered {
     /// have given a newer `state`, or shown that the disk belongs to another replica. The replica
     /// waits while this is set.
     pub obstacle: Option<String>,
-    /// The last epoch that is treated as pruned because its files are missing, although the
-    /// superblock did not record it as pruned.
-    pub absent_epoch: Option<Epoch>,
+    /// The history that `state` treats as pruned only because its files are missing.
+    pub absent: Option<AbsentHistory>,
 }
 
 impl Recovered {
@@ -68,7 +67,22 @@ impl Recovered {
             debris_end: 0,
             logged: LogOrigin::default(),
             obstacle: None,
-            absent_epoch: None,
+            absent: None,
+        }
+    }
+
+    /// Treats missing history as damage instead of as pruned, unless `is_expired` says that this
+    /// replica would have pruned the history by now. Otherwise the loss of two files would make the
+    /// replica delete all the history before them, however long the operator has asked to keep it.
+    pub fn doubt_pruning(&mut self, is_expired: impl Fn(&Epoch) -> bool) {
+        let doubted = self
+            .absent
+            .take_if(|it| it.if_lost.is_some() && !is_expired(&it.epoch));
+        if let Some(recorded) = doubted.and_then(|it| it.if_lost) {
+            self.state.critical = Critical {
+                hard_state: self.state.critical.hard_state,
+                ..recorded
+            };
         }
     }
 
@@ -292,7 +306,7 @@ pub(crate) fn first_error(reading: &Reading) -> Option<String> {
 /// A replica that counts as empty keeps its blocks, and serves them to any peer that asks for them
 /// by hash.
 pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::Result<Recovered> {
-    let absent_epoch = account_for_pruning(store, &mut state)?;
+    let absent = account_for_pruning(store, &mut state)?;
     let hard_state = state.critical.hard_state;
     // A newer superblock may have been lost. The replica can have acked blocks beyond this
     // superblock's head only if this superblock shows its current view as installed. Installing a
@@ -332,7 +346,7 @@ pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::
         debris_end: tail.used_end,
         logged: LogOrigin::default(),
         obstacle,
-        absent_epoch,
+        absent,
     })
 }
 

@@ -381,23 +381,63 @@ fn a_superblock_that_is_put_back_from_before_the_pruning_loses_nothing() {
     }
 }
 
-#[test]
-fn a_replica_that_takes_missing_files_for_pruned_history_says_so() {
-    let mut cluster = Cluster::with(archived(3, Duration::MAX));
-    let paid = cluster.commit(transfer(1, 2, 100));
-    pass_epochs(&mut cluster, 4).crash([C]);
-    let is_of_first_epoch = |file: &FileName| {
-        matches!(file, FileName::Table(name) if name.first == 0
+/// Deletes the table and the segment indexes of the second epoch from a stopped replica's disk.
+fn lose_tables_of_second_epoch(cluster: &mut Cluster, replica: u8) -> &mut Cluster {
+    let segments = cluster.world.setup.geometry.epoch_segments();
+    let is_of_epoch = |file: &FileName| {
+        matches!(file, FileName::Table(name) if name.first / segments == 1
             && matches!(name.kind, TableKind::Epoch | TableKind::SegmentIndex))
     };
-    for file in cluster.files(C).into_iter().filter(is_of_first_epoch) {
-        cluster.tamper([C], |drive| drive.medium.lose_file(file));
+    for file in cluster.files(replica).into_iter().filter(is_of_epoch) {
+        cluster.tamper([replica], |drive| drive.medium.lose_file(file));
     }
+    cluster
+}
 
-    cluster.start([C]).assert_converges();
+#[test]
+fn a_replica_that_takes_missing_files_for_pruned_history_says_so() {
+    let mut cluster = Cluster::with(archived(3, seconds(60)));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    pass_epochs(&mut cluster, 5).crash([C]).run_for(seconds(60));
+
+    lose_tables_of_second_epoch(&mut cluster, C)
+        .start([C])
+        .assert_converges();
     assert!(cluster.status(C).pruned > paid.position);
     assert!(has_pruned_for(&cluster, C, PruneReason::Absent));
     cluster.assert_repairs().assert_holds(paid);
+}
+
+#[test]
+fn missing_files_that_keep_still_covers_are_repaired_and_not_taken_for_pruned_history() {
+    let mut cluster = Cluster::with(archived(3, Duration::MAX));
+    let paid = cluster.commit(transfer(1, 2, 100));
+    pass_epochs(&mut cluster, 5).crash([C]);
+
+    lose_tables_of_second_epoch(&mut cluster, C)
+        .start([C])
+        .assert_repairs();
+    assert!(cluster.status(C).pruned == Position(0) && has_first_file(&cluster, C));
+    cut_off_from_archive(&mut cluster, [A, B, C]).assert_holds(paid);
+}
+
+#[test]
+fn a_superblock_that_is_put_back_from_before_pruning_for_room_loses_nothing() {
+    for count in [1, 3] {
+        let mut cluster = Cluster::led_by(A, archived(count, Duration::MAX));
+        let reserve = cluster.world.setup.tuning.reserve_bytes;
+        let paid = cluster.commit(transfer(1, 2, 100));
+        let old = pass_epochs(&mut cluster, 12).disk_image(A);
+        cluster.leave_room([A], reserve + 4096).run_for(seconds(5));
+        assert!(!has_first_file(&cluster, A));
+
+        cluster.stop([A]).tamper([A], |drive| {
+            drive.medium.roll_back(&old.medium, is_superblock)
+        });
+        cluster.start([A]).assert_serves().assert_repairs();
+        pass_epochs(&mut cluster, 2).assert_holds(paid);
+        assert!(!cluster.has_event(|event| matches!(event, Event::Lost(_) | Event::DiskFull)));
+    }
 }
 
 #[test]
