@@ -88,23 +88,22 @@ impl BlockTree {
         let nearby: Vec<_> = damaged
             .filter(|it| it.index <= index && index - it.index <= SPLICE_REACH)
             .collect();
-        let intact_parents = self
+        // Splice forward from each nearby block whose hash is known, nearest first. No header need
+        // survive between that block and the wanted one.
+        let earliest = index.saturating_sub(SPLICE_REACH);
+        let intact = self
             .links
-            .range((index, Hash::ZERO)..(blocks, Hash::ZERO))
-            .map(|(tip, _)| tip.1);
-        let parents = intact_parents.chain((index == self.root.blocks).then_some(self.root.hash));
-        let mut attempts = parents.map(Some).chain([None]).map(|parent| {
-            let mut chain_splicer = ChainSplicer::of(
-                ledger,
-                BlockRef {
-                    address: Address::Log(index),
-                    hash,
-                },
-            )
-            .after(parent);
-            nearby.iter().for_each(|copy| {
-                chain_splicer.add(copy.index, Bytes::copy_from_slice(&copy.bytes))
-            });
+            .range((earliest, Hash::ZERO)..(blocks, Hash::ZERO));
+        let starts = intact.rev().map(|(_, link)| link.head).chain([self.root]);
+        let wanted = BlockRef {
+            address: Address::Log(index),
+            hash,
+        };
+        let mut attempts = starts.map(|start| {
+            let mut chain_splicer = ChainSplicer::of(ledger, wanted).knowing(start);
+            for copy in nearby.iter().filter(|copy| copy.index >= start.blocks) {
+                chain_splicer.add(copy.index, Bytes::copy_from_slice(&copy.bytes));
+            }
             chain_splicer.splice()
         });
         attempts

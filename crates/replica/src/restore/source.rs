@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use mendlog_archive::{
     Archive, Bucket, Identity, Incarnation, MetadataError, Miss, Outage, Reader, incarnations,
     part_blocks,
@@ -325,10 +326,23 @@ impl Fetcher {
                 splicer.add(index, copy);
             }
         }
-        splicer
-            .splice()
-            .into_iter()
-            .find(|block| block.name() == name)
+        let spliced = |splicer: &ChainSplicer| {
+            let blocks = splicer.splice();
+            blocks.into_iter().find(|block| block.name() == name)
+        };
+        // Without an intact header, splicing needs the hash of an earlier block. The disks may have
+        // pruned every earlier block, so look for the nearest one in the archive.
+        spliced(&splicer).or_else(|| {
+            let earlier = (index.saturating_sub(SPLICE_REACH)..index).rev();
+            let mut archived =
+                earlier.flat_map(|it| self.reader.fetch_unverified(&[Address::Log(it)]));
+            let nearest = archived.next()?;
+            splicer.add(
+                nearest.address().index(),
+                Bytes::copy_from_slice(nearest.bytes()),
+            );
+            spliced(&splicer)
+        })
     }
 
     fn read_archives(&self, names: &[BlockRef]) -> Fetched {

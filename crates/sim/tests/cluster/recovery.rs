@@ -231,6 +231,37 @@ fn a_tail_that_is_damaged_everywhere_in_different_entries_is_spliced_and_kept() 
 }
 
 #[test]
+fn consecutive_blocks_of_the_tail_with_no_header_left_are_spliced_and_kept() {
+    for intact_blocks in [0, 1] {
+        let mut cluster = six();
+        let transfers = (1..=600).map(|amount| Operation::Transfer(transfer(1, 2, amount)));
+        cluster.run_for(seconds(1)).lose(Messages::of("heartbeat"));
+        let start = cluster.world.truth.committed().len() as u64;
+        let last = cluster.commit_all(transfers).first + 599;
+        let headerless = start + intact_blocks..cluster.world.truth.committed().len() as u64;
+        assert!(headerless.clone().count() > 1);
+        cluster.crash(ALL).heal().wipe([A, D, E, F]);
+        cluster.tamper([B, C], |drive| {
+            for index in headerless.clone() {
+                let location = (FileName::LogFile(0), index);
+                drive.medium.edit(location, |bytes| bytes[..64].fill(0));
+            }
+        });
+
+        let report = cluster.recover(ALL);
+        assert!(
+            report.committed.blocks == start && report.kept.position == last,
+            "{report:?}"
+        );
+        cluster
+            .start(ALL)
+            .assert_serves()
+            .assert_repairs()
+            .assert_guarantees_hold();
+    }
+}
+
+#[test]
 fn a_committed_entry_with_no_intact_copy_is_reported_and_never_truncated() {
     let mut cluster = six();
     let early = cluster.commit(transfer(1, 2, 100));

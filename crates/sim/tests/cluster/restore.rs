@@ -8,7 +8,7 @@ use mendlog_replica::restore::{History, Plan, RestoreError, Sequential, Settings
 use mendlog_replica::{Call, Event, Lane, Rejection, StopReason, Unavailability};
 use mendlog_sim::{Cluster, CrashKind, Paid, Setup, hold, millis, replicas, seconds, transfer};
 use mendlog_state::{Found, Query};
-use mendlog_store::{Address, FileName};
+use mendlog_store::{Address, BLOCK_SIZE, FileName};
 
 use crate::checkpoints::forge_checkpoint;
 use crate::fixtures::*;
@@ -185,6 +185,30 @@ fn salvage_splices_a_block_that_is_damaged_on_every_disk() {
 
     let plan = cluster.restore(&Settings::default(), &old);
     assert_eq!(plan.kept.position, first + 1);
+    assert_goes_on(&mut cluster, &plan);
+}
+
+/// The hash of the block before the spliced ones is then only in the archive, as it is for the
+/// first block above a prune floor.
+#[test]
+fn salvage_splices_blocks_with_no_header_left_whose_parent_is_on_no_disk() {
+    let mut cluster = with_bucket();
+    let archived = cluster.assert_archived().world.truth.committed().len() as u64;
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let paid = pay(&mut cluster, 2);
+    cluster.assert_converges().run_for(seconds(1));
+    cluster.stop(ALL).bucket(0).heal();
+    cluster.tamper(ALL, |drive| {
+        for index in 0..archived + 2 {
+            let destroyed = if index < archived { BLOCK_SIZE } else { 64 };
+            let location = (FileName::LogFile(0), index);
+            drive.medium.edit(location, |it| it[..destroyed].fill(0));
+        }
+    });
+    let old = cluster.destroy_all_disks();
+
+    let plan = cluster.restore(&Settings::default(), &old);
+    assert_eq!(plan.kept.position, paid[1].position);
     assert_goes_on(&mut cluster, &plan);
 }
 
