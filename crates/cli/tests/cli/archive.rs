@@ -445,6 +445,58 @@ async fn verify_tells_which_of_two_stores_is_damaged_and_a_restore_uses_the_othe
 }
 
 #[tokio::test]
+async fn lost_archived_entries_stop_payments_until_the_operator_accepts_the_loss() {
+    let archive = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", archive.path().display());
+    let mut cluster = Cluster::archiving(1, &url).await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let is_pruned = |_| !cluster.data(0).join("log-00000000").exists();
+    cluster.pay_until(is_pruned).await;
+    let balance = async || client.accounts(&[AccountId(2)]).await.unwrap()[0].balance;
+    let before = balance().await;
+    // Stop the replica, so that it does not keep the entries in its cache.
+    cluster.stop([0]);
+    for (path, _) in files_under(archive.path()) {
+        if path.to_string_lossy().contains("/log/0000000000/000/") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    cluster.start([0]).settle().await;
+
+    // A read of the lost entries makes the replica look for them.
+    let read_first = "log --limit 1 --deadline 1s";
+    eventually(async || {
+        assert_eq!(cluster.run(read_first).stdout, "");
+        let said = cluster.run("status").stdout;
+        let is_reported = said.contains("mendlog archive accept-loss --epochs 1");
+        if is_reported { Ok(()) } else { Err(said) }
+    })
+    .await;
+    eventually(
+        async || match cluster.run("pay --from 1 --to 2 --amount 0.01 --deadline 1s") {
+            ran if ran.stderr.contains("an intact copy") => Ok(()),
+            ran => Err(format!("{ran:?}")),
+        },
+    )
+    .await;
+
+    let said = cluster.run("archive accept-loss --epochs 1").assert_ok();
+    assert!(said.contains("Accepted losses in the first 1"), "{said}");
+    eventually(async || {
+        client
+            .submit(payments(1))
+            .await
+            .map_err(|it| it.to_string())
+    })
+    .await
+    .all_accepted()
+    .unwrap();
+    assert_eq!(balance().await, before + 1);
+    assert_eq!(cluster.run(read_first).stdout, "");
+}
+
+#[tokio::test]
 async fn a_malformed_url_or_another_ledgers_store_stops_a_start_and_is_left_alone() {
     let archive = tempfile::tempdir().unwrap();
     let url = format!("file://{}", archive.path().display());
