@@ -760,9 +760,12 @@ pub(crate) const MAX_TRACKED_BATCHES: usize = 256;
 /// than the upload period, but long enough that the archiver does not run for every commit.
 pub(crate) const ARCHIVE_REVIEW_PERIOD: Duration = Duration::from_millis(40);
 
-/// The size, in blocks, of the cache for reads from the buckets (32 MiB). It mostly serves reads of
-/// pruned history.
-pub(crate) const ARCHIVE_CACHE_BLOCKS: usize = 8192;
+/// The size, in blocks, of the cache for clients' reads of pruned history (32 MiB).
+pub(crate) const OLD_READ_CACHE_BLOCKS: usize = 8192;
+
+/// The size, in blocks, of the cache for sealing, reading back and scrubbing the archive (3 MiB).
+/// These read each block once, so the cache needs room only for the tables' Merkle trees.
+pub(crate) const PASS_CACHE_BLOCKS: usize = 768;
 
 /// The most samples of the commit point that are kept to measure the upload lag. Beyond this,
 /// adjacent samples are merged, which can only overstate the lag.

@@ -55,7 +55,7 @@ use target::{Outcome, Target};
 
 use crate::apply::CheckpointSet;
 use crate::cluster::gossip::Peers;
-use crate::config::{ARCHIVE_CACHE_BLOCKS, ARCHIVE_REVIEW_PERIOD};
+use crate::config::{ARCHIVE_REVIEW_PERIOD, OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS};
 use crate::context::Context;
 use crate::log::Log;
 use crate::message::ArchiveGossip;
@@ -74,6 +74,9 @@ pub(crate) struct Archiver {
 struct Connected {
     targets: Vec<Target>,
     sources: Sources,
+    /// The store that old reads use. It has its own cache, so that the blocks of a pass do not
+    /// evict those that a client's next try will need.
+    old_reads: Store,
     backlog: Backlog,
     /// Archived entries that are lost, unless the operator has accepted their loss.
     loss: Option<ArchiveLoss>,
@@ -167,7 +170,7 @@ impl Archiver {
     pub fn reads(&self) -> Option<&Store> {
         let is_answering = self.targets().iter().any(|target| !target.is_failing());
         let connected = self.connected.as_ref().filter(|_| is_answering)?;
-        Some(&connected.sources.store)
+        Some(&connected.old_reads)
     }
 
     /// Each bucket, and whether its calls are succeeding.
@@ -336,8 +339,9 @@ impl Connected {
         let reader = Arc::new(Reader::new(archives));
         Self {
             targets,
+            old_reads: cx.store.read_through(reader.clone(), OLD_READ_CACHE_BLOCKS),
             sources: Sources {
-                store: cx.store.read_through(reader.clone(), ARCHIVE_CACHE_BLOCKS),
+                store: cx.store.read_through(reader.clone(), PASS_CACHE_BLOCKS),
                 reader,
             },
             backlog: Backlog::default(),

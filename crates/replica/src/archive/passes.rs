@@ -469,7 +469,18 @@ impl Passes {
             return false;
         };
         match result {
-            Ok(progress) => pass.on_success(cx.now, std::mem::take(&mut progress.tasks)),
+            Ok(progress) => {
+                // An inspection covers only the blocks near one address, but objects are lost whole
+                // and often together. So once the inspected blocks are mended, scrub their epoch
+                // next. Otherwise the rest of the damage would wait for the scrub's regular round.
+                let was_damaged = progress.uploaded > 0 || pass.obstacle().is_some();
+                if pass.only.is_some() && was_damaged {
+                    let requested = self.scrubbed.filter(|_| self.is_scrub_requested);
+                    self.scrubbed = Some(requested.unwrap_or(u32::MAX).min(pass.epochs - 1));
+                    self.scrub_at = cx.now;
+                }
+                pass.on_success(cx.now, std::mem::take(&mut progress.tasks));
+            }
             Err(failure) => {
                 let is_base_file = step.task.is_for_base();
                 pass.on_failure(cx.now, step.task, failure);

@@ -27,6 +27,9 @@ pub(super) enum Probed {
         /// How far the bucket's log goes. It is looked up only if the bucket's ID has changed since
         /// the last probe.
         log_end: Option<LogEnd>,
+        /// Whether the bucket's ID has changed, and the bucket now holds less than it did. The ID
+        /// alone changes if only the identity object was lost, or if two replicas both wrote one.
+        was_emptied: bool,
         /// Log blocks that were uploaded earlier but must be checked again. The range starts at the
         /// first block that is missing from the bucket's listing.
         unlisted: Option<Range<u64>>,
@@ -43,6 +46,8 @@ pub(super) struct ProbeRequest {
     pub known: Option<BucketId>,
     /// How many epochs the newest verified epoch marker covered at the last probe.
     pub verified: u32,
+    /// How many log blocks the bucket is known to have held before this probe.
+    pub uploaded: u64,
     /// Log blocks that were uploaded earlier. The probe checks that the bucket still lists them.
     pub relist: Option<Range<u64>>,
     /// This replica's base checkpoints, oldest first, for finding the parent incarnation. The list
@@ -94,6 +99,10 @@ impl ProbeRequest {
         } else {
             None
         };
+        let marked = epoch_markers.last().map_or(0, |marker| marker.segments);
+        let was_emptied = log_end.is_some_and(|end| {
+            end.blocks < self.uploaded || marked / found.geometry.epoch_segments() < self.verified
+        });
         let unlisted = match self.relist.filter(|_| !is_new) {
             Some(blocks) => {
                 Some(archive.log_end(blocks.start)?..blocks.end).filter(|it| !it.is_empty())
@@ -105,6 +114,7 @@ impl ProbeRequest {
             from,
             epoch_markers,
             log_end,
+            was_emptied,
             unlisted,
         })
     }

@@ -348,6 +348,7 @@ impl Target {
             may_write,
             known: self.id,
             verified: self.epoch_markers.verified(),
+            uploaded: self.log.end().blocks,
         };
         self.spawn(cx, "probe bucket", move |store, archive| {
             Outcome::Probed(request.run(store, archive))
@@ -474,10 +475,11 @@ impl Target {
                 from,
                 epoch_markers,
                 log_end,
+                was_emptied,
                 unlisted,
             } => {
                 if let Some(log_end) = log_end {
-                    if self.id.is_some() {
+                    if was_emptied && self.id.is_some() {
                         cx.event(Event::BucketEmptied(self.name()));
                     }
                     self.forget();

@@ -432,6 +432,19 @@ fn a_bucket_that_is_emptied_is_filled_again() {
     }
 }
 
+/// A bucket's ID also changes if two replicas claim it at once, and its puts are not atomic.
+#[test]
+fn a_bucket_that_only_gets_a_new_id_is_not_reported_as_emptied() {
+    let mut cluster = with_epochs(1);
+    cluster.commit_blocks(40).assert_archived();
+
+    assert_eq!(cluster.bucket(0).remove("identity").len(), 1);
+
+    cluster.commit_blocks(10).run_for(seconds(10));
+    cluster.assert_archived();
+    assert!(!cluster.has_event(|event| matches!(event, Event::BucketEmptied(_))));
+}
+
 #[test]
 fn the_scrub_finds_and_repairs_damage_to_old_objects() {
     let mut setup = Setup {
@@ -716,6 +729,24 @@ fn lost_archived_entries_stop_writes_until_they_are_put_back() {
         .objects
         .with_objects(|all| all.extend(objects));
     cluster.assert_serves().assert_holds(x).assert_archived();
+}
+
+#[test]
+fn a_read_that_finds_one_block_missing_gets_the_rest_of_its_epoch_mended() {
+    let (mut cluster, x) = pruned();
+    // Let the scrubs that follow a start finish, so that none finds the loss by chance.
+    cluster.run_for(seconds(60));
+    let objects = cluster.bucket(0).remove("/log/0000000000/00");
+    cluster.bucket(1).remove("/log/0000000000/000/");
+    cluster.bucket(1).remove("/log/0000000000/001/");
+    assert!(read_entry(&mut cluster, x).is_err());
+    cluster.run_for(seconds(2));
+
+    cluster
+        .bucket(0)
+        .objects
+        .with_objects(|all| all.extend(objects));
+    cluster.assert_serves().assert_archived();
 }
 
 #[test]
