@@ -57,6 +57,11 @@ impl Tenant {
         Self::new(caller, ClientId(0))
     }
 
+    /// Whether the tenant is a bank, and not one of the operator's clients.
+    pub fn is_bank(self) -> bool {
+        self.0 & Self::OPERATOR == 0
+    }
+
     fn new(caller: Caller, ClientId(client): ClientId) -> Self {
         match caller {
             Caller::Bank(bank) => Self(bank.0.into()),
@@ -171,18 +176,35 @@ impl<T> FairQueue<T> {
 
     /// The request whose turn is next.
     pub fn peek(&mut self) -> Option<&T> {
-        self.sort();
-        let (_, tenant) = self.turns.first()?;
-        self.flows[tenant].next().map(|waiting| &waiting.request)
+        self.peek_among(|_| true)
+    }
+
+    /// Like [`peek`](Self::peek), but skips the tenants for which `is_eligible` returns false.
+    pub fn peek_among(&mut self, is_eligible: impl Fn(Tenant) -> bool) -> Option<&T> {
+        let (_, tenant) = self.next_turn(is_eligible)?;
+        self.flows[&tenant].next().map(|waiting| &waiting.request)
     }
 
     /// Takes the request whose turn is next, if `wanted` returns true for it.
     pub fn pop_if(&mut self, now: Instant, wanted: impl FnOnce(&T) -> bool) -> Option<T> {
-        if !wanted(self.peek()?) {
+        self.pop_among(now, |_| true, wanted)
+    }
+
+    /// Like [`pop_if`](Self::pop_if), but skips the tenants for which `is_eligible` returns false.
+    /// A skipped tenant keeps its place in the order.
+    pub fn pop_among(
+        &mut self,
+        now: Instant,
+        is_eligible: impl Fn(Tenant) -> bool,
+        wanted: impl FnOnce(&T) -> bool,
+    ) -> Option<T> {
+        let (tag, tenant) = self.next_turn(is_eligible)?;
+        let flow = self.flows.get_mut(&tenant)?;
+        if !wanted(&flow.next()?.request) {
             return None;
         }
-        let (_, tenant) = self.turns.pop_first()?;
-        let waiting = self.flows.get_mut(&tenant)?.pop()?;
+        self.turns.remove(&(tag, tenant));
+        let waiting = flow.pop()?;
         self.schedule(tenant);
         self.clock.advance(waiting.items);
         Some(self.leave(now, waiting))
@@ -241,6 +263,13 @@ impl<T> FairQueue<T> {
             .into_iter()
             .map(|waiting| self.leave(now, waiting))
             .collect()
+    }
+
+    /// The eligible tenant whose next request has the lowest tag, and that tag.
+    fn next_turn(&mut self, is_eligible: impl Fn(Tenant) -> bool) -> Option<(u64, Tenant)> {
+        self.sort();
+        let mut turns = self.turns.iter().copied();
+        turns.find(|&(_, tenant)| is_eligible(tenant))
     }
 
     /// Moves the newest requests into their tenants' flows.

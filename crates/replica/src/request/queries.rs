@@ -8,7 +8,8 @@
 //!
 //! A look-up that needs pruned history moves to a third queue, and runs again through the archive.
 //! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
-//! They write nothing to the disk.
+//! They write nothing to the disk. One old read can search all of history and run for minutes, so a
+//! bank may not occupy all the jobs for old reads.
 
 use mendlog_base::Instant;
 use mendlog_state::{Answer, Query, RetryLookup, StateMachine};
@@ -49,6 +50,8 @@ enum Kind {
 pub(crate) struct LookupResult {
     kind: Kind,
     size: Size,
+    /// The job's item in [`Queue::job_owners`], if it has one.
+    owner: Option<Tenant>,
     began: StepId,
     results: Vec<(Waiting, Result<Finding, Damage>)>,
 }
@@ -83,6 +86,9 @@ struct Queue {
     small_jobs: usize,
     /// How many jobs of large reads are running.
     large_jobs: usize,
+    /// The bank that each running job of an old read is for. The operator's jobs are not listed,
+    /// and the list is empty in the other queues.
+    job_owners: Vec<Tenant>,
 }
 
 impl Lookup {
@@ -283,6 +289,9 @@ impl QueryScheduler {
                     continue;
                 }
                 *queue.jobs(size) += 1;
+                let tenant = lookups[0].lookup.tenant();
+                let owner = (kind == Kind::Old && tenant.is_bank()).then_some(tenant);
+                queue.job_owners.extend(owner);
                 let (state_machine, lane, name) =
                     match capacity.archive.as_ref().filter(|_| kind == Kind::Old) {
                         Some(archive) => (
@@ -304,6 +313,7 @@ impl QueryScheduler {
                         Payload::new(LookupResult {
                             kind,
                             size,
+                            owner,
                             began,
                             results,
                         }),
@@ -325,7 +335,8 @@ impl QueryScheduler {
         repairer: &mut Repairer,
         frontend: &mut Frontend,
     ) -> Vec<BlockRef> {
-        *self.queue(finished.kind).jobs(finished.size) -= 1;
+        self.queue(finished.kind)
+            .end_job(finished.size, finished.owner);
         let mut missing = Vec::new();
         let mut answers = Answers::default();
         for (waiting, result) in finished.results {
@@ -412,16 +423,33 @@ impl Queue {
         }
     }
 
+    /// Records that a job has finished.
+    fn end_job(&mut self, size: Size, owner: Option<Tenant>) {
+        *self.jobs(size) -= 1;
+        if let Some(nth) = self.job_owners.iter().position(|&it| Some(it) == owner) {
+            self.job_owners.swap_remove(nth);
+        }
+    }
+
     /// Takes the reads for another job, if fewer than `limit` jobs are running. If the next read is
     /// small, jobs of large reads are not counted. Large reads can run for seconds, and small reads
     /// must not wait for them.
+    ///
+    /// A bank that already has jobs in `job_owners` gets another only while it has fewer than are
+    /// still free. One bank therefore takes at most half of the jobs, and a second bank at most
+    /// half of the remainder.
     fn next_job(
         &mut self,
         now: Instant,
         limit: usize,
         job_items: usize,
     ) -> Option<(Size, Vec<Waiting>)> {
-        let size = Size::of(self.waiting.peek()?.lookup.items());
+        let free = limit.saturating_sub(self.small_jobs + self.large_jobs);
+        let is_eligible = |tenant| {
+            let owned = self.job_owners.iter().filter(|&&it| it == tenant).count();
+            owned < free.max(1)
+        };
+        let size = Size::of(self.waiting.peek_among(is_eligible)?.lookup.items());
         let running = self.small_jobs
             + if size == Size::Large {
                 self.large_jobs
@@ -440,9 +468,9 @@ impl Queue {
         let mut lookups = Vec::new();
         let mut items = 0;
         while items < wanted
-            && let Some(waiting) = self
-                .waiting
-                .pop_if(now, |next| Size::of(next.lookup.items()) == size)
+            && let Some(waiting) = self.waiting.pop_among(now, is_eligible, |next| {
+                Size::of(next.lookup.items()) == size
+            })
         {
             items += waiting.lookup.items();
             lookups.push(waiting);

@@ -217,3 +217,27 @@ fn a_pruned_hold_still_has_its_state_and_a_pruned_entry_its_time() {
     assert_eq!(cluster.read(list), Found::OpenHolds(vec![holds[0].hold]));
     cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
 }
+
+/// A search of all history for one ID is a small request, but its job makes several round trips for
+/// every epoch. This test makes one bank's jobs as long by slowing the buckets while they start.
+#[test]
+fn one_banks_slow_reads_of_the_archive_leave_room_for_another_banks() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    let first = cluster.commit(transfer(1, 2, 100)).position;
+    prune(&mut cluster, [A, B, C], first + 160);
+    let read = |bank, position| Call::Read(Caller::Bank(BankId(bank)), Query::Returnable(position));
+    let set_latency = |cluster: &mut Cluster, latency| {
+        for bucket in &cluster.world.buckets {
+            bucket.service().latency = latency;
+        }
+    };
+
+    set_latency(cluster.run_for(seconds(5)), seconds(2));
+    for nth in 1..=40 {
+        cluster.call(B, read(1, first + 4 * nth));
+    }
+    set_latency(cluster.run_for(millis(100)), millis(10));
+
+    let answer = cluster.ask(B, read(2, first));
+    assert!(answer.is_ok(), "{answer:?}");
+}
