@@ -206,18 +206,28 @@ impl<'a> Row<'a> {
     }
 }
 
-/// Prefixes a reference with an apostrophe if a spreadsheet would run it as a formula, since
-/// another bank may have written it. A reference that starts with an apostrophe gets one too, so
-/// that the escaping can be reversed.
+/// The characters with which a spreadsheet's formula can start.
+const FORMULA_STARTS: [char; 4] = ['=', '+', '-', '@'];
+
+/// Escapes a reference that a spreadsheet would run as a formula, since another bank may have
+/// written the reference.
+///
+/// A reference that starts like a formula is prefixed with an apostrophe. So is one that starts
+/// with an apostrophe, so that the prefix can be removed again. In many locales a spreadsheet also
+/// starts a new cell at each semicolon, so a semicolon that comes before a formula is escaped.
 fn as_text(reference: String) -> String {
-    if reference
-        .trim_start()
-        .starts_with(['=', '+', '-', '@', '\''])
-    {
-        format!("'{reference}")
-    } else {
-        reference
+    let start = reference.trim_start();
+    let needs_prefix = start.starts_with(FORMULA_STARTS) || start.starts_with('\'');
+    let mut text = String::from(if needs_prefix { "'" } else { "" });
+    let mut cells = reference.split(';');
+    text.extend(cells.next());
+    for cell in cells {
+        let start = cell.trim_start_matches(|c: char| c.is_whitespace() || c == '"');
+        let is_formula = start.starts_with(FORMULA_STARTS);
+        text.push_str(if is_formula { r"\u{3b}" } else { ";" });
+        text.push_str(cell);
     }
+    text
 }
 
 fn reconcile(sums: &Sums, totals: &[Totals]) -> Result {
@@ -246,6 +256,18 @@ fn reconcile(sums: &Sums, totals: &[Totals]) -> Result {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn another_banks_reference_cannot_start_a_formula_or_reorder_a_line() {
+        let exported = |reference: &str| {
+            let transfer = Transfer::new(AccountId(1), AccountId(2), 1).with_reference(reference);
+            as_text(output::reference(&transfer))
+        };
+        assert_eq!(exported("a;=1+1"), r"a\u{3b}=1+1");
+        assert_eq!(exported("=a;b; \"@c"), r#"'=a;b\u{3b} "@c"#);
+        assert_eq!(exported("a\u{202e}b\u{2028}"), r"a\u{202e}b\u{2028}");
+        assert_eq!(exported("Zoë; 2027-01"), "Zoë; 2027-01");
+    }
 
     #[test]
     fn an_export_that_is_a_penny_or_a_payment_out_does_not_reconcile() {
