@@ -423,6 +423,19 @@ mod tests {
     }
 
     #[test]
+    fn a_connection_that_is_over_the_rate_is_counted_against_its_bank() {
+        let connections = Connections::within(u64::MAX);
+        let metrics = Arc::<CallerMetrics>::default();
+        let now = Instant::now();
+        for _ in 0..300 {
+            connections.register(GREEDY, metrics.clone(), now);
+        }
+
+        assert_eq!(metrics.handshakes.load(Relaxed), 300);
+        assert_eq!(metrics.refusals(), [("handshake_rate", 44)]);
+    }
+
+    #[test]
     fn a_bank_that_is_disconnected_cannot_come_straight_back() {
         let connections = Connections::within(u64::MAX);
         let before = Instant::now();

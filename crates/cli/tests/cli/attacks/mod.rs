@@ -12,7 +12,7 @@ mod wire;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::process::Command;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mendlog_client::{Account, AccountId, Transfer};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -167,6 +167,17 @@ fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
     }
 }
 
+/// Whether bank 2 has been reconnecting for ten seconds, and yet has stayed within the documented
+/// limit of 256 connections at once and then 50 a second. A badly overloaded machine cannot complete
+/// handshakes any faster, and the replica must then refuse none of them.
+fn is_within_connection_rate(page: &str, attack: &Attack, elapsed: Duration) -> bool {
+    let handshakes: f64 = samples(page, "bank_handshakes_total", "2").values().sum();
+    let allowed = 256.0 + 50.0 * elapsed.as_secs_f64();
+    attack.reasons == ["handshake_rate"]
+        && elapsed >= Duration::from_secs(10)
+        && (100.0..=allowed).contains(&handshakes)
+}
+
 /// The peak resident memory of a process, in MiB.
 fn peak_memory(pid: u32) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
@@ -183,6 +194,7 @@ async fn assert_withstands(attack: &Attack) {
     let cluster = cluster_of(1, 2).await;
     let http = cluster.http_address(0);
     let before = peak_memory(cluster.pid(0));
+    let began = Instant::now();
     let _attack = Running::start(attack, &cluster, 0, 2..=2);
 
     tokio::time::sleep(Duration::from_millis(500)).await;
@@ -190,10 +202,16 @@ async fn assert_withstands(attack: &Attack) {
         let growth = peak_memory(cluster.pid(0)) - before;
         assert!(growth < MOST_GROWTH_MIB, "the replica grew by {growth} MiB");
     };
-    let page = eventually(async || {
+    let (page, is_identified) = eventually(async || {
         assert_small();
         let page = get(&http, "/metrics").await?;
-        evidence(&page, attack, 2).map(|_| page)
+        match evidence(&page, attack, 2) {
+            Ok(_) => Ok((page, true)),
+            Err(_) if is_within_connection_rate(&page, attack, began.elapsed()) => {
+                Ok((page, false))
+            }
+            Err(missing) => Err(missing),
+        }
     })
     .await;
     for _ in 0..5 {
@@ -206,7 +224,7 @@ async fn assert_withstands(attack: &Attack) {
     }
     assert_small();
     assert_eq!(samples(&page, "refusals_total", "1"), BTreeMap::new());
-    if attack.has_certificate && !attack.reasons.is_empty() {
+    if is_identified && attack.has_certificate && !attack.reasons.is_empty() {
         let lines = || {
             cluster
                 .log(0)
