@@ -474,7 +474,7 @@ async fn lost_archived_entries_stop_payments_until_the_operator_accepts_the_loss
     })
     .await;
     eventually(
-        async || match cluster.run("pay --from 1 --to 2 --amount 0.01 --deadline 1s") {
+        async || match cluster.run("pay --from 1 --to 2 --amount 1 --deadline 1s") {
             ran if ran.stderr.contains("an intact copy") => Ok(()),
             ran => Err(format!("{ran:?}")),
         },
