@@ -23,6 +23,11 @@ pub type Span = Range<u32>;
 /// its output.
 const MAX_UNDELAYED_COMPACTION_SEGMENTS: u64 = 128;
 
+/// How many times as long as its output the log must be before the first delayed compaction starts.
+/// The memory budget allows 2 bytes for each entry and the index takes 1.76, so only an index of
+/// about this size leaves room for a second copy of one epoch's filter.
+const FIRST_DELAYED_COMPACTION_AFTER: u64 = 5;
+
 /// One compaction, which merges several consecutive runs into one.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Compaction {
@@ -142,10 +147,10 @@ impl Group {
     fn start(self) -> u64 {
         let end = self.first + self.size;
         // Delay the compactions that produce long runs, so that their extra memory is small
-        // compared with the whole index. The first starts when the log is four times as long as its
-        // output. Later ones start at twice the usual rate, until the delay has shrunk to zero.
+        // compared with the whole index. After the first, they start at twice the usual rate, until
+        // the delay has shrunk to zero.
         if self.size > MAX_UNDELAYED_COMPACTION_SEGMENTS {
-            end.max(4 * self.size + self.first / 2)
+            end.max(FIRST_DELAYED_COMPACTION_AFTER * self.size + self.first / 2)
         } else {
             end
         }
@@ -273,7 +278,7 @@ mod tests {
                 .into_iter()
                 .filter(|compaction| compaction.output.len() > 64)
                 .collect();
-            assert!(long.len() <= usize::from(segments >= 4 * 512));
+            assert!(long.len() <= usize::from(segments >= 5 * 512));
         }
     }
 }
