@@ -215,11 +215,14 @@ pub const BANK_MAX_FRAME: u32 = 16 << 10;
 pub const OPERATOR_MAX_FRAME: u32 = 256 << 10;
 
 /// The most concurrent calls on one connection of a bank. gRPC clients queue further calls
-/// themselves.
-pub const BANK_MAX_STREAMS: u32 = 256;
+/// themselves, unseen by the replica, so this limit divided by a call's latency caps a connection's
+/// rate of unary calls. One connection may therefore have all of the bank's calls, except those that
+/// its feeds may need on other connections.
+pub const BANK_MAX_STREAMS: u32 = (MAX_BANK_CALLS - MAX_BANK_SUBSCRIPTIONS) as u32;
 
-/// The most concurrent calls on one connection of the operator.
-pub const OPERATOR_MAX_STREAMS: u32 = 1024;
+/// The most concurrent calls on one connection of the operator. At 30,000 unary calls a second,
+/// which is about what one client thread can serve, the limit covers a stall of half a second.
+pub const OPERATOR_MAX_STREAMS: u32 = 16_384;
 
 /// How long writes to a bank's socket may stay blocked, while the bank is short of memory quota,
 /// before the connection is closed. This outlasts a garbage collection pause or a few TCP

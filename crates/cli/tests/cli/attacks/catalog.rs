@@ -182,7 +182,7 @@ attacks! {
     /// Opens four times the streams that a connection may have. The HTTP/2 library closes such a
     /// connection, either before or after the bank reaches its limit on open calls.
     bank health_watches_beyond_the_stream_limit ["open_calls", "http2_abuse"] |attacker| {
-        attacker.http2(60, 1024, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
+        attacker.http2(60, 4 * 2016, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }
 
     bank many_feeds ["open_calls", "memory_quota", "memory_pool", "open_feeds"] |attacker| {

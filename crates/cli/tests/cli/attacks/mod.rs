@@ -414,3 +414,26 @@ async fn a_probe_is_answered_though_silent_sockets_arrive_while_it_is_being_sent
     probe.read_to_string(&mut answer).await.unwrap();
     assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
 }
+
+/// A client queues the calls beyond its connection's limit, so a low limit would cap its rate.
+#[tokio::test]
+async fn one_connection_carries_nearly_all_the_calls_that_a_bank_may_have_open() {
+    const CALLS: u32 = 2_000;
+    let cluster = cluster_of(1, 2).await;
+    let bank = Attacker::new(&cluster, 0, 2);
+    let watch = |stream| {
+        let method = "grpc.health.v1.Health/Watch";
+        wire::call(stream, method, "application/grpc", &wire::prefixed(&[]))
+    };
+    let all_are_open = eventually(async || {
+        let page = get(&cluster.http_address(0), "/metrics").await?;
+        let open: f64 = samples(&page, "bank_open_calls", "2").values().sum();
+        (open == f64::from(CALLS))
+            .then_some(page)
+            .ok_or(format!("{open} calls are open"))
+    });
+    tokio::select! {
+        page = all_are_open => assert_eq!(samples(&page, "refusals_total", "2"), BTreeMap::new()),
+        () = bank.http2(1, CALLS, wire::Answers::Read, watch) => panic!("the connection ended"),
+    }
+}
