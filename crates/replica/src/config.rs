@@ -730,8 +730,8 @@ pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
 pub(crate) const MAX_LOADING_JOBS: usize = 10;
 /// The most blocks in one write to the log, unless a single batch has more.
 pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
-/// A batch of at least this many blocks is not appended to a smaller log write, so that single
-/// payments do not wait for a later bulk request to be written.
+/// A batch of at least this many blocks is not appended to a log write that has a smaller batch, so
+/// that single payments do not wait for a later bulk request to be written.
 ///
 /// The value is above the size of a full batch of small requests. Under overload nearly every batch
 /// is full, and writing each one separately would cost throughput.

@@ -542,6 +542,7 @@ impl Log {
         }
         let mut hashes = Vec::new();
         let mut blocks = Vec::new();
+        let mut has_small_batch = false;
         let first_extends = self.recent[self.written].extends;
         for Recent { batch, extends, .. } in self.recent.range(self.written..) {
             // Never put new blocks in the same write as blocks that repair a damaged range. Repairs
@@ -550,11 +551,11 @@ impl Log {
             if *extends != first_extends {
                 break;
             }
-            if (1..LARGE_BATCH_BLOCKS).contains(&blocks.len())
-                && batch.blocks().len() >= LARGE_BATCH_BLOCKS
-            {
+            let is_large = batch.blocks().len() >= LARGE_BATCH_BLOCKS;
+            if is_large && has_small_batch {
                 break;
             }
+            has_small_batch |= !is_large;
             hashes.push(batch.head().hash);
             blocks.extend(batch.blocks().iter().map(|block| block.block().clone()));
             if blocks.len() >= MAX_WRITE_BLOCKS {

@@ -731,6 +731,7 @@ impl Replica {
                     start,
                     head: self.log.head(),
                     applied,
+                    flushed: self.log.flushed().max(commit),
                     apply_lag,
                     time,
                     disk: DiskActivity::of(&self.log, &self.superblock_writer),

@@ -31,9 +31,10 @@ const SMOOTHING: usize = 8;
 /// duration. The factor is above 2 because a batch may first have to wait for a superblock write.
 const STALL_FACTOR: u32 = 3;
 
-/// While the replication window is full, at most this many partly filled batches are sealed during
-/// one log write.
-const SATURATED_BATCHES_PER_WRITE: u32 = 3;
+/// While the replication window is full, partly filled batches are at least this fraction of a log
+/// write apart. Batches that were closer together would mostly share a write, so they would add
+/// padding and be committed no sooner.
+const SATURATED_GAP: f64 = 2.0 / 3.0;
 
 /// How far the primary's own disk has got with writing the batches that have been sealed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,11 +92,12 @@ impl BatchTimer {
     fn gap(&self, tuning: &Tuning, disk: DiskActivity, is_saturated: bool) -> Duration {
         match disk {
             DiskActivity::Idle => tuning.linger * self.padding as u32 / BLOCK_SIZE as u32,
+            DiskActivity::Recording if is_saturated => tuning.busy_linger(),
             DiskActivity::Recording => tuning.linger,
             DiskActivity::Appending(usual) => {
                 let gap = (usual * STALL_FACTOR).clamp(tuning.linger, tuning.busy_linger());
                 if is_saturated {
-                    gap.max(usual / SATURATED_BATCHES_PER_WRITE)
+                    gap.max(usual.mul_f64(SATURATED_GAP))
                 } else {
                     gap
                 }

@@ -119,6 +119,8 @@ struct Waiting<T> {
 struct Flow<T> {
     small: VecDeque<Waiting<T>>,
     large: VecDeque<Waiting<T>>,
+    /// The total number of items in `small` and `large`.
+    items: usize,
     /// The virtual time at which the next request starts.
     start: u64,
     /// How many items of small requests have been served ahead of the first large request.
@@ -183,6 +185,13 @@ impl<T> FairQueue<T> {
     pub fn peek_among(&mut self, is_eligible: impl Fn(Tenant) -> bool) -> Option<&T> {
         let (_, tenant) = self.next_turn(is_eligible)?;
         self.flows[&tenant].next().map(|waiting| &waiting.request)
+    }
+
+    /// How many items are waiting from the tenant whose turn is next, in all of its requests.
+    pub fn next_backlog(&mut self) -> usize {
+        self.sort();
+        let next = self.turns.first();
+        next.map_or(0, |(_, tenant)| self.flows[tenant].items)
     }
 
     /// Takes the request whose turn is next, if `wanted` returns true for it.
@@ -251,6 +260,7 @@ impl<T> FairQueue<T> {
                     queue.pop_front_if(|waiting| now - waiting.since >= max_delay)
                 {
                     self.clock.refund(tenant, waiting.items);
+                    flow.items -= waiting.items;
                     overdue.push(waiting);
                 }
                 self.oldest = queue
@@ -312,12 +322,14 @@ impl<T> Flow<T> {
         Self {
             small: VecDeque::new(),
             large: VecDeque::new(),
+            items: 0,
             start,
             overtaken: 0,
         }
     }
 
     fn push(&mut self, waiting: Waiting<T>) {
+        self.items += waiting.items;
         match Size::of(waiting.items) {
             Size::Small => self.small.push_back(waiting),
             Size::Large => self.large.push_back(waiting),
@@ -352,6 +364,7 @@ impl<T> Flow<T> {
         } else {
             self.small.pop_front()
         }?;
+        self.items -= waiting.items;
         self.start += waiting.items as u64;
         self.overtaken = if is_large || self.large.is_empty() {
             0
@@ -528,6 +541,20 @@ mod tests {
             shares[&(1, 10)] >= 20 && shares[&(1, 1000)] >= 20,
             "{shares:?}"
         );
+    }
+
+    #[test]
+    fn the_next_tenants_backlog_follows_its_arrivals_departures_and_rejections() {
+        let mut queue = Queue::default();
+        for (bank, items) in [(1, 10), (1, 1000), (2, 5000)] {
+            push(&mut queue, bank, items);
+        }
+        queue.push(START + MAX_DELAY, Tenant(1), 7, (1, 7));
+        assert_eq!(queue.next_backlog(), 1017);
+        assert_eq!(pop(&mut queue), (1, 10));
+        assert_eq!(queue.next_backlog(), 1007);
+        assert_eq!(queue.shed(START + MAX_DELAY, MAX_DELAY).len(), 2);
+        assert_eq!(queue.next_backlog(), 7);
     }
 
     #[test]

@@ -70,6 +70,8 @@ pub(crate) struct PrimaryState<'a> {
     pub start: Head,
     pub head: Head,
     pub applied: Head,
+    /// The end of the log that the primary has flushed, or the commit point if that is later.
+    pub flushed: Head,
     /// How long the state machine has been trying to catch up with the commit point that it last
     /// fell behind. The time may have begun in an earlier view.
     pub apply_lag: Duration,
@@ -85,6 +87,14 @@ pub(crate) struct PrimaryState<'a> {
 }
 
 type Taken = (Vec<Origin>, Vec<Request>);
+
+/// The size of the request that is next in the fair queue, and whether the replication window has
+/// room for that request.
+#[derive(Clone, Copy)]
+struct NextRequest {
+    transfers: usize,
+    has_room: bool,
+}
 
 /// A batch that has been sealed and not yet applied.
 struct InflightBatch {
@@ -285,6 +295,8 @@ impl Sequencer {
         }
         self.forget_skipped(cx, primary.applied);
         self.update_draining(cx, primary);
+        let unflushed = primary.head.position - primary.flushed.position;
+        self.window.set_unflushed(unflushed as usize);
         if let Some(batch) = self.seal_control(cx, primary) {
             return Some(batch);
         }
@@ -614,9 +626,9 @@ impl Sequencer {
         let next = if self.all_fit(limits) {
             None
         } else {
-            self.queue.peek()
+            self.next_request(limits)
         };
-        let is_blocked = next.is_some_and(|(_, next)| !self.window.has_room(limits, next));
+        let is_blocked = next.is_some_and(|next| !next.has_room);
         self.is_saturated |= is_blocked;
         // When judging whether a batch would be full, count only the requests that have room in the
         // window. Otherwise a long queue would always seem to make a full batch, and a tiny batch
@@ -626,7 +638,10 @@ impl Sequencer {
         } else {
             limits.all.saturating_sub(self.window.in_flight())
         };
-        let is_full = self.queue.items().min(room) >= FULL_BATCH_TRANSFERS;
+        let next_transfers = next
+            .filter(|next| next.has_room)
+            .map_or(0, |next| next.transfers);
+        let is_full = self.queue.items().min(room).max(next_transfers) >= FULL_BATCH_TRANSFERS;
         let has_requests = !self.queue.is_empty() && !is_blocked;
         if !has_requests && !matches!(self.expiries, Expiries::Found(_)) {
             return false;
@@ -636,6 +651,16 @@ impl Sequencer {
                 self.timer
                     .due_at(&cx.tuning, primary.disk, self.is_saturated),
             )
+    }
+
+    /// The request whose turn is next in the fair queue.
+    fn next_request(&mut self, limits: Limits) -> Option<NextRequest> {
+        let backlog = self.queue.next_backlog();
+        let (_, request) = self.queue.peek()?;
+        Some(NextRequest {
+            transfers: request.count(),
+            has_room: self.window.has_room(limits, request, backlog),
+        })
     }
 
     /// Whether all the queued requests fit in one batch and in the window, as they usually do.
@@ -657,10 +682,11 @@ impl Sequencer {
             return taken;
         }
         let mut transfers = 0;
-        while let Some((origin, request)) = self.queue.pop_if(cx.now, |(_, next)| {
-            let fits_batch = transfers == 0 || transfers + next.count() <= MAX_BATCH_TRANSFERS;
-            fits_batch && self.window.has_room(limits, next)
-        }) {
+        while let Some(next) = self.next_request(limits)
+            && next.has_room
+            && (transfers == 0 || transfers + next.transfers <= MAX_BATCH_TRANSFERS)
+            && let Some((origin, request)) = self.queue.pop_if(cx.now, |_| true)
+        {
             self.window.reserve(&request);
             transfers += request.count();
             taken.extend([(origin, request)]);

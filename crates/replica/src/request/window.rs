@@ -15,6 +15,10 @@
 //! But a bank that floods the cluster fills whatever room it is given, and every other bank then
 //! waits behind its requests. So the window as a whole has a long allowance, and one bank's large
 //! requests have a short one.
+//!
+//! When the disks are the bottleneck, the whole allowance would become a queue in front of them,
+//! which delays small requests and adds no throughput. So while small requests are in flight, large
+//! requests also wait whenever the primary's disk already has enough to write.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -39,6 +43,13 @@ const ONE_BANK: Span = Span {
     round_trips: 2,
     processing: Duration::from_millis(10),
 };
+/// A disk has enough to write when its unflushed transfers amount to this long at the recent
+/// throughput, and to at least three quarters of the minimum window. By default the latter is just
+/// over one request of the largest size, so a second such request can wait for the disk.
+const DISK_BACKLOG: Duration = Duration::from_millis(10);
+/// A bank with fewer transfers than this in the fair queue counts as having no backlog. A bank that
+/// sends a tenth of the throughput queues about this many during one slow write.
+const NO_BACKLOG: usize = 1024;
 /// The shortest interval over which throughput is measured. Batches are applied in bursts, so a
 /// shorter interval would overestimate the throughput. That would enlarge the window, which would
 /// make the bursts larger still.
@@ -58,6 +69,8 @@ pub(super) struct ReplicationWindow {
     small: usize,
     /// How many transfers each bank has in flight in large requests.
     large: BTreeMap<Tenant, usize>,
+    /// How many of the transfers in flight are neither flushed by the primary nor committed.
+    unflushed: usize,
     /// How many transfers have been applied since `measuring_since`.
     delivered: usize,
     measuring_since: Instant,
@@ -85,7 +98,8 @@ pub(super) struct Limits {
     /// The most transfers that one bank may have in flight in large requests.
     pub one_bank: usize,
     /// Small requests may always have this many transfers in flight, even if large ones have filled
-    /// the window.
+    /// the window. Small requests of banks without a backlog may also exceed `all` by this many, in
+    /// case other banks' small requests have filled the window.
     pub small_reserve: usize,
 }
 
@@ -104,6 +118,7 @@ impl ReplicationWindow {
         let rate = self.rate.get(u64::max).unwrap_or(0);
         let round_trip = self.round_trip.get(Duration::min).unwrap_or_default();
         let minimum = self.lowered_minimum.unwrap_or(tuning.min_window_transfers);
+        let transfers_in = |span: Duration| (rate as f64 * span.as_secs_f64()) as usize;
         let limit = |Span {
                          round_trips,
                          processing,
@@ -111,14 +126,21 @@ impl ReplicationWindow {
             // Cap the span, because heartbeats queue behind batches on the same links, and must
             // arrive within the timeout.
             let span = (round_trip * round_trips + processing).min(tuning.max_window_span());
-            minimum.max((rate as f64 * span.as_secs_f64()) as usize)
+            minimum.max(transfers_in(span))
         };
         let small_reserve = minimum.div_ceil(2);
+        let disk_backlog = (minimum - minimum / 4).max(transfers_in(DISK_BACKLOG));
+        let holds_large_back = self.small > 0 && self.unflushed >= disk_backlog;
         Limits {
             all: limit(WHOLE),
-            one_bank: limit(ONE_BANK),
+            one_bank: if holds_large_back { 0 } else { limit(ONE_BANK) },
             small_reserve,
         }
+    }
+
+    /// Records how many sealed transfers are neither flushed by the primary nor committed.
+    pub fn set_unflushed(&mut self, transfers: usize) {
+        self.unflushed = transfers;
     }
 
     /// Begins a slow start, as in TCP: the window's minimum falls to one transfer, and grows back
@@ -147,10 +169,18 @@ impl ReplicationWindow {
         self.in_flight
     }
 
-    /// Whether a request may be sealed now.
-    pub fn has_room(&self, limits: Limits, request: &Request) -> bool {
+    /// Whether a request may be sealed now. `backlog` is how many transfers the request's bank has
+    /// in the fair queue.
+    pub fn has_room(&self, limits: Limits, request: &Request, backlog: usize) -> bool {
         match Size::of(request.count()) {
-            Size::Small => self.in_flight < limits.all || self.small < limits.small_reserve,
+            Size::Small => {
+                let extra = if backlog < NO_BACKLOG {
+                    limits.small_reserve
+                } else {
+                    0
+                };
+                self.in_flight < limits.all + extra || self.small < limits.small_reserve
+            }
             Size::Large => {
                 let own = self.large.get(&Tenant::of(request)).copied().unwrap_or(0);
                 // Let this request overshoot the limit by half its size, so that on average the

@@ -93,6 +93,50 @@ fn a_backlog_that_does_not_move_is_shed_and_only_its_own_bank_is_refused() {
 }
 
 #[test]
+fn a_bank_without_a_backlog_enters_a_window_that_small_requests_have_filled() {
+    let mut cluster = six();
+    cluster.stall(ALL, Lane::Apply);
+    for replica in [E, F].repeat(60) {
+        send(&mut cluster, replica, 1, 200);
+    }
+    let full = cluster.run_for(millis(50)).status(A).flow;
+    assert_eq!(full.window_used, full.window_limit);
+
+    send(&mut cluster, D, 2, 1);
+    let window = cluster.run_for(millis(20)).status(A).flow.window_used;
+    assert_eq!(window, full.window_used + 1);
+}
+
+#[test]
+fn large_requests_queue_less_deeply_at_a_slow_disk_while_a_payment_is_in_flight() {
+    let sealed_beside = |payments| {
+        let mut cluster = Cluster::of(1);
+        cluster.stall([A], Lane::Log);
+        for _ in 0..payments {
+            send(&mut cluster, A, 1, 1);
+        }
+        for bank in 2..12 {
+            send(cluster.run_for(millis(3)), A, bank, 2_000);
+        }
+        cluster.run_for(millis(20)).status(A).flow.window_used
+    };
+    assert_eq!(sealed_beside(0), 16_000);
+    assert_eq!(sealed_beside(1), 12_001);
+}
+
+#[test]
+fn a_payment_between_two_large_batches_is_written_without_the_second() {
+    let mut cluster = Cluster::of(1);
+    let writes = |cluster: &Cluster| cluster.status(A).counters.log_appends.count();
+    let before = writes(cluster.settle());
+    cluster.stall([A], Lane::Log);
+    let calls = [1, 7_500, 1, 7_500].map(|size| send(cluster.run_for(millis(10)), A, 1, size));
+    cluster.run_for(millis(10)).unstall([A], Lane::Log);
+    assert!(calls.into_iter().all(|call| cluster.response(call).is_ok()));
+    assert_eq!(writes(&cluster) - before, 3);
+}
+
+#[test]
 fn a_primary_whose_answers_are_overdue_seals_nothing_more_until_it_has_applied_them() {
     let mut cluster = Cluster::of(1);
     let call_timeout = cluster.world.setup.tuning.call_timeout;
