@@ -561,6 +561,13 @@ impl Tuning {
         self.heartbeat / 4 * failures.min(16)
     }
 
+    /// When the backups are distant, no batch is relayed while fewer than this many blocks are
+    /// uncommitted, counting the batch itself. The default is about 6,500 transfers, which is twice
+    /// what the peak load keeps uncommitted between sites that are 10 ms apart.
+    pub(crate) fn far_direct_blocks(&self) -> u64 {
+        self.relay_blocks.saturating_mul(5)
+    }
+
     /// How long to wait for a relayed batch before pulling it. `usual` is how long recent relayed
     /// batches took to arrive.
     pub(crate) fn relay_timeout(&self, usual: Duration) -> Duration {

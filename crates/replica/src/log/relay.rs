@@ -3,7 +3,10 @@
 //! Without relaying, the primary's network link would limit the cluster's throughput. The primary
 //! sends the batch to one backup, chosen in turn, and that *relay* passes it on. The other backups
 //! are told to expect the batch, so that they do not pull it when later batches overtake it. Small
-//! batches go directly to every backup, which saves a hop.
+//! batches go directly to every backup, which saves a hop. Between distant sites the hop costs
+//! milliseconds, so medium-sized batches also go directly there, as long as little of the log is
+//! uncommitted. If the primary's link cannot keep up, the uncommitted log grows, and relaying
+//! resumes.
 //!
 //! Safety does not depend on the relay: a batch is accepted only if its hash chains to the log, and
 //! acks go directly to the primary. A backup that waits too long pulls the batch instead. A dead or
@@ -30,6 +33,8 @@ pub(crate) struct Audience {
     pub all: ReplicaSet,
     /// The backups that have every committed block, and so may act as the relay.
     pub caught_up: ReplicaSet,
+    /// Whether a majority of the replicas is a long round trip from the primary.
+    pub is_far: bool,
 }
 
 impl RelayPicker {
@@ -43,7 +48,7 @@ impl RelayPicker {
         batch: &Batch,
     ) {
         let mut direct = backups_with.all;
-        if let Some((relay, onward)) = self.choose(cx, peers, &backups_with, batch) {
+        if let Some((relay, onward)) = self.choose(cx, peers, &backups_with, commit, batch) {
             direct = direct.without(relay).minus(onward);
             let to_relay = ReplicaSet::NONE.with(relay);
             push(cx, to_relay, batch, |batch| Body::Prepare {
@@ -80,9 +85,12 @@ impl RelayPicker {
         cx: &Context,
         peers: &Peers,
         backups_with: &Audience,
+        commit: Head,
         batch: &Batch,
     ) -> Option<(ReplicaId, ReplicaSet)> {
-        if (batch.blocks().len() as u64) < cx.tuning.relay_blocks {
+        let is_small = (batch.blocks().len() as u64) < cx.tuning.relay_blocks;
+        let uncommitted = batch.head().blocks - commit.blocks;
+        if is_small || backups_with.is_far && uncommitted < cx.tuning.far_direct_blocks() {
             return None;
         }
         let punctual = peers.detector.punctual(cx);

@@ -748,8 +748,9 @@ impl Replica {
                     .node
                     .backups_with(batch.start().saturating_sub(cx.tuning.max_lag_blocks())),
                 caught_up: self.node.backups_with(commit.blocks),
+                is_far: self.node.backups_count(),
             };
-            if self.node.backups_count() {
+            if backups_with.is_far {
                 sequencer.tell_frontends(cx);
             }
             self.relay_picker

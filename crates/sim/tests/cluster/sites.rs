@@ -40,6 +40,22 @@ fn a_payment_through_any_site_takes_one_round_trip_and_not_two() {
 }
 
 #[test]
+fn a_medium_batch_skips_the_relay_between_sites_and_a_full_request_does_not() {
+    let mut cluster = three_sites();
+    let mut is_relayed = |transfers| {
+        let relayed = |cluster: &Cluster| {
+            let pushed = |backup| cluster.status(backup).counters.pushed_blocks;
+            (B..=F).map(pushed).sum::<u64>()
+        };
+        let before = relayed(&cluster);
+        cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
+        relayed(cluster.settle()) > before
+    };
+    assert!(!is_relayed(3_000));
+    assert!(is_relayed(10_000));
+}
+
+#[test]
 fn replicas_that_are_close_leave_the_counting_to_the_primary() {
     let mut cluster = six();
     cluster
