@@ -6,6 +6,7 @@
 mod few;
 pub mod hash_table;
 mod head;
+mod level;
 pub mod memory;
 mod replicas;
 mod time;
@@ -14,6 +15,7 @@ pub mod varint;
 
 pub use few::Few;
 pub use head::{Hash, Head, Position};
+pub use level::Level;
 pub use replicas::{ReplicaId, ReplicaSet, View};
 pub use time::{Instant, Timestamp};
 pub use token_bucket::{Rate, TokenBucket};

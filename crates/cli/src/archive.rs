@@ -173,7 +173,7 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::HasRun => failure
             .help("to add a replica to it, start that on an empty directory, and it rebuilds from its peers")
             .help("to restore again, give only empty directories, and no --confirm"),
-        RestoreError::UnknownEntry(_) => failure.help("run the version of mendlog that the replicas run"),
+        RestoreError::UnknownEntry(_) | RestoreError::NewerLevel(_) => failure.help("run the version of mendlog that the replicas run"),
         RestoreError::Diverged(_) => {
             failure.help("if this is the version that the replicas ran, that is a bug in mendlog: please report it")
         }

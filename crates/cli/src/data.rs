@@ -227,6 +227,10 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
         }
         OpenError::Version(..FORMAT_VERSION) => NO_UPGRADE,
         OpenError::Version(_) => "run the version of mendlog that wrote it, or a newer one",
+        OpenError::Level { .. } => {
+            "the cluster's level has been raised, so run the release that the other replicas run; nothing in this \
+             directory has been changed"
+        }
         OpenError::NoSuperblock => {
             "check that --data is one replica's own directory; if it is, start the replica, and it will rebuild \
              from its peers"

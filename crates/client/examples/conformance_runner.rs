@@ -326,6 +326,7 @@ fn describe(error: Error) -> Value {
         Error::Denied(_) => "denied",
         Error::NotFound(_) => "not_found",
         Error::StaleCursor(_) => "stale_cursor",
+        Error::Precondition(_) => "precondition",
     };
     json!({"error": name, "message": error.to_string()})
 }

@@ -118,6 +118,13 @@ pub enum Control {
         /// not the open one, the outcome is `NotPermitted`.
         cycle: Option<u64>,
     },
+    /// Moves the ledger to a higher level. This cannot be undone, and afterwards releases that do
+    /// not offer the level refuse to start. It must be the only control of its request, and the
+    /// request fails unless every replica is reachable and offers the level.
+    RaiseLevel {
+        /// The new level. The ledger is not changed if it is already at this level or above.
+        level: u32,
+    },
 }
 
 /// A kind of limit on a bank. The operator has no limits. `Display` gives a short description.
@@ -261,6 +268,11 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::RaiseLevel { level } => api::RaiseLevel {
+                level,
+                ..Default::default()
+            }
+            .into(),
             Self::CloseCycle { cycle } => api::CloseCycle {
                 cycle: cycle.unwrap_or(0),
                 ..Default::default()
@@ -328,6 +340,7 @@ impl Control {
                 currency: change.currency.to_owned(),
                 cap: change.cap,
             },
+            api::control::KindView::RaiseLevel(raise) => Self::RaiseLevel { level: raise.level },
             api::control::KindView::CloseCycle(close) => Self::CloseCycle {
                 cycle: Some(close.cycle).filter(|&cycle| cycle != 0),
             },

@@ -55,6 +55,10 @@ pub enum Error {
     /// were read are no longer in the log. The message says from where to resume.
     #[error("{0}")]
     StaleCursor(String),
+    /// The cluster is not in a state that allows the call, for example because not every replica
+    /// offers a level. Nothing ran. The message says what must change first.
+    #[error("{0}")]
+    Precondition(String),
 }
 
 /// A write whose outcome is unknown. It holds the whole request, so that the identical request can

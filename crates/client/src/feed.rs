@@ -176,6 +176,7 @@ impl Feed {
                 biased;
                 read = self.read(&link) => match read {
                     Ok(entries) => return Ok(entries),
+                    Err(Failure::Final(Error::Precondition(text))) => return Err(Error::StaleCursor(text)),
                     Err(failure) => failure,
                 },
                 failure = watch.until_unhealthy(&route, &link, deadline) => failure,

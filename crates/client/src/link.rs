@@ -145,7 +145,7 @@ impl From<ConnectError> for Failure {
                 Self::Final(Error::Invalid(text))
             }
             ErrorCode::NotFound => Self::Final(Error::NotFound(text)),
-            ErrorCode::FailedPrecondition => Self::Final(Error::StaleCursor(text)),
+            ErrorCode::FailedPrecondition => Self::Final(Error::Precondition(text)),
             ErrorCode::PermissionDenied => Self::Final(Error::Denied(text)),
             ErrorCode::Unauthenticated => Self::Untrusted(text),
             ErrorCode::ResourceExhausted => Self::Overloaded(text),

@@ -178,6 +178,7 @@ impl World {
 
     fn start(&mut self, me: ReplicaId) {
         let config = Config {
+            release: mendlog_replica::Release::NEWEST,
             cluster: self.setup.cluster(),
             me,
             tuning: self.setup.tuning.clone(),

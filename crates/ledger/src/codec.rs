@@ -5,7 +5,7 @@
 //! no length prefix: the text runs to the end of the entry. Each operation has exactly one
 //! encoding, because a retry is told from a different request with the same ID by comparing bytes.
 
-use mendlog_base::{Hash, Position, Timestamp, varint};
+use mendlog_base::{Hash, Level, Position, Timestamp, varint};
 
 use crate::{
     Account, AccountId, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit, Operation,
@@ -46,6 +46,7 @@ const SET_OVERDRAFT_LIMIT: u8 = 12;
 const SET_BANK_STATUS: u8 = 13;
 const SET_NET_DEBIT_CAP: u8 = 14;
 const CLOSE_CYCLE: u8 = 15;
+const RAISE_LEVEL: u8 = 16;
 
 /// The size in bytes of the longest encoding of an [`Original`].
 const MAX_ORIGINAL_SIZE: usize = 16 + 8 + 8 + 9 + 8;
@@ -130,6 +131,9 @@ impl Operation {
                 out.extend_from_slice(&[CONTROL, CLOSE_CYCLE]);
                 varint::put(out, *cycle);
             }
+            Self::Control(Control::RaiseLevel(level)) => {
+                out.extend_from_slice(&[CONTROL, RAISE_LEVEL, level.0]);
+            }
         }
     }
 
@@ -144,7 +148,7 @@ impl Operation {
         operation.flaw().is_none().then_some(operation)
     }
 
-    /// Whether the bytes name a kind of operation, control or limit that this version does not
+    /// Whether the bytes name a kind of operation, control, limit or level that this version does not
     /// know. A newer version may apply such an entry, so a replica that skipped the entry would
     /// silently diverge from newer replicas.
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
@@ -159,6 +163,8 @@ impl Operation {
             [CONTROL, SET_ID_WINDOW | MOVE_HORIZON, ..] => false,
             [CONTROL, SET_BANK_STATUS, status, ..] => BankStatus::from_number(status).is_none(),
             [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
+            [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
+            [CONTROL, RAISE_LEVEL, ..] => false,
             [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN),
         }
     }
@@ -206,6 +212,7 @@ impl Control {
             CLOSE_CYCLE => Some(Self::CloseCycle {
                 cycle: varint::take(bytes)?,
             }),
+            RAISE_LEVEL => Some(Self::RaiseLevel(Level(*bytes.split_off_first()?))),
             _ => None,
         }
     }

@@ -2,10 +2,11 @@
 //!
 //! A control is logged, numbered and retried like any other write, so it takes effect at the same
 //! position on every replica. To add a kind, add a variant here, a code in `codec.rs`, its checks
-//! in `validation.rs` and its effect in `Ledger::run_control`. A replica that does not know the
-//! code stops instead of skipping the entry.
+//! in `validation.rs` and its effect in `Ledger::run_control`. A new kind also needs a new level
+//! (`docs/design/upgrades.md`). A replica that does not know the code stops instead of skipping the
+//! entry.
 
-use mendlog_base::Hash;
+use mendlog_base::{Hash, Level};
 
 use crate::{AccountId, BankId, Currency, Horizon, IdWindow, SetLimit};
 
@@ -83,6 +84,10 @@ pub enum Control {
         /// The cycle that the operator means to close, or 0 for whichever is open.
         cycle: u64,
     },
+    /// Moves the ledger to a higher level, whose rules apply from the next batch on. It has no
+    /// effect if the ledger is already at that level or above. This control must be the only item
+    /// of its request, and the primary logs it only if every replica offers the level.
+    RaiseLevel(Level),
 }
 
 impl Control {

@@ -1,7 +1,7 @@
 //! The operations that a log entry can hold, their outcomes, and the types of their fields.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 
 use crate::{AccountId, BankId, Control, Currency, TransferId};
 
@@ -249,6 +249,14 @@ pub enum Operation {
 }
 
 impl Operation {
+    /// The level that the operation raises the ledger to, if it is a [`Control::RaiseLevel`].
+    pub fn raises_level(&self) -> Option<Level> {
+        match self {
+            Self::Control(Control::RaiseLevel(level)) => Some(*level),
+            _ => None,
+        }
+    }
+
     /// Returns the transfer, if this operation is one.
     pub fn as_transfer(&self) -> Option<&Transfer> {
         match self {

@@ -4,9 +4,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::Few;
+use mendlog_base::{Few, Level};
 
-use crate::{Caller, Operation, Transfer, TransferKind};
+use crate::{Caller, Control, Operation, Transfer, TransferKind};
 
 /// The most items in one request or look-up.
 pub const MAX_ITEMS: usize = 10_000;
@@ -58,7 +58,13 @@ impl Request {
         check_heading(id, operations.len())?;
         let mut items = Vec::with_capacity(operations.len() * USUAL_ITEM_SIZE);
         for (index, operation) in operations.iter().enumerate() {
-            check_item(operation, &operations[0], index, operations.len())?;
+            check_item(
+                id.caller,
+                operation,
+                &operations[0],
+                index,
+                operations.len(),
+            )?;
             let start = items.len();
             items.push(0);
             operation.encode(&mut items);
@@ -85,6 +91,14 @@ impl Request {
     /// Returns the certificate that the request was sent with, if that was recorded.
     pub fn certificate(&self) -> Option<&CertificateSerial> {
         self.certificate.as_deref()
+    }
+
+    /// The level that the request raises the ledger to, if it is a [`Control::RaiseLevel`].
+    pub fn raises_level(&self) -> Option<Level> {
+        if self.id.caller != Caller::Operator || self.count > 1 {
+            return None;
+        }
+        self.operations().next()?.raises_level()
     }
 
     fn has_controls(&self) -> bool {
@@ -127,6 +141,7 @@ impl Request {
                 return Err(Invalid(format!("item {index} is not an operation")));
             };
             check_item(
+                self.id.caller,
                 &operation,
                 first.get_or_insert(operation),
                 index,
@@ -190,6 +205,7 @@ fn check_heading(id: RequestId, count: usize) -> Result<(), Invalid> {
 }
 
 fn check_item(
+    caller: Caller,
     operation: &Operation,
     first: &Operation,
     index: usize,
@@ -221,6 +237,13 @@ fn check_item(
         }
         (_, Operation::Control(control)) if control.is_cluster_written() => {
             Some("kind must not be one that only the cluster logs")
+        }
+        // A replica stops at a logged raise to a level that it lacks, whatever the raise's outcome.
+        // So a bank's raise must never reach the log.
+        (_, Operation::Control(Control::RaiseLevel(_)))
+            if count > 1 || caller != Caller::Operator =>
+        {
+            Some("raise_level must be sent by the operator, as the only control of its request")
         }
         _ => operation.flaw(),
     };

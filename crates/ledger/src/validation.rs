@@ -40,6 +40,9 @@ impl Operation {
                 Control::Open { .. } | Control::Archived { .. } | Control::AcceptArchiveLoss { .. },
             ) => None,
             Self::Control(Control::SetIdWindow(_) | Control::MoveHorizon(_)) => None,
+            Self::Control(Control::RaiseLevel(level)) => {
+                (level.0 == 0).then_some("raise_level.level must not be 0")
+            }
             Self::Control(Control::SetOverdraftLimit { limit, .. }) => (*limit > MAX_AMOUNT)
                 .then_some("set_overdraft_limit.overdraft_limit must be at most 2^63 - 1"),
             Self::Control(Control::SetBankStatus { bank, .. }) => {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Outage;
-use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_base::{Hash, Head, Instant, Level, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{Caller, IdWindow, Request};
 use mendlog_state::feed::TailChunk;
 use mendlog_state::{Answer, Query, Receipt};
@@ -129,6 +129,12 @@ pub enum Rejection {
     /// The log has used up all its entry positions. Clients get `RESOURCE_EXHAUSTED`.
     #[error("the log has used all its positions, and takes no more entries")]
     LogFull,
+    /// The level cannot be raised, because these replicas are unreachable or run an older release.
+    /// Clients get `FAILED_PRECONDITION`.
+    #[error(
+        "replicas {0:?} are out of reach or do not offer that level; start every replica with a release that offers it, and try again"
+    )]
+    LevelNotOffered(ReplicaSet),
 }
 
 /// Which queue or quota had no room for a call.
@@ -191,7 +197,7 @@ pub enum Unavailability {
 impl Rejection {
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -212,6 +218,7 @@ impl Rejection {
         Self::TransferRateLimit,
         Self::NewClientLimit,
         Self::LogFull,
+        Self::LevelNotOffered(ReplicaSet::NONE),
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -237,6 +244,7 @@ impl Rejection {
             Self::TransferRateLimit => "transfer_rate_limit",
             Self::NewClientLimit => "new_client_limit",
             Self::LogFull => "log_full",
+            Self::LevelNotOffered(_) => "level_not_offered",
         }
     }
 }
@@ -471,6 +479,11 @@ pub enum Event {
     /// it.
     #[error("no store has an intact copy of {0}, and the archive goes on without it")]
     ArchivedBlockGivenUp(Address),
+    /// This replica has learned that the ledger is at a higher level than before.
+    #[error(
+        "the ledger is now at level {0}; releases that do not offer that level can no longer run it"
+    )]
+    LevelRaised(Level),
     /// This replica has stopped permanently.
     #[error("stopped: {0}")]
     Stopped(StopReason),
@@ -496,10 +509,20 @@ pub enum StopReason {
     /// A committed entry is of a kind that only a newer version can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
-    /// The disk was unreadable at startup. Once readable, it turned out to belong to another
-    /// replica or to have another format version.
+    /// The cluster has moved, or is moving, to a level that this process does not offer.
     #[error(
-        "it is another replica's or another cluster's directory, or has another format version"
+        "the cluster needs a mendlog that offers level {level}, and this one offers only level {offered}"
+    )]
+    LevelNotOffered {
+        /// The level that the cluster needs.
+        level: Level,
+        /// The highest level that this process offers.
+        offered: Level,
+    },
+    /// The disk was unreadable at startup. Once readable, it turned out to belong to another
+    /// replica, or to have another format version or a higher level.
+    #[error(
+        "it is another replica's or another cluster's directory, or was written by another release of mendlog"
     )]
     WrongDirectory,
     /// The archive says that the ledger has been restored elsewhere. The value is the new
@@ -523,7 +546,7 @@ impl StopReason {
     /// What an operator should do about the stopped replica.
     pub fn advice(self) -> &'static str {
         match self {
-            Self::UnknownEntry(_) => {
+            Self::UnknownEntry(_) | Self::LevelNotOffered { .. } => {
                 "start this replica again on the same directory, with the version of mendlog that the other \
                  replicas run; its data is intact"
             }

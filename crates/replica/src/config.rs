@@ -20,6 +20,8 @@ use mendlog_ledger::KeySeed;
 use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
+use crate::Release;
+
 /// The settings that all replicas of a cluster must share. They are fixed when the cluster's disks
 /// are formatted.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -57,6 +59,9 @@ pub struct Config {
     /// Freshly random bytes. They seed the ledger's secret key if this replica is the primary when
     /// the operator's first request is logged.
     pub key_seed: KeySeed,
+    /// The wire versions and the level that this process offers. It is [`Release::NEWEST`], unless
+    /// the process must act as an older release.
+    pub release: Release,
 }
 
 /// Where the ledger is archived. By default there is no archive, and no history is ever deleted.

@@ -10,8 +10,9 @@ use mendlog_store::{DurableWrite, Store};
 use mendlog_vsr::{BootId, Quorums};
 
 use crate::job::{Finished, Purpose};
+use crate::levels::Levels;
 use crate::message::Body;
-use crate::{Counters, Effect, Event, Founding, Job, Lane, Message, Tuning, Write};
+use crate::{Counters, Effect, Event, Founding, Job, Lane, Message, Release, Tuning, Write};
 
 /// The state that all modules of a replica share.
 pub(crate) struct Context {
@@ -20,6 +21,9 @@ pub(crate) struct Context {
     /// The founding (ledger ID and incarnation) that this replica belongs to, according to its
     /// superblock.
     pub founding: Option<Founding>,
+    /// What this process offers to its peers.
+    pub release: Release,
+    pub levels: Levels,
     pub quorums: Quorums,
     pub tuning: Tuning,
     pub key_seed: KeySeed,
@@ -76,6 +80,7 @@ impl Context {
             body,
             founding: self.founding,
             boot: self.boot,
+            levels: self.levels.claim(),
         };
         self.effects.push(match others.iter().next() {
             Some(only) if others.len() == 1 => Effect::Send(only, message),

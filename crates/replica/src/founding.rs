@@ -8,7 +8,7 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, View};
+use mendlog_base::{Hash, Level, View};
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
@@ -38,13 +38,11 @@ pub struct Founding {
 }
 
 impl Founding {
-    /// A new identity, made from the randomness of a boot ID.
-    pub(crate) fn draw(boot: BootId) -> Self {
-        let ledger = Hash::of(&boot.0.to_le_bytes())
-            .short()
-            .max(LedgerId::NONE.0 + 1);
+    /// A new identity for a ledger that starts at `level`, made from the randomness of a boot ID.
+    pub(crate) fn draw(boot: BootId, level: Level) -> Self {
+        let random = LedgerId(Hash::of(&boot.0.to_le_bytes()).short());
         Self {
-            ledger: LedgerId(ledger),
+            ledger: random.founded_at(level).max(LedgerId(LedgerId::NONE.0 + 1)),
             incarnation: 0,
         }
     }

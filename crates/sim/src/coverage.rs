@@ -389,6 +389,7 @@ impl Mark {
             Rejection::DataLoss => Self::RefusedDataLoss,
             Rejection::TransferRateLimit => Self::RefusedTransferRate,
             Rejection::NewClientLimit => Self::RefusedNewClient,
+            Rejection::LevelNotOffered(_) => Self::RefusedUnavailable,
         }
     }
 }

@@ -42,7 +42,8 @@ pub use cycles::CycleSpan;
 pub use epoch::Epoch;
 pub use manifest::Manifest;
 pub use payload::{
-    MAX_BATCH_WEIGHT, MAX_EXPIRIES, seal, seal_control, seal_prefix, seal_with_seed, weight,
+    MAX_BATCH_WEIGHT, MAX_EXPIRIES, raised_level, seal, seal_control, seal_prefix, seal_with_seed,
+    weight,
 };
 pub use query::{Answer, BankLimits, Found, HoldStatus, LimitValue, Query, Returnable};
 pub use reader::Entry;

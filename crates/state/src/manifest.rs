@@ -5,8 +5,10 @@
 //! the history before it, and replicas that agree on that hash agree on everything.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::Head;
-use mendlog_store::{Address, BODY_SIZE, Damage, Geometry, Store, Table, TableKind, TableName};
+use mendlog_base::{Head, Level};
+use mendlog_store::{
+    Address, BODY_SIZE, Damage, Flaw, Geometry, Store, Table, TableKind, TableName,
+};
 
 use crate::epoch::{SegmentRow, advances};
 use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
@@ -17,6 +19,8 @@ use crate::{ArchiveMarks, Checkpoint, Epoch, SegmentIndex};
 pub struct Manifest {
     /// The checkpoint that this manifest describes.
     pub checkpoint: Checkpoint,
+    /// The ledger's level at this checkpoint.
+    pub level: Level,
     /// All the epochs that have ended, in order from epoch 0.
     pub epochs: Vec<Epoch>,
     /// The newest segments, without a gap: the segments of every epoch that had not been pruned
@@ -37,6 +41,9 @@ pub struct Manifest {
 /// A manifest in its serialized form.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Listing {
+    /// The ledger's level at this checkpoint. It is the manifest's first byte at every level, so
+    /// that any build can tell a manifest that is too new for it from a malformed one.
+    pub level: Level,
     pub epochs: Vec<EpochRow>,
     /// The segments since the last epoch.
     pub segments: Vec<SegmentRow>,
@@ -83,6 +90,12 @@ impl Manifest {
             leaves
                 .iter()
                 .for_each(|leaf| bytes.extend_from_slice(leaf.body()));
+        }
+        if let Some(&level) = bytes.first().filter(|&&it| Level(it) > Level::NEWEST) {
+            return Err(Damage {
+                flaw: Flaw::NewerLevel(Level(level)),
+                ..malformed(table)
+            });
         }
         let listing = Listing::try_from_slice(&bytes).ok();
         let manifest = listing.and_then(|listing| listing.into_manifest(table, store.geometry()));
@@ -249,6 +262,7 @@ impl Listing {
                 head: segments.last().map_or(head, |segment| segment.end),
                 manifest,
             },
+            level: self.level,
             epochs,
             segments,
             runs: self.runs,

@@ -4,7 +4,7 @@
 //! and on the first entry of each block. Other entries inherit the ID from the previous entry. Any
 //! block can therefore be decoded by itself.
 
-use mendlog_base::{Head, Position, Timestamp, View, varint};
+use mendlog_base::{Head, Level, Position, Timestamp, View, varint};
 use mendlog_ledger::{Caller, ClientId, Control, KeySeed, Operation, Request, RequestId, Transfer};
 use mendlog_store::{Batch, BatchWriter, LedgerId, LogBlock};
 
@@ -114,6 +114,16 @@ pub fn seal_control(
     let mut writer = BatchWriter::new(ledger, parent, view, now, 1);
     writer.push(&[&[OWN], &bytes]);
     writer.finish()
+}
+
+/// The level that a log block raises the ledger to, if any. A primary seals each raise in a batch of
+/// its own, so this parses only blocks with one entry, and is cheap enough to call on every batch.
+pub fn raised_level(block: &LogBlock) -> Option<Level> {
+    if block.stamp().first != block.head().position {
+        return None;
+    }
+    let payload = payloads(block).next()?;
+    Operation::decode(payload.operation)?.raises_level()
 }
 
 /// Builds a shorter batch from the first requests of an existing batch, for a restore to a position

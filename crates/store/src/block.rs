@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_base::Hash;
+use mendlog_base::{Hash, Level};
 
 use crate::{Address, FORMAT_VERSION, LedgerId, TableKind, TableName};
 
@@ -254,6 +254,10 @@ pub enum Flaw {
     /// there. Only a [read-through](crate::Store::read_through) store reports this.
     #[error("it is not on this disk, and the archive cannot be reached")]
     Unreachable,
+    /// The block is intact, but belongs to a checkpoint of a level that this build does not
+    /// implement. Only the offline tools meet this, because a replica takes no such checkpoint.
+    #[error("it is at level {0}, which needs a newer mendlog")]
+    NewerLevel(Level),
 }
 
 /// The error from reading a block that is not intact on this disk. The caller should have the block

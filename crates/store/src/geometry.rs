@@ -4,12 +4,13 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::Hash;
+use mendlog_base::{Hash, Level};
 
 use crate::{Address, FileName};
 
-/// The version of the on-disk format, stored in every block and superblock.
-pub const FORMAT_VERSION: u8 = 5;
+/// The version of the on-disk format, stored in every block and superblock. The version is frozen:
+/// a new layout is introduced by a new [`Level`] instead, so that a running cluster can move to it.
+pub const FORMAT_VERSION: u8 = 6;
 
 /// The sizes of a cluster's files, segments and tables, fixed when it is formatted. Production
 /// clusters use the default. Tests use smaller sizes, so that a few entries cross every boundary.
@@ -106,6 +107,9 @@ impl Geometry {
 /// The random number that a ledger gets when its cluster is founded. Every block carries it, and it
 /// never changes, so a block of another ledger fails verification even if the two clusters have the
 /// same name.
+///
+/// The top byte is not random. It gives the [`Level`] that the ledger was founded at, so anything
+/// that can read the first block also knows which rules to apply to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct LedgerId(pub u64);
 
@@ -113,6 +117,19 @@ impl LedgerId {
     /// The ID used by a replica that has not joined a cluster yet, and so does not know its ledger.
     /// No block carries it.
     pub const NONE: Self = Self(0);
+    /// How many of the ID's low bits are random.
+    const RANDOM_BITS: u32 = 56;
+
+    /// The ID with the same random bits, for a ledger that is founded at `level`.
+    pub fn founded_at(self, level: Level) -> Self {
+        let random = self.0 & ((1 << Self::RANDOM_BITS) - 1);
+        Self(u64::from(level.0 - Level::FIRST.0) << Self::RANDOM_BITS | random)
+    }
+
+    /// The level at which the ledger's first entry is applied.
+    pub fn founding_level(self) -> Level {
+        Level(((self.0 >> Self::RANDOM_BITS) as u8).saturating_add(Level::FIRST.0))
+    }
 }
 
 impl fmt::Display for LedgerId {
@@ -121,16 +138,16 @@ impl fmt::Display for LedgerId {
     }
 }
 
-/// A hash of the settings that replicas must agree on: the format version, the cluster's name and
-/// size, and the geometry. Peers with different IDs refuse each other's connections.
+/// A hash of the settings that replicas must agree on: the cluster's name and size, and the
+/// geometry. Peers with different IDs refuse each other's connections. The ID includes no version,
+/// so that replicas of different releases can work together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClusterId(pub u64);
 
 impl ClusterId {
     /// Computes the ID for these settings.
     pub fn new(name: &str, replicas: u8, geometry: Geometry) -> Self {
-        let settings = borsh::to_vec(&(FORMAT_VERSION, name, replicas, geometry))
-            .expect("a Vec takes any write");
+        let settings = borsh::to_vec(&(name, replicas, geometry)).expect("a Vec takes any write");
         Self(Hash::of(&settings).short())
     }
 }

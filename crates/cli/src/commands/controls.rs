@@ -99,6 +99,7 @@ pub fn describe(control: &Control) -> String {
                 output::time(time)
             )
         }
+        Control::RaiseLevel { level } => format!("the level to at least {level}"),
         Control::Open { incarnation } => format!("the ledger open, in incarnation {incarnation}"),
         Control::FreezeAccount {
             account,

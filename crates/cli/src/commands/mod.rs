@@ -16,6 +16,7 @@ mod hold;
 mod holds;
 mod import;
 mod inspect;
+mod level;
 mod limits;
 mod log;
 mod lookup;
@@ -59,6 +60,7 @@ pub enum Command {
     Format(format::Args),
     Start(start::Args),
     Status(status::Args),
+    Level(level::Args),
     Scrub(scrub::Args),
     Verify(verify::Args),
     Inspect(inspect::Args),
@@ -96,6 +98,7 @@ impl Command {
             Self::Format(args) => format::run(args),
             Self::Start(args) => block_on(start::run(args)),
             Self::Status(args) => block_on(status::run(args)),
+            Self::Level(args) => block_on(level::run(args)),
             Self::Scrub(args) => block_on(scrub::run(args)),
             Self::Verify(args) => verify::run(args),
             Self::Inspect(args) => inspect::run(args),

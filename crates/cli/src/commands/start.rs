@@ -4,7 +4,8 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use mendlog_replica::{ArchiveConfig, Cluster, Config};
+use mendlog_base::Level;
+use mendlog_replica::{ArchiveConfig, Cluster, Config, Release};
 use mendlog_server::{IfAbsent, Options, Security, Server, StartError, TlsFiles};
 
 use crate::archive::{ArchiveFlags, find_foreign_store};
@@ -57,6 +58,10 @@ pub struct Args {
     #[arg(long, value_name = "TIME", env = "MENDLOG_KEEP", default_value = "24h")]
     #[arg(value_parser = humantime::parse_duration)]
     keep: Duration,
+    /// Act as the release that offered only this level, so that the ledger stays at it or is
+    /// founded at it [default: the newest level]
+    #[arg(long, value_name = "LEVEL", env = "MENDLOG_MAX_LEVEL", value_parser = release)]
+    max_level: Option<Release>,
     #[command(flatten)]
     security: SecurityFlags,
     #[command(flatten)]
@@ -160,6 +165,7 @@ impl Args {
                 tuning: self.tuning.tuning()?,
                 archive: self.archive()?,
                 key_seed: mendlog_ledger::KeySeed(rand::random()),
+                release: self.max_level.unwrap_or(Release::NEWEST),
             },
             data: self.member.data.clone(),
             peers: self.peers.clone(),
@@ -202,6 +208,11 @@ impl SecurityFlags {
         };
         Err(error.exit(Exit::Usage))
     }
+}
+
+fn release(text: &str) -> Result<Release, String> {
+    let release = text.parse().ok().map(Level).and_then(Release::offering);
+    release.ok_or_else(|| format!("this mendlog has the levels from 1 to {}", Level::NEWEST))
 }
 
 fn address(text: &str) -> Result<String, &'static str> {

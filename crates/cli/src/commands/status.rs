@@ -145,26 +145,54 @@ fn describe(reports: &[Report]) -> String {
         .chain(archive_lines(reports))
         .chain(disk_forecast(reports))
         .chain(versions(reports))
+        .chain(level(reports))
         .chain(mismatches(reports))
         .collect::<Vec<_>>()
         .join("\n")
 }
 
-/// One line for each mendlog version that the replicas run. The replicas are listed only if their
-/// versions differ.
+/// One line for each build that the replicas run, with what it offers. The replicas are listed only
+/// if their builds differ.
 fn versions(reports: &[Report]) -> Vec<String> {
-    let mut versions = BTreeMap::<&str, BTreeSet<u32>>::new();
+    let mut builds = BTreeMap::<String, BTreeSet<u32>>::new();
     for status in reports.iter().flat_map(|report| &report.status) {
-        versions
-            .entry(&status.version)
-            .or_default()
-            .insert(status.replica);
+        let wire = match (status.oldest_wire_version, status.newest_wire_version) {
+            (oldest, newest) if oldest == newest => format!("wire version {newest}"),
+            (oldest, newest) => format!("wire versions {oldest} and {newest}"),
+        };
+        let build = format!(
+            "{}, with {wire} and level {}",
+            status.version, status.offered_level
+        );
+        builds.entry(build).or_default().insert(status.replica);
     }
-    let line = |(version, replicas)| match versions.len() {
-        1 => format!("version: {version}"),
-        _ => format!("version: {version} on replicas {replicas:?}"),
+    let line = |(build, replicas)| match builds.len() {
+        1 => format!("version: {build}"),
+        _ => format!("version: {build}, on replicas {replicas:?}"),
     };
-    versions.iter().map(line).collect()
+    builds.iter().map(line).collect()
+}
+
+/// A line with the ledger's level, which also says whether the level can be raised.
+fn level(reports: &[Report]) -> Option<String> {
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let members = statuses.filter(|status| !status.founding.is_empty());
+    let level = members.clone().map(|it| it.level).max()?;
+    let offered = members.clone().map(|it| it.offered_level).min()?;
+    let replicas: BTreeSet<u32> = members.clone().map(|it| it.replica).collect();
+    let have_all_answered = members
+        .clone()
+        .all(|it| it.replicas as usize == replicas.len());
+    let raising = members.map(|it| it.required_level).max()?;
+    Some(if raising > level {
+        format!("level: {level}; a raise to {raising} is in a log, and has not taken effect")
+    } else if have_all_answered && offered > level {
+        format!(
+            "level: {level}; every replica offers {offered}, so `mendlog level raise {offered}` would finish the upgrade"
+        )
+    } else {
+        format!("level: {level}")
+    })
 }
 
 /// One line for each store of the archive, and one for each distinct error that replicas report

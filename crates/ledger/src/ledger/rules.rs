@@ -52,9 +52,11 @@ impl Ledger {
             Control::Restored(restored) => {
                 Arc::make_mut(&mut self.restores).restore(context.position, restored)
             }
-            // These controls change nothing in the ledger. They concern epochs, which the enclosing
-            // state machine keeps track of.
-            Control::Archived { .. } | Control::AcceptArchiveLoss { .. } => {}
+            // These controls change nothing in the ledger. They concern epochs and the level, which
+            // the enclosing state machine keeps track of.
+            Control::Archived { .. }
+            | Control::AcceptArchiveLoss { .. }
+            | Control::RaiseLevel(_) => {}
             Control::Open { incarnation } => {
                 return Arc::make_mut(&mut self.restores).open(incarnation);
             }

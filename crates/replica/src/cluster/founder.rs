@@ -8,6 +8,7 @@
 //! | Proposed | Every peer has recorded the same proposal, or one is already a member of it | Becomes a founding member |
 //! | Anything but member | Enough peers to rebuild from are members of one founding | Joins that founding, and counts as empty |
 //! | Member | A majority belongs to another founding, and too few to its own | Stops, having written nothing |
+//! | Anything | Enough peers to deny it a majority are at a level that it does not offer | Stops (rule 18) |
 //!
 //! Founding a cluster needs every replica. So if replicas are formatted by mistake, a single
 //! survivor keeps them from starting a second ledger. Recording the proposal distinguishes a
@@ -21,7 +22,7 @@
 //! [`Founder`] only decides. `replica/standby.rs` applies its decisions, and keeps the rest of the
 //! replica idle until it may run.
 
-use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
@@ -67,6 +68,10 @@ struct Peer {
     /// When this peer last sent a message that showed it to be a member of the same founding as
     /// this replica.
     matched_at: Option<Instant>,
+    /// The level that the peer offered in its latest announcement.
+    offered: Level,
+    /// The peer's level and when it was last heard, if this process does not offer that level.
+    newer: Option<(Level, Instant)>,
 }
 
 impl Peer {
@@ -134,15 +139,20 @@ impl Founder {
     /// announcement if one is needed.
     pub fn observe(&mut self, cx: &mut Context, from: ReplicaId, message: &Message) {
         let was_foreign = self.is_foreign(cx, from);
+        // A peer at a level that this process does not offer must not count towards joining a
+        // founding or leaving standby, because either step writes to the disk.
+        let is_newer = message.levels.in_force > cx.release.level
+            && message.founding.is_some_and(|it| !self.excludes(it));
         let peer = &mut self.peers[from.index()];
-        if let Some(founding) = message.founding {
+        if let Some(founding) = message.founding.filter(|_| !is_newer) {
             peer.claim = Some((Claim::Member(founding), cx.now));
             if self.membership.founding() == Some(founding) {
                 peer.matched_at = Some(cx.now);
             }
         }
         if let Body::Announce(announcement) = message.body {
-            peer.claim = Some((announcement.claim, cx.now));
+            peer.claim = (!is_newer).then_some((announcement.claim, cx.now));
+            peer.offered = message.levels.offered;
             peer.is_fresh = announcement.echo == Some(cx.boot);
             if announcement.echo == Some(cx.boot) {
                 peer.add_verified(message.boot);
@@ -150,6 +160,11 @@ impl Founder {
             if peer.boot.replace(message.boot) != Some(message.boot) {
                 self.announce_at = cx.now;
             }
+        }
+        // Believe only a verified process. A copy of the cluster on which an upgrade is rehearsed
+        // could otherwise stop a real replica whose address it had been given by mistake.
+        if peer.is_verified(message.boot) {
+            peer.newer = is_newer.then_some((message.levels.in_force, cx.now));
         }
         if self.running {
             self.answer(cx, from, message);
@@ -229,6 +244,15 @@ impl Founder {
             if let Some(proposal) = self.proposal(cx).filter(|_| !empty) {
                 self.membership = Membership::Proposed(proposal);
             }
+            // This process may have been rolled back since it offered the proposal's level.
+            if let Membership::Proposed(proposal) = self.membership
+                && proposal.ledger.founding_level() > cx.release.level
+            {
+                return Some(Decision::Stop(StopReason::LevelNotOffered {
+                    level: proposal.ledger.founding_level(),
+                    offered: cx.release.level,
+                }));
+            }
             if let Some((founding, empty)) = self.founding_to_join(cx) {
                 self.membership = Membership::Member(founding);
                 return Some(Decision::Join { founding, empty });
@@ -265,6 +289,12 @@ impl Founder {
             return Some(format!(
                 "replicas {foreign:?} have disks of another founding than this replica's, and ignore it; check which \
                  disks are mounted, and erase none of them"
+            ));
+        }
+        if let Some((peer, level)) = self.newer_peers(cx).next() {
+            return Some(format!(
+                "replica {peer} is at level {level}, which this replica does not offer; run the same release of \
+                 mendlog as that replica"
             ));
         }
         let is_member = self.membership.founding().is_some();
@@ -318,7 +348,7 @@ impl Founder {
     /// Returns the identity to propose or accept for a new cluster. Returns `None` until every peer
     /// has said, since this replica started, that it belongs to no founding. Those replies also
     /// prove that no cluster has run yet, so this replica cannot have acknowledged anything before
-    /// it was formatted.
+    /// it was formatted. The proposal is for the highest level that all the replicas offer.
     fn proposal(&self, cx: &Context) -> Option<Founding> {
         let is_unfounded = |&(peer, claim): &(ReplicaId, Claim)| {
             self.peers[peer.index()].is_fresh
@@ -328,7 +358,13 @@ impl Founder {
             return None;
         }
         match (self.membership, self.peers[PROPOSER.index()].claim) {
-            (Membership::None, _) if cx.me == PROPOSER => Some(Founding::draw(cx.boot)),
+            (Membership::None, _) if cx.me == PROPOSER => {
+                let offers = cx.peers().iter().map(|it| self.peers[it.index()].offered);
+                Some(Founding::draw(
+                    cx.boot,
+                    offers.fold(cx.release.level, Level::min),
+                ))
+            }
             (_, Some((Claim::Proposed(founding), _))) => Some(founding),
             _ => None,
         }
@@ -352,7 +388,7 @@ impl Founder {
 
     /// Whether a member may leave standby. It first waits to hear from peers of its own founding,
     /// so that nothing is written to a disk that was mounted by mistake. If no peer of another
-    /// founding is heard, the wait ends after the standby timeout.
+    /// founding or of a higher level is heard, the wait ends after the standby timeout.
     fn may_run(&self, cx: &mut Context) -> bool {
         let matched = self
             .peers
@@ -360,11 +396,30 @@ impl Founder {
             .filter(|peer| peer.matched_at.is_some())
             .count();
         matched + 1 >= cx.quorums.witnesses()
-            || self.foreign_peers(cx).is_empty() && cx.due(cx.started + cx.tuning.standby_timeout())
+            || self.foreign_peers(cx).is_empty()
+                && self.newer_peers(cx).next().is_none()
+                && cx.due(cx.started + cx.tuning.standby_timeout())
     }
 
-    /// Returns a reason to stop once a majority has belonged to another founding for long enough.
+    /// The peers that were recently heard at a level that this process does not offer, each with
+    /// its level.
+    fn newer_peers(&self, cx: &Context) -> impl Iterator<Item = (ReplicaId, Level)> {
+        cx.peers().iter().filter_map(move |peer| {
+            let (level, at) = self.peers[peer.index()].newer?;
+            is_recent(cx, at).then_some((peer, level))
+        })
+    }
+
+    /// Returns a reason to stop once a majority has belonged to another founding for long enough,
+    /// or once too many peers are at a level that this process does not offer. One such peer is not
+    /// enough, because its disk may come from a copy of the cluster that was upgraded separately.
     pub fn reason_to_stop(&mut self, cx: &mut Context) -> Option<StopReason> {
+        if let Some((_, level)) = self.newer_peers(cx).nth(cx.quorums.witnesses() - 1) {
+            return Some(StopReason::LevelNotOffered {
+                level,
+                offered: cx.release.level,
+            });
+        }
         let majority = self
             .founding_with(cx, cx.quorums.majority())
             .filter(|&(it, _)| self.excludes(it));

@@ -4,7 +4,7 @@
 //! the gossip to decide which peer to ask for data, when to halt writes and when to resign. Safety
 //! never depends on gossip being fresh or true. The message is defined in `message/gossip.rs`.
 
-use mendlog_base::{Instant, ReplicaId, ReplicaSet};
+use mendlog_base::{Instant, Level, ReplicaId, ReplicaSet};
 use mendlog_state::Epoch;
 use mendlog_store::PruneFloor;
 
@@ -34,11 +34,14 @@ pub(crate) struct Peers {
 struct Peer {
     gossip: Option<Gossip>,
     gossiped_at: Instant,
+    /// The level that the peer offered in its latest message.
+    offered: Level,
 }
 
 impl Peers {
-    /// Records that a message of any kind has arrived from a peer.
-    pub fn hear(&mut self, cx: &Context, from: ReplicaId) {
+    /// Records that a message of any kind has arrived from a peer that offers this level.
+    pub fn hear(&mut self, cx: &Context, from: ReplicaId, offered: Level) {
+        self.peers[from.index()].offered = offered;
         if !self.detector.reachable(cx).contains(from) {
             // Send gossip now, because the peer was unreachable and may have missed the last
             // rounds. The peer cannot lead until it has clock samples from a majority, and those
@@ -46,6 +49,21 @@ impl Peers {
             self.gossip_due_at = cx.now;
         }
         self.detector.hear(cx, from);
+    }
+
+    /// The replicas that are not known to offer `level`. An unreachable peer is one of them,
+    /// because it may have been rolled back since its last message.
+    pub fn not_offering(&self, cx: &Context, level: Level) -> ReplicaSet {
+        let reachable = self.detector.reachable(cx).iter();
+        let offering: ReplicaSet = reachable
+            .filter(|peer| self.peers[peer.index()].offered >= level)
+            .collect();
+        let lacking = cx.peers().minus(offering);
+        if cx.release.level < level {
+            lacking.with(cx.me)
+        } else {
+            lacking
+        }
     }
 
     /// Stores a peer's gossip.

@@ -427,6 +427,11 @@ impl Log {
         else {
             return false;
         };
+        if !cx.levels.admit(batch) {
+            // Poll again at once, so that the replica stops (rule 18).
+            cx.wake = cx.now;
+            return false;
+        }
         match &mut self
             .install
             .as_mut()

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::BucketId;
-use mendlog_base::{Head, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_base::{Head, Level, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_state::Checkpoint;
 use mendlog_store::Address;
 use mendlog_vsr::{BootId, TrustLevel};
@@ -45,6 +45,8 @@ pub(crate) struct Gossip {
     /// The timeouts for a silent primary that the sender asks the cluster to use.
     pub timeouts: WantedTimeouts,
     pub archive: ArchiveGossip,
+    /// The ledger's level as far as the sender knows. None of `checkpoints` is at a higher level.
+    pub level: Level,
 }
 
 /// The urgent conditions in a replica's gossip. When one changes, the replica sends gossip at once

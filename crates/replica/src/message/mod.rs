@@ -3,6 +3,9 @@
 //!
 //! The messages of the view change and the read index are defined in `mendlog_vsr`, and wrapped in
 //! `Body::Protocol`.
+//!
+//! The encoding of every message is frozen, and `golden_tests` pins its bytes. To send something
+//! new, add a variant to [`Body`] with the next tag, and give its wire version in [`Body::since`].
 
 mod gossip;
 
@@ -21,7 +24,8 @@ pub(crate) use gossip::{
     Alarms, ArchiveGossip, BucketGossip, ClockSample, Gossip, LogEnd, Ping, WantedTimeouts,
 };
 
-use crate::{Founding, Rejection};
+use crate::levels::LevelClaim;
+use crate::{Founding, Rejection, WireVersion};
 
 /// A message from one replica to another.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -33,27 +37,31 @@ pub struct Message {
     /// The sender's boot ID. The receiver acts on a message only after the process with this ID has
     /// echoed the receiver's own boot ID, which shows that messages flow both ways.
     pub(crate) boot: BootId,
+    /// The level that the sender offers, and the level that it knows the ledger to be at.
+    pub(crate) levels: LevelClaim,
 }
 
-/// The contents of a [`Message`].
+/// The contents of a [`Message`]. Each variant's number is its tag on the wire.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum Body {
     /// A message of the VSR protocol.
-    Protocol(mendlog_vsr::Message),
+    Protocol(mendlog_vsr::Message) = 0,
     /// The sender's condition.
-    Gossip(Box<Gossip>),
+    Gossip(Box<Gossip>) = 1,
 
     /// Clients' writes, from a frontend to the primary. `frontend` is the sender's boot ID.
     Forward {
         frontend: BootId,
         requests: Vec<(CallId, Request)>,
-    },
+    } = 2,
     /// The primary's answers to forwarded writes. `frontend` is the boot ID of the process that
     /// forwarded them.
     Answer {
         frontend: BootId,
         answers: Vec<(CallId, Result<Receipt, Rejection>)>,
-    },
+    } = 3,
 
     /// A new batch, from the primary. This is the VSR paper's Prepare.
     Prepare {
@@ -62,7 +70,7 @@ pub(crate) enum Body {
         batch: Batch,
         /// The backups to which the receiver should relay the batch.
         onward: ReplicaSet,
-    },
+    } = 4,
     /// From the primary to a backup: the batch that starts at block `start` will arrive from
     /// `relay`, and not directly.
     Expect {
@@ -71,24 +79,24 @@ pub(crate) enum Body {
         relay: ReplicaId,
         start: u64,
         head: Head,
-    },
+    } = 5,
     /// A batch that a relay passes on.
-    Passed { view: View, batch: Batch },
+    Passed { view: View, batch: Batch } = 6,
     /// Asks for a view's log from block `from` on, which a backup has missed. This is the paper's
     /// GetState.
-    Pull { view: View, from: u64 },
+    Pull { view: View, from: u64 } = 7,
     /// The answer to `Pull`, which is empty if the sender has nothing to give. This is the paper's
     /// NewState.
     Pulled {
         view: View,
         from: u64,
         batches: Vec<Batch>,
-    },
+    } = 8,
 
     /// Asks for blocks by address and hash, for a repair or a state transfer.
-    RequestBlocks(RequestBlocks),
+    RequestBlocks(RequestBlocks) = 9,
     /// The answer to `RequestBlocks`.
-    Blocks(Blocks),
+    Blocks(Blocks) = 10,
 
     /// Sent by the primary to a distant replica, just before the batch that ends at `head`. It says
     /// which of the batch's requests that replica forwarded, so that the replica can answer their
@@ -97,16 +105,36 @@ pub(crate) enum Body {
         frontend: BootId,
         head: Head,
         slots: SlotList,
-    },
+    } = 11,
 
     /// Says which founding the sender belongs to. It also serves as the handshake in which a
     /// process echoes the receiver's boot ID.
-    Announce(Announcement),
+    Announce(Announcement) = 12,
     /// A hash from the sender's committed log, for detecting forks.
-    CommitHash(CommitHash),
+    CommitHash(CommitHash) = 13,
 }
 
 impl Body {
+    /// The first wire version that has this kind of message.
+    fn since(&self) -> WireVersion {
+        match self {
+            Self::Protocol(_)
+            | Self::Gossip(_)
+            | Self::Forward { .. }
+            | Self::Answer { .. }
+            | Self::Prepare { .. }
+            | Self::Expect { .. }
+            | Self::Passed { .. }
+            | Self::Pull { .. }
+            | Self::Pulled { .. }
+            | Self::RequestBlocks(_)
+            | Self::Blocks(_)
+            | Self::BatchSlots { .. }
+            | Self::Announce(_)
+            | Self::CommitHash(_) => WireVersion::FIRST,
+        }
+    }
+
     /// The sender's commit point, if the message has it.
     pub fn commit(&self) -> Option<Head> {
         match self {
@@ -196,6 +224,12 @@ pub struct Malformed;
 impl Message {
     /// The largest size of an encoded message, in bytes.
     pub const MAX_SIZE: usize = 8 << 20;
+
+    /// The first wire version that has this message. The message must not be sent on a link that
+    /// has negotiated an older version, because the peer could not decode it.
+    pub fn since(&self) -> WireVersion {
+        self.body.since()
+    }
 
     /// Appends the message's encoding to `out`. It ends with a checksum that is keyed by the
     /// cluster.

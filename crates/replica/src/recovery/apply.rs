@@ -22,6 +22,7 @@ use super::plan::Step;
 use super::survey::Backup;
 use super::{Assignment, Plan, RecoveryError, Survey};
 use crate::founding::Membership;
+use crate::levels::RecordedLevels;
 use crate::superblock::{Critical, Gap, State, Superblock, read_own_superblock};
 
 /// What [`Plan::apply`] did to a disk.
@@ -213,6 +214,15 @@ impl Plan {
             max_acked_blocks,
         };
         state.critical.membership = Membership::Member(report.founding);
+        // The kept log may include a raise that only another disk has, or lack one that this disk
+        // had applied. The replica learns the level in force again when it loads its state.
+        let founding_level = report.founding.ledger.founding_level();
+        let disks = self.steps.values().map(|step| &step.evidence.metadata);
+        let required = disks.map(|disk| disk.state.critical.levels.required);
+        state.critical.levels = RecordedLevels {
+            required: required.fold(founding_level, Ord::max),
+            in_force: founding_level,
+        };
         state.critical.truncations = state.critical.truncations.wrapping_add(1);
         state.head = step.head;
         state.hints.commit = step.head;

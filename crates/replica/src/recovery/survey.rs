@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head, Position, ReplicaId, View};
+use mendlog_base::{Hash, Head, Level, Position, ReplicaId, View};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::superblock::Reading;
 use mendlog_store::{
@@ -21,8 +21,8 @@ use mendlog_store::{
 use super::{RecoveryError, SuperblockStatus};
 use crate::founding::Membership;
 use crate::superblock::{
-    LogOrigin, Recovered, State, Superblock, checkpoints_on_disk, first_error, floor_on_disk,
-    read_own_superblock, resolve,
+    LogOrigin, Recovered, State, Superblock, checkpoints_on_disk, expect_offered, first_error,
+    floor_on_disk, read_own_superblock, resolve,
 };
 use crate::walk::{last_block, walk_back};
 use crate::{Cluster, Founding, OpenError};
@@ -245,6 +245,7 @@ impl Metadata {
             if let Some(cause) = failure {
                 return Err(io::Error::other(cause).into());
             }
+            expect_offered(origin.ledger().founding_level(), Level::NEWEST)?;
             metadata.ledger = origin.ledger();
             metadata.marked_generation = origin.marked_generation();
             metadata.logged_view = origin.newest_view();

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use mendlog_base::{Head, Position};
+use mendlog_base::{Head, Level, Position};
 use mendlog_state::Manifest;
 use mendlog_store::{Address, BLOCK_SIZE};
 use mendlog_vsr::RoleInfo;
@@ -74,6 +74,8 @@ impl Replica {
             peer_clocks: self.clocks.peer_statuses(),
             peers: self.peers.statuses(&self.cx),
             founding: self.cx.founding,
+            level: self.cx.levels.in_force(),
+            required_level: self.cx.levels.recorded().required,
             incarnation: ledger.incarnation,
             restored_at: ledger.restored_at,
             closed: ledger.closed,
@@ -129,9 +131,36 @@ impl Replica {
         }
     }
 
+    /// Records that the ledger has reached `level`, and emits an event if that is news.
+    pub(super) fn learn_level(&mut self, level: Level) {
+        if self.cx.levels.learn(level) {
+            self.cx.event(Event::LevelRaised(level));
+        }
+    }
+
+    /// Brings this replica's levels up to date with its state machine.
+    fn track_level(&mut self) {
+        if let Some(manifest) = self.applier.checkpoints.manifest() {
+            self.learn_level(manifest.level);
+        }
+        // Read the applied head first. The state machine runs on another thread, and is at least as
+        // far on when its level is read.
+        let applied = self.applier.applied();
+        if let Some(state_machine) = self.applier.checkpoints.state_machine() {
+            self.learn_level(state_machine.stats().level);
+            if let Some(applied) = applied {
+                let durable = self.superblock_writer.durable().head;
+                self.cx
+                    .levels
+                    .settle(applied.min(durable).min(self.log.flushed()));
+            }
+        }
+    }
+
     /// Updates the alarms and the reason to halt writes, and sends gossip if it is due.
     pub(super) fn poll_condition(&mut self) {
         self.report_id_window();
+        self.track_level();
         self.health.poll(&mut self.cx);
         let durable = self.superblock_writer.durable().head;
         self.fitness
@@ -251,6 +280,7 @@ impl Replica {
             latency_micros: own_latency.unwrap_or_default().as_micros() as u64,
             timeouts: self.peers.detector.update(&self.cx, self.node.round_trip()),
             archive: self.archiver.gossip(&self.cx),
+            level: self.cx.levels.in_force(),
         };
         self.peers.send_gossip(&mut self.cx, gossip);
         let sent_alarms = self

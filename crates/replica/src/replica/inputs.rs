@@ -65,7 +65,7 @@ impl Replica {
     pub fn receive(&mut self, now: Now, from: ReplicaId, message: Message) {
         self.tick(now);
         if self.cx.peers().contains(from) && self.accepts(from, &message) {
-            self.peers.hear(&self.cx, from);
+            self.peers.hear(&self.cx, from, message.levels.offered);
             self.deliver(from, message.body);
         }
     }

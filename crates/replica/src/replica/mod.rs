@@ -33,6 +33,7 @@ use crate::cluster::gossip::Peers;
 use crate::cluster::health::Health;
 use crate::config::FETCH_STALL_STEPS;
 use crate::context::Context;
+use crate::levels::Levels;
 use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, RelayPicker};
 use crate::message::{Alarms, Body, Gossip};
 use crate::repair::{BucketSource, Cause, Repairer};
@@ -113,7 +114,7 @@ impl Replica {
         now: Now,
     ) -> Result<Self, OpenError> {
         config.tuning.validate()?;
-        let cause = match recover(&disk, &config.cluster, config.me) {
+        let cause = match recover(&disk, &config) {
             Ok(Recovered {
                 obstacle: Some(cause),
                 ..
@@ -148,6 +149,7 @@ impl Replica {
             tuning,
             archive,
             key_seed,
+            release,
         } = config;
         let archiver = Archiver::new(archive, cluster.clone());
         found.doubt_pruning(|epoch| {
@@ -174,6 +176,8 @@ impl Replica {
             me,
             boot: BootId(seed),
             founding: membership.founding(),
+            release,
+            levels: Levels::new(release.level, state.critical.levels, state.head),
             quorums: Quorums::of(cluster.replicas),
             tuning,
             key_seed,
@@ -416,6 +420,15 @@ impl Replica {
     /// Reloads the state machine from another checkpoint, and resets the queries and the scrub that
     /// used the old state.
     fn start_over(&mut self, reload_action: ReloadAction) {
+        // The superblock that names a peer's checkpoint must also record that checkpoint's level.
+        let offers_it = |gossip: &Gossip| {
+            let mut checkpoints = gossip.checkpoints.iter().flatten();
+            checkpoints.any(|checkpoint| checkpoint.head == reload_action.head())
+        };
+        let donors = self.peers.gossip(&self.cx).filter(|it| offers_it(it.1));
+        if let Some(level) = donors.map(|(_, gossip)| gossip.level).min() {
+            self.learn_level(level);
+        }
         self.applier.start_over(
             &mut self.cx,
             reload_action,
@@ -738,6 +751,7 @@ impl Replica {
                     control,
                     controls_only,
                     id_window: self.formatted_id_window,
+                    peers: &self.peers,
                 },
             )
         {
@@ -815,7 +829,10 @@ impl Replica {
         let recorded = self
             .superblock_writer
             .critical()
-            .filter(|_| !self.superblock_writer.is_writing());
+            .filter(|_| !self.superblock_writer.is_writing())
+            // Write a raise to the log only after the superblock requires its level (rule 18).
+            // Otherwise an older release could find the raise after a crash, and acknowledge it.
+            .filter(|critical| critical.levels.required >= wanted.critical.levels.required);
         self.log.poll(
             &mut self.cx,
             recorded.map(|critical| critical.truncations),
@@ -827,6 +844,7 @@ impl Replica {
     fn wanted_superblock(&self) -> State {
         let checkpoints = &self.applier.checkpoints;
         let critical = Critical {
+            levels: self.cx.levels.recorded(),
             hard_state: self.node.hard_state(),
             truncations: self.log.truncations(),
             checkpoint: checkpoints.current,

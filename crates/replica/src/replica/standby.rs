@@ -32,6 +32,12 @@ impl Replica {
         {
             self.stop(StopReason::UnknownEntry(position));
         }
+        if let Some(level) = self.cx.levels.refused().filter(|_| self.stopped.is_none()) {
+            self.stop(StopReason::LevelNotOffered {
+                level,
+                offered: self.cx.release.level,
+            });
+        }
         let stopped = self.stopped.is_some();
         if self.founder.is_running() && !stopped {
             while let Some((_, token, call)) = self.deferred.pop_front() {
@@ -77,8 +83,8 @@ impl Replica {
     }
 
     /// Records who sent a message, and returns whether to act on the message. A message is dropped
-    /// if its sender holds another ledger or incarnation, has not echoed this replica's boot ID, or
-    /// has a forked log.
+    /// if its sender holds another ledger or incarnation, has not echoed this replica's boot ID, is
+    /// at a level that this process does not offer, or has a forked log.
     pub(super) fn accepts(&mut self, from: ReplicaId, message: &Message) -> bool {
         if let Some(unreadable) = &mut self.unreadable {
             unreadable.observe(self.cx.now, from, message);
@@ -90,6 +96,10 @@ impl Replica {
             return false;
         }
         if !self.founder.is_verified(from, message.boot) {
+            return false;
+        }
+        if message.levels.in_force > self.cx.release.level {
+            self.peers.detector.disconnected(from);
             return false;
         }
         let own = OwnLog {
@@ -165,6 +175,7 @@ impl Replica {
             .cx
             .store
             .for_ledger(founding.ledger, self.cx.tuning.cache_blocks);
+        self.cx.levels.learn(founding.ledger.founding_level());
         self.node.join(empty);
     }
 }

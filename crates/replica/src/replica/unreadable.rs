@@ -85,13 +85,12 @@ impl Unreadable {
             return;
         }
         let disk = self.disk.clone();
-        let cluster = self.config.cluster.clone();
-        let me = cx.me;
+        let config = self.config.clone();
         let has_timed_out = self.bad_for >= UNREADABLE_TIMEOUT;
         cx.run(Lane::Superblock, "recover", move |_| {
             let is_final = has_timed_out && superblock::probe(&*disk).is_ok();
             Finished::Recovered(Payload::new(Attempt {
-                found: recover(&disk, &cluster, me),
+                found: recover(&disk, &config),
                 is_final,
             }))
         });

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_archive::Archive;
-use mendlog_base::{Hash, Head, Position, Timestamp};
+use mendlog_base::{Hash, Head, Level, Position, Timestamp};
 use mendlog_store::{Batch, Block, LogBlock};
 
 use super::extent::parts;
@@ -47,6 +47,8 @@ pub(super) struct Chain {
     start: Head,
     /// The head at the end of each part, in order.
     waypoints: Vec<Head>,
+    /// The position and level of each raise that was seen while following the archive's log.
+    raises: Vec<(Position, Level)>,
 }
 
 /// Consecutive log blocks of a [`Chain`] that all lie in one archive part (the aligned range of
@@ -72,7 +74,11 @@ impl Run {
 /// An index for following the log forward. It maps a log's length and last hash to the head that
 /// the log has after one more block.
 #[derive(Default)]
-struct Successors(BTreeMap<(u64, Hash), Head>);
+struct Successors {
+    next: BTreeMap<(u64, Hash), Head>,
+    /// The level of each raise among the blocks, by its position.
+    raises: BTreeMap<Position, Level>,
+}
 
 impl Successors {
     /// Adds the blocks of one part of the archive's log. Fails if two different blocks continue the
@@ -83,8 +89,11 @@ impl Successors {
             .into_iter()
             .filter_map(LogBlock::parse)
         {
+            if let Some(level) = mendlog_state::raised_level(&block) {
+                self.raises.insert(block.stamp().first, level);
+            }
             let rival = self
-                .0
+                .next
                 .insert((block.index(), block.block().parent()), block.head());
             if rival.is_some_and(|rival| rival != block.head()) {
                 return Err(RestoreError::Forked(block.stamp().first));
@@ -95,7 +104,7 @@ impl Successors {
 
     /// The longest log that continues `head`.
     fn furthest(&self, mut head: Head) -> Head {
-        while let Some(&next) = self.0.get(&(head.blocks, head.hash)) {
+        while let Some(&next) = self.next.get(&(head.blocks, head.hash)) {
             head = next;
         }
         head
@@ -108,6 +117,7 @@ impl Chain {
         Self {
             start,
             waypoints: Vec::new(),
+            raises: Vec::new(),
         }
     }
 
@@ -119,6 +129,12 @@ impl Chain {
     /// The head at the chain's last block, which need not end a batch.
     pub fn end(&self) -> Head {
         self.waypoints.last().copied().unwrap_or(self.start)
+    }
+
+    /// The highest level that the archived part of the chain raises the ledger to, if any.
+    pub fn raised_level(&self) -> Option<Level> {
+        let kept = self.raises.iter().filter(|it| it.0 <= self.end().position);
+        kept.map(|&(_, level)| level).max()
     }
 
     /// Adds the blocks up to `end`, which must continue the chain and lie in one part.
@@ -175,6 +191,7 @@ impl Chain {
                     }
                 }
                 chain.push(successors.furthest(chain.end()));
+                chain.raises.extend(successors.raises);
                 if chain.end().blocks < part.end || !target.keeps(chain.end()) {
                     return Ok((chain, listed_end));
                 }

@@ -24,6 +24,7 @@ use super::extent::{Extent, Needed};
 use super::source::{Source, Sources};
 use super::{History, Host, Plan, RestoreError, Stage, map_in_waves};
 use crate::founding::Membership;
+use crate::levels::RecordedLevels;
 use crate::superblock::{State, Superblock, read_own_superblock};
 
 /// The first bytes of the plan in the marker file, which is the first file that a restore writes to
@@ -289,6 +290,7 @@ impl Plan {
             max_acked_blocks: None,
         };
         state.critical.membership = Membership::Member(self.founding);
+        state.critical.levels = RecordedLevels::at(self.level);
         state.critical.checkpoint = self.base;
         state.critical.floor = floor;
         state

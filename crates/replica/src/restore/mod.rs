@@ -29,7 +29,7 @@ mod verify;
 use std::io;
 
 use mendlog_archive::{MetadataError, Outage};
-use mendlog_base::{Position, ReplicaId};
+use mendlog_base::{Level, Position, ReplicaId};
 use mendlog_store::Address;
 
 pub use chain::Target;
@@ -134,6 +134,9 @@ pub enum RestoreError {
     /// The log has an entry, at this position, that only a newer version of mendlog can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),
+    /// The ledger is at a level that this build does not implement.
+    #[error("the ledger is at level {0}, and this mendlog offers only level {newest}", newest = Level::NEWEST)]
+    NewerLevel(Level),
     /// Replaying the log gave outcomes or a checkpoint that differ from the archived ones, at or
     /// before this position.
     #[error("replaying the log to position {0} does not give what the archive holds")]
@@ -141,6 +144,16 @@ pub enum RestoreError {
     /// A local disk failed.
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+impl RestoreError {
+    /// Returns `level`, or fails if this build does not implement it.
+    fn expect_level(level: Level) -> Result<Level, Self> {
+        if level > Level::NEWEST {
+            return Err(Self::NewerLevel(level));
+        }
+        Ok(level)
+    }
 }
 
 impl From<MetadataError> for RestoreError {

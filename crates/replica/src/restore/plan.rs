@@ -2,7 +2,7 @@
 //! number of machines, so that the machines agree even if the archive changes meanwhile.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, Level};
 use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId, Restored};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{Batch, LogBlock};
@@ -38,6 +38,9 @@ pub struct Settings {
 /// What a restored cluster will hold.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Plan {
+    /// The ledger's level at the end of the restored log. A restore to a point before a raise gives
+    /// the earlier level.
+    pub level: Level,
     /// The new cluster.
     pub cluster: Cluster,
     /// The new cluster's identity: the same ledger ID, with a new incarnation. The incarnation
@@ -149,6 +152,7 @@ impl Plan {
         let kept = partial.as_ref().map_or(cut.end(), Batch::head);
         let parent_hash = last_block_of(kept)?;
 
+        let level = level_at_end(&source, base, &cut)?;
         let cluster = Cluster {
             name: settings.name.clone().unwrap_or(parent.cluster.name),
             replicas: settings.replicas.unwrap_or(parent.cluster.replicas),
@@ -165,6 +169,7 @@ impl Plan {
         };
         Ok(Self {
             cluster,
+            level,
             founding,
             parent: incarnation,
             target,
@@ -292,6 +297,24 @@ impl Parent {
             disks: Some(report),
         }
     }
+}
+
+/// The ledger's level at the end of `chain`, which follows `base`. Fails if this build does not
+/// implement that level.
+fn level_at_end(
+    source: &Source,
+    base: Option<Checkpoint>,
+    chain: &Chain,
+) -> Result<Level, RestoreError> {
+    let at_base = match base {
+        Some(base) => {
+            Manifest::read_listing(source.store(), base)
+                .map_err(|it| source.explain(it))?
+                .level
+        }
+        None => source.store().ledger().founding_level(),
+    };
+    RestoreError::expect_level(at_base.max(chain.raised_level().unwrap_or(at_base)))
 }
 
 /// The newest of these checkpoints whose tables can all be read. Falling back to an older

@@ -44,7 +44,10 @@ impl Plan {
                 geometry,
             );
             match archive.plan::<Self>() {
-                Ok(plan) if plan.founding == founding => return Ok(Some(plan)),
+                Ok(plan) if plan.founding == founding => {
+                    RestoreError::expect_level(plan.level)?;
+                    return Ok(Some(plan));
+                }
                 Ok(_) | Err(MetadataError::Absent | MetadataError::Damaged) => {}
                 Err(other) => return Err(other.into()),
             }

@@ -175,6 +175,7 @@ impl Source {
         geometry: Geometry,
         incarnations: &[u64],
     ) -> Result<Self, RestoreError> {
+        RestoreError::expect_level(ledger.founding_level())?;
         let mut disks = Vec::new();
         for disk in &sources.disks {
             disks.push(Store::new(
@@ -233,6 +234,9 @@ impl Source {
 
     /// The error for a block that could not be read through [`store`](Self::store).
     pub fn explain(&self, damage: Damage) -> RestoreError {
+        if let Flaw::NewerLevel(level) = damage.flaw {
+            return RestoreError::NewerLevel(level);
+        }
         match self.fetcher.last_outage.lock().clone() {
             Some(outage) if damage.flaw == Flaw::Unreachable => outage.into(),
             _ => RestoreError::Missing(damage.block.address),

@@ -123,6 +123,7 @@ impl ArchiveCheck {
             self.read(&extents, host, &mut checked)?;
         }
         let (chain, listed_end) = self.follow_tail(host)?;
+        RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
         let end = chain.end();
         checked.intact_blocks += end.blocks - chain.start().blocks;
         if listed_end > end.blocks {

@@ -5,7 +5,7 @@ mod archive;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Position, ReplicaId, ReplicaSet, View};
+use mendlog_base::{Level, Position, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::WindowState;
 use mendlog_state::HoldCounts;
 
@@ -48,6 +48,11 @@ pub struct Status {
     pub pruned_epochs: u32,
     /// The size of the ID window that the log has set, and where the window begins.
     pub id_window: WindowState,
+    /// The highest level that this replica knows the ledger to have reached.
+    pub level: Level,
+    /// The level that a process must offer to start on this replica's disk. It is above `level`
+    /// while a raise is in the log and has not been applied.
+    pub required_level: Level,
     /// The number of accounts. It is zero while the state machine is being opened.
     pub accounts: u64,
     /// The number of open holds. It is zero while the state machine is being opened.

@@ -19,7 +19,7 @@ mod writer;
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Head, ReplicaId, View};
+use mendlog_base::{Head, Level, ReplicaId, View};
 use mendlog_ledger::IdWindow;
 use mendlog_state::{Checkpoint, SegmentIndex};
 use mendlog_store::superblock::{self, Change, Reading, Writer};
@@ -27,6 +27,7 @@ use mendlog_store::{BlockRef, Disk, FORMAT_VERSION, PruneFloor};
 use mendlog_vsr::HardState;
 
 use crate::founding::Membership;
+use crate::levels::RecordedLevels;
 use crate::{Cluster, InvalidTuning};
 
 pub(crate) use origin::{LogOrigin, checkpoints_on_disk};
@@ -55,6 +56,9 @@ pub(crate) struct State {
 /// file ([`Change::Critical`]).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Critical {
+    /// The level that this disk requires, and the ledger's level. This field must stay first, so
+    /// that any build can find it in a superblock of any level.
+    pub levels: RecordedLevels,
     /// The protocol's durable state: the view, the log view, and whether the replica has lost its
     /// earlier state.
     pub hard_state: HardState,
@@ -187,6 +191,16 @@ pub enum OpenError {
     /// The disk has this format version, which is not the current one.
     #[error("it has format version {0}, and this mendlog reads only version {FORMAT_VERSION}")]
     Version(u8),
+    /// The disk holds data of a level that this process does not offer.
+    #[error(
+        "it needs a mendlog that offers level {required}, and this one offers only level {offered}"
+    )]
+    Level {
+        /// The level that the disk requires.
+        required: Level,
+        /// The highest level that this process offers.
+        offered: Level,
+    },
     /// The disk has no intact superblock.
     #[error("it holds no readable superblock")]
     NoSuperblock,
@@ -199,6 +213,14 @@ pub enum OpenError {
     /// The disk could not be read or written.
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+/// Fails if a disk requires a higher level than this process offers (rule 18).
+pub(crate) fn expect_offered(required: Level, offered: Level) -> Result<(), OpenError> {
+    if required > offered {
+        return Err(OpenError::Level { required, offered });
+    }
+    Ok(())
 }
 
 impl Superblock {
@@ -225,6 +247,11 @@ impl Superblock {
         if copy.version != FORMAT_VERSION {
             return Err(OpenError::Version(copy.version));
         }
+        // Parse the level alone first, because a higher level may have changed what follows it.
+        let prefix = <(Cluster, ReplicaId, RecordedLevels)>::deserialize(&mut &copy.contents[..]);
+        if let Ok((_, _, levels)) = prefix {
+            expect_offered(levels.required, Level::NEWEST)?;
+        }
         let superblock = Self::deserialize(&mut &copy.contents[..])
             .ok()
             .filter(Self::is_sane);
@@ -243,6 +270,7 @@ impl Superblock {
         self.cluster.geometry.is_sane()
             && self.me.0 < self.cluster.replicas
             && self.cluster.replicas <= ReplicaId::LIMIT
+            && critical.levels.in_force <= critical.levels.required
             && critical.hard_state.log_view <= critical.hard_state.view
             && checkpoints.all(|checkpoint| checkpoint.head.blocks <= hints.commit.blocks)
             && critical.floor.blocks

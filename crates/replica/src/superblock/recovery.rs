@@ -19,10 +19,12 @@ use mendlog_vsr::HardState;
 
 use super::origin::ledgers_in_log;
 use super::pruned::{AbsentHistory, account_for_pruning};
-use super::{Critical, LogOrigin, OpenError, State, Superblock, checkpoints_on_disk};
+use super::{
+    Critical, LogOrigin, OpenError, State, Superblock, checkpoints_on_disk, expect_offered,
+};
 use crate::config::{FLUSH_ATTEMPTS, MAX_WRITE_BLOCKS};
 use crate::walk::last_block;
-use crate::{Cluster, Founding};
+use crate::{Cluster, Config, Founding};
 
 /// The most log blocks that can have been written but not yet recorded in a superblock when a
 /// replica crashes. It is the size of the largest single log write.
@@ -100,12 +102,8 @@ impl Recovered {
 ///
 /// [`OpenError::Io`] means that a file cannot be opened or listed, and the caller should try again.
 /// Any other error is final.
-pub(crate) fn recover(
-    disk: &Arc<dyn Disk>,
-    cluster: &Cluster,
-    me: ReplicaId,
-) -> Result<Recovered, OpenError> {
-    let mut found = recover_once(disk, cluster, me)?;
+pub(crate) fn recover(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered, OpenError> {
+    let mut found = recover_once(disk, config)?;
     // If the newest superblock may have been lost, read the disk again until two passes agree. A
     // read can return wrong bytes without failing, and the result will soon overwrite the
     // superblock.
@@ -113,7 +111,7 @@ pub(crate) fn recover(
         if found.reading.doubt == Doubt::None || found.obstacle.is_some() {
             break;
         }
-        let earlier = std::mem::replace(&mut found, recover_once(disk, cluster, me)?);
+        let earlier = std::mem::replace(&mut found, recover_once(disk, config)?);
         if (earlier.state, earlier.logged) == (found.state, found.logged.clone()) {
             break;
         }
@@ -122,13 +120,16 @@ pub(crate) fn recover(
 }
 
 /// Reads the disk once, and works out the replica's state from it.
-fn recover_once(
-    disk: &Arc<dyn Disk>,
-    cluster: &Cluster,
-    me: ReplicaId,
-) -> Result<Recovered, OpenError> {
+fn recover_once(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered, OpenError> {
+    let cluster = &config.cluster;
+    let me = config.me;
     let decode = |reading: &Reading| {
-        Superblock::decode(reading).and_then(|(superblock, _)| superblock.expect_owner(cluster, me))
+        let superblock = Superblock::decode(reading)?.0.expect_owner(cluster, me)?;
+        expect_offered(
+            superblock.state.critical.levels.required,
+            config.release.level,
+        )?;
+        Ok(superblock)
     };
     let reading = read_own_superblock(&**disk, Some((cluster, me)))?;
     let decoded = decode(&reading);

@@ -63,6 +63,12 @@ pub struct ConsoleSample {
     pub address: String,
     /// The version and build that the replica runs.
     pub version: String,
+    /// The oldest and the newest wire version that the replica speaks.
+    pub wire_versions: (u8, u8),
+    /// The highest level that the replica can run at.
+    pub offered_level: u8,
+    /// The ledger's level, as far as the replica knows.
+    pub level: u8,
     /// How long the replica's process has been running.
     pub uptime_seconds: u64,
     /// The replica's events that are new since its previous sample. Every few seconds, a sample has
@@ -87,6 +93,7 @@ impl ConsoleSample {
             role: role_name(status.role).into(),
             ready: readiness(status).is_ok(),
             view: status.view.0,
+            level: status.level.0,
             commit: status.commit.0,
             lag: lag(status),
             trouble: status.trouble.clone(),

@@ -182,6 +182,27 @@ fn replication(page: &mut Page, monitor: &Monitor, status: &Status) {
         "1 for the version that is running",
         [(monitor.version, true)],
     );
+    let release = monitor.config.release;
+    page.level(
+        "level",
+        "The ledger's level, as far as this replica knows",
+        status.level.0,
+    );
+    page.level(
+        "offered_level",
+        "The highest level that this replica can run at",
+        release.level.0,
+    );
+    page.level(
+        "oldest_wire_version",
+        "The oldest wire version that this replica speaks",
+        release.wire.oldest_compatible().0,
+    );
+    page.level(
+        "newest_wire_version",
+        "The newest wire version that this replica speaks",
+        release.wire.0,
+    );
     page.labelled(
         "role",
         "1 for this replica's role",

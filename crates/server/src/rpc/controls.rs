@@ -2,6 +2,7 @@
 //! between the ledger's types and the API's messages. The calls that use them are in `ledger.rs`.
 
 use mendlog_api as api;
+use mendlog_base::Level;
 use mendlog_ledger::{
     AccountId, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit, Operation, SetLimit,
 };
@@ -75,6 +76,11 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
             }
         }
         api::control::KindView::CloseCycle(close) => Control::CloseCycle { cycle: close.cycle },
+        api::control::KindView::RaiseLevel(raise) => {
+            let level =
+                u8::try_from(raise.level).map_err(|_| ".raise_level.level must be at most 255")?;
+            Control::RaiseLevel(Level(level))
+        }
     };
     Ok(Operation::Control(control))
 }
@@ -164,6 +170,11 @@ pub fn encode(control: Control) -> api::Control {
             bank: bank.0,
             currency: String::from_utf8_lossy(&currency.0).into_owned(),
             cap,
+            ..Default::default()
+        }
+        .into(),
+        Control::RaiseLevel(level) => api::RaiseLevel {
+            level: level.0.into(),
             ..Default::default()
         }
         .into(),

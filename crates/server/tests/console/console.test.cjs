@@ -86,6 +86,7 @@ test("it shows each replica's host and version", async () => {
   const version = mendlog("--version").trim().replace("mendlog ", "");
   await sees(card(4).locator("[data-field=host]"), `${os.hostname()}:7404`);
   await sees(card(4).locator("[data-field=version]"), version);
+  await sees(card(4).locator("[data-field=offers]"), /level \d+ · wire \d+/);
 });
 
 test("it plots traffic that goes to another replica, and forecasts the disk from it", async () => {

@@ -517,7 +517,9 @@ impl Money {
                 self.closed = true;
             }
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
-            Control::AcceptArchiveLoss { .. } | Control::CloseCycle { .. } => {}
+            Control::AcceptArchiveLoss { .. }
+            | Control::CloseCycle { .. }
+            | Control::RaiseLevel(_) => {}
             Control::FreezeAccount {
                 account,
                 debits,

@@ -236,6 +236,7 @@ impl World {
             tuning: self.setup.tuning.clone(),
             archive,
             key_seed: KEY_SEED,
+            release: mendlog_replica::Release::NEWEST,
         };
         let seed = self.rng.any();
         let origin = Instant(self.rng.scale(0..=1 << 50));

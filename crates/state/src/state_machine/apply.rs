@@ -172,7 +172,7 @@ impl StateMachine {
             // computed before or after the flush.
             self.flush_clients_if_due(open.number + 1, horizon);
         }
-        let stats = Stats::at(&state.ledger, state.archive);
+        let stats = Stats::at(&state.ledger, state.archive, state.level);
         self.0
             .published
             .lock()
@@ -271,7 +271,10 @@ impl StateMachine {
     ) -> Results {
         let mut held = held.iter().copied().peekable();
         let State {
-            ledger, archive, ..
+            ledger,
+            archive,
+            level,
+            ..
         } = state;
         let gap = u64::from(self.0.store.geometry().skip_key_gap);
         let mut results = Results {
@@ -328,6 +331,9 @@ impl StateMachine {
                 operations
                     .iter()
                     .for_each(|operation| archive.apply(operation));
+                if let Some(raised) = operations[0].raises_level() {
+                    *level = raised.max(*level);
+                }
             }
             results.add(group, offset, operations, &postings, gap);
             for (nth, (operation, posting)) in operations.iter().zip(&postings).enumerate() {
@@ -394,6 +400,7 @@ impl StateMachine {
             state.last_due = now;
         }
         let archive = state.archive;
+        let level = state.level;
         let cycle = state.ledger.open_cycle().number;
         drop(state);
 
@@ -405,7 +412,10 @@ impl StateMachine {
                 .admit_checkpoint(head.position, ends_epoch))
         .then(|| Scan::begin(&self.0, account_tables));
         let next = OpenSegment::new(segments, head, cycle, self.0.seed);
-        self.0.maintenance.lock().begin_segment(next, scan, archive);
+        self.0
+            .maintenance
+            .lock()
+            .begin_segment(next, scan, archive, level);
     }
 }
 

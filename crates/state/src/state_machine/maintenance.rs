@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use mendlog_base::Position;
+use mendlog_base::{Level, Position};
 use mendlog_store::{Geometry, Table, TableKind, TableName};
 
 use super::account_table;
@@ -117,6 +117,7 @@ struct PendingCheckpoint {
     segments: u32,
     account_tables: u32,
     archive: ArchiveMarks,
+    level: Level,
     /// How many epochs had left the ID window at this checkpoint.
     horizon_epochs: u32,
     /// The client tables that the manifest will list. `None` until every flush of the client table
@@ -394,6 +395,7 @@ impl StateMachine {
         let pending = maintenance.checkpoints.front_mut()?;
         pending.is_listing = true;
         let listing = Listing {
+            level: pending.level,
             epochs: Vec::new(),
             segments: Vec::new(),
             runs,
@@ -562,12 +564,19 @@ impl Maintenance {
     }
 
     /// Finishes the open segment, and opens `next`. `scan` is given if a checkpoint begins here.
-    pub fn begin_segment(&mut self, next: OpenSegment, scan: Option<Scan>, archive: ArchiveMarks) {
+    pub fn begin_segment(
+        &mut self,
+        next: OpenSegment,
+        scan: Option<Scan>,
+        archive: ArchiveMarks,
+        level: Level,
+    ) {
         if scan.is_some() {
             self.checkpoints.push_back(PendingCheckpoint {
                 segments: next.number,
                 account_tables: self.account_tables_full,
                 archive,
+                level,
                 horizon_epochs: self.catalog.horizon_epochs,
                 client_tables: None,
                 scan,

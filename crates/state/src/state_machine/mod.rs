@@ -26,7 +26,7 @@ mod snapshot;
 
 use std::sync::Arc;
 
-use mendlog_base::{Hash, Head, Position, Timestamp};
+use mendlog_base::{Hash, Head, Level, Position, Timestamp};
 use mendlog_ledger::{Clients, Ledger, RequestId, Seen, Transfer, WindowState};
 use mendlog_store::{Damage, Flaw, Store};
 use parking_lot::{Mutex, RwLock};
@@ -99,11 +99,13 @@ pub struct Stats {
     /// Whether the ledger has derived its secret key. Until then, the primary logs a
     /// [`KeySeed`](mendlog_ledger::KeySeed) with the operator's requests.
     pub has_key: bool,
+    /// The level whose rules the next batch is applied under.
+    pub level: Level,
 }
 
 impl Stats {
     /// Collects the statistics from the ledger.
-    pub(crate) fn at(ledger: &Ledger, archive: ArchiveMarks) -> Self {
+    pub(crate) fn at(ledger: &Ledger, archive: ArchiveMarks, level: Level) -> Self {
         let accounts = ledger.account_count() as u64;
         let open_holds = ledger.hold_count() as u64;
         Self {
@@ -118,6 +120,7 @@ impl Stats {
             archive,
             window: ledger.window(),
             has_key: ledger.has_key(),
+            level,
         }
     }
 }
@@ -130,6 +133,7 @@ pub(crate) struct State {
     /// that checkpoint or skipped it. The next checkpoint is scheduled from this point.
     pub last_due: CheckpointMark,
     pub archive: ArchiveMarks,
+    pub level: Level,
 }
 
 /// The parts of a checkpoint that have been loaded so far.
@@ -246,6 +250,9 @@ impl StateMachine {
             .as_ref()
             .map(|manifest| manifest.archive)
             .unwrap_or_default();
+        let level = manifest
+            .as_ref()
+            .map_or(store.ledger().founding_level(), |manifest| manifest.level);
         let (epochs, segments, account_tables, client_tables) = manifest
             .map(|it| {
                 (
@@ -280,7 +287,7 @@ impl StateMachine {
                 },
                 account_tables,
             )),
-            stats: Mutex::new(Stats::at(&ledger, archive)),
+            stats: Mutex::new(Stats::at(&ledger, archive, level)),
             published: Mutex::new(Published {
                 limits: ledger.limits().clone(),
                 ..Published::default()
@@ -290,6 +297,7 @@ impl StateMachine {
                 position: head.position,
                 last_due,
                 archive,
+                level,
             })),
             clients: RwLock::new(clients),
             change_trackers: ChangeTrackers::default(),

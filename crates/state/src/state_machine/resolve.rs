@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
-use mendlog_base::Position;
+use mendlog_base::{Level, Position};
 use mendlog_ledger::{Caller, Clients, KeySeed, Operation, RequestId, Seen, Transfer, TransferId};
 use mendlog_store::{Batch, Damage};
 use parking_lot::RwLockReadGuard;
@@ -313,7 +313,10 @@ impl Decoded {
                 group = None;
             }
             expected = label.and_then(Label::next);
-            match (&mut group, Operation::decode(payload.operation)) {
+            // A raise to a level that this build lacks decodes, but is an unknown entry.
+            let operation = Operation::decode(payload.operation)
+                .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST));
+            match (&mut group, operation) {
                 (Some(group), Some(operation))
                     if is_cluster_written(&operation) == label.is_none() =>
                 {

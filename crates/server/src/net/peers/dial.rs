@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use mendlog_base::ReplicaId;
+use mendlog_replica::WireVersion;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufWriter};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
@@ -50,14 +51,14 @@ pub async fn maintain(peer_links: Arc<PeerLinks>, peer: ReplicaId, class: Class)
     let mut logged_as_outage = None;
     loop {
         match dial(&peer_links, &link.address, peer, class).await {
-            Ok((transport, grant)) => {
+            Ok((transport, grant, wire)) => {
                 if logged_as_outage.take().is_some() {
                     tracing::info!(event = "PeerReached", %peer, address = link.address, "reached a peer again");
                 }
                 let error = tokio::select! {
                     biased;
                     () = grant.withdrawn() => None,
-                    ended = send(transport, &link.outbox) => ended.err(),
+                    ended = send(transport, &link.outbox, wire) => ended.err(),
                 };
                 tracing::debug!(%peer, ?class, ?error, "a link closed");
                 backoff = PEER_FIRST_BACKOFF;
@@ -86,21 +87,14 @@ async fn dial(
     address: &str,
     peer: ReplicaId,
     class: Class,
-) -> Result<(impl Transport, ConnectionGrant), HelloError> {
+) -> Result<(impl Transport, ConnectionGrant, WireVersion), HelloError> {
     let socket = connect(address).await?;
     socket.set_nodelay(true)?;
     enable_keepalive(&socket)?;
     let greet = async {
         let (mut transport, grant) = peer_links.security.connect_peer(socket, peer).await?;
-        hello::offer(
-            &mut transport,
-            peer_links.cluster,
-            peer_links.me,
-            peer,
-            class,
-        )
-        .await?;
-        Ok((transport, grant))
+        let wire = hello::offer(&mut transport, peer_links.speaker, peer, class).await?;
+        Ok((transport, grant, wire))
     };
     timeout(PEER_TIMEOUT, greet)
         .await
@@ -121,10 +115,10 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(failure)
 }
 
-async fn send(transport: impl Transport, outbox: &Outbox) -> io::Result<()> {
+async fn send(transport: impl Transport, outbox: &Outbox, wire: WireVersion) -> io::Result<()> {
     let mut transport = BufWriter::with_capacity(PEER_WRITE_BUFFER, transport);
     loop {
-        while let Some(frame) = outbox.pop() {
+        while let Some(frame) = outbox.pop(wire) {
             transport.write_all(&frame).await?;
         }
         transport.flush().await?;

@@ -1,5 +1,6 @@
-//! The hello: the first bytes on a connection between replicas, which identify the two ends, the
-//! cluster and the protocol version.
+//! The hello: the first bytes on a connection between replicas, which identify the two ends and
+//! the cluster, and negotiate the wire version. Each end states the newest version that it speaks,
+//! and the link uses the lower of the two.
 //!
 //! The dialer sends a hello and the listener answers with its own. The listener answers even a
 //! hello that it will refuse, so that both ends can log what is wrong. The dialer then sends one
@@ -9,6 +10,7 @@
 use std::io;
 
 use mendlog_base::ReplicaId;
+use mendlog_replica::WireVersion;
 use mendlog_store::ClusterId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
@@ -17,10 +19,20 @@ use super::Class;
 use crate::net::security::Transport;
 
 const MAGIC: [u8; 7] = *b"mendlog";
-/// The peer protocol's version. Increase it whenever the layout of a frame or a message changes.
-/// The layout of the hello itself must never change.
-const VERSION: u8 = 8;
 
+/// What a replica says about itself in every hello.
+#[derive(Clone, Copy)]
+pub struct Speaker {
+    /// The ID of the replica's cluster.
+    pub cluster: ClusterId,
+    /// The replica's number.
+    pub me: ReplicaId,
+    /// The newest wire version that the replica speaks.
+    pub wire: WireVersion,
+}
+
+/// The bytes of a hello. This layout must never change, because it is read before any version has
+/// been negotiated.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Hello {
@@ -38,11 +50,12 @@ pub enum HelloError {
     /// The other end sent something that is not a hello.
     #[error("it does not speak mendlog's peer protocol; is this the right port?")]
     Garbage,
-    /// The other end speaks this version of the peer protocol.
+    /// The two ends have no wire version in common. The values are the dialer's newest version and
+    /// the listener's.
     #[error(
-        "it speaks version {0} of the peer protocol, and this replica {VERSION}; run the same mendlog on every replica"
+        "the two replicas speak wire versions {0} and {1}, which are too far apart; upgrade one release at a time"
     )]
-    Version(u8),
+    Version(u8, u8),
     /// The other end has a different cluster ID.
     #[error("it is of another cluster, or disagrees about this one's name or number of replicas")]
     Cluster,
@@ -61,12 +74,12 @@ pub enum HelloError {
 }
 
 impl Hello {
-    fn new(cluster: ClusterId, from: ReplicaId, to: u8, class: u8) -> Self {
+    fn new(speaker: Speaker, to: u8, class: u8) -> Self {
         Self {
             magic: MAGIC,
-            version: VERSION,
-            cluster: cluster.0.to_le_bytes(),
-            from: from.0,
+            version: speaker.wire.0,
+            cluster: speaker.cluster.0.to_le_bytes(),
+            from: speaker.me.0,
             to,
             class,
         }
@@ -83,15 +96,13 @@ impl Hello {
         Ok(hello)
     }
 
-    /// Checks that this hello and its `answer` agree on the version, the cluster and the listener's
-    /// replica number.
-    fn check(self, answer: Self) -> Result<(), HelloError> {
-        if let Some(other) = [self.version, answer.version]
-            .into_iter()
-            .find(|&it| it != VERSION)
-        {
-            Err(HelloError::Version(other))
-        } else if self.cluster != answer.cluster {
+    /// Checks that this hello and its `answer` agree on the cluster and the listener's replica
+    /// number, and returns the highest wire version that both ends speak.
+    fn check(self, answer: Self) -> Result<WireVersion, HelloError> {
+        let wire = WireVersion(self.version)
+            .negotiate(WireVersion(answer.version))
+            .ok_or(HelloError::Version(self.version, answer.version))?;
+        if self.cluster != answer.cluster {
             Err(HelloError::Cluster)
         } else if self.to != answer.from {
             Err(HelloError::Address {
@@ -99,7 +110,7 @@ impl Hello {
                 reached: answer.from,
             })
         } else {
-            Ok(())
+            Ok(wire)
         }
     }
 }
@@ -109,32 +120,31 @@ async fn send(transport: &mut impl Transport, bytes: &[u8]) -> io::Result<()> {
     transport.flush().await
 }
 
-/// Performs the dialer's side of the exchange.
+/// Performs the dialer's side of the exchange, and returns the link's wire version.
 pub async fn offer(
     transport: &mut impl Transport,
-    cluster: ClusterId,
-    me: ReplicaId,
+    speaker: Speaker,
     to: ReplicaId,
     class: Class,
-) -> Result<(), HelloError> {
-    let hello = Hello::new(cluster, me, to.0, class as u8);
+) -> Result<WireVersion, HelloError> {
+    let hello = Hello::new(speaker, to.0, class as u8);
     send(transport, hello.as_bytes()).await?;
-    hello.check(Hello::read(transport).await?)?;
-    Ok(send(transport, &[0]).await?)
+    let wire = hello.check(Hello::read(transport).await?)?;
+    send(transport, &[0]).await?;
+    Ok(wire)
 }
 
 /// Performs the listener's side of the exchange. Returns the replica number that the dialer claims,
 /// and the link's class.
 pub async fn answer(
     transport: &mut impl Transport,
-    cluster: ClusterId,
-    me: ReplicaId,
+    speaker: Speaker,
 ) -> Result<(ReplicaId, Class), HelloError> {
     let hello = Hello::read(transport).await?;
     let class = [Class::Live, Class::Bulk]
         .get(usize::from(hello.class))
         .ok_or(HelloError::Garbage)?;
-    let answer = Hello::new(cluster, me, hello.from, hello.class);
+    let answer = Hello::new(speaker, hello.from, hello.class);
     send(transport, answer.as_bytes()).await?;
     hello.check(answer)?;
     transport.read_u8().await?;
@@ -147,19 +157,27 @@ mod tests {
 
     const OURS: ClusterId = ClusterId(7);
 
+    fn replica(cluster: ClusterId, me: u8) -> Speaker {
+        Speaker {
+            cluster,
+            me: ReplicaId(me),
+            wire: WireVersion::FIRST,
+        }
+    }
+
     /// Runs both sides: replica 1 of `cluster` dials replica `to`, and reaches replica 2 of cluster
     /// `OURS`.
     async fn dial(
         cluster: ClusterId,
         to: u8,
     ) -> (
-        Result<(), HelloError>,
+        Result<WireVersion, HelloError>,
         Result<(ReplicaId, Class), HelloError>,
     ) {
         let (mut near, mut far) = tokio::io::duplex(64);
         tokio::join!(
-            offer(&mut near, cluster, ReplicaId(1), ReplicaId(to), Class::Bulk),
-            answer(&mut far, OURS, ReplicaId(2))
+            offer(&mut near, replica(cluster, 1), ReplicaId(to), Class::Bulk),
+            answer(&mut far, replica(OURS, 2))
         )
     }
 
@@ -167,7 +185,7 @@ mod tests {
     async fn both_ends_learn_what_is_wrong() {
         assert!(matches!(
             dial(OURS, 2).await,
-            (Ok(()), Ok((ReplicaId(1), Class::Bulk)))
+            (Ok(WireVersion::FIRST), Ok((ReplicaId(1), Class::Bulk)))
         ));
         assert!(matches!(
             dial(ClusterId(8), 2).await,
@@ -185,11 +203,37 @@ mod tests {
         ));
     }
 
+    #[test]
+    fn the_bytes_of_a_hello_are_frozen() {
+        let hello = Hello::new(replica(OURS, 1), 2, Class::Bulk as u8);
+        assert_eq!(
+            hello.as_bytes(),
+            b"mendlog\x09\x07\0\0\0\0\0\0\0\x01\x02\x01"
+        );
+    }
+
+    #[tokio::test]
+    async fn neighbouring_releases_use_the_older_wire_version_whichever_dials() {
+        for (dialer, listener) in [(9, 10), (10, 9)] {
+            let speaking = |me, wire| Speaker {
+                wire: WireVersion(wire),
+                ..replica(OURS, me)
+            };
+            let (mut near, mut far) = tokio::io::duplex(64);
+            let (offered, answered) = tokio::join!(
+                offer(&mut near, speaking(1, dialer), ReplicaId(2), Class::Live),
+                answer(&mut far, speaking(2, listener))
+            );
+            assert_eq!(offered.unwrap(), WireVersion(9));
+            assert!(answered.is_ok());
+        }
+    }
+
     #[tokio::test]
     async fn a_replica_of_another_version_is_refused_as_that_whichever_end_it_is() {
         let old = |from, to| Hello {
             version: 1,
-            ..Hello::new(OURS, ReplicaId(from), to, 0)
+            ..Hello::new(replica(OURS, from), to, 0)
         };
 
         let (mut near, mut far) = tokio::io::duplex(64);
@@ -197,20 +241,20 @@ mod tests {
             .await
             .unwrap();
         assert!(matches!(
-            answer(&mut far, OURS, ReplicaId(2)).await,
-            Err(HelloError::Version(1))
+            answer(&mut far, replica(OURS, 2)).await,
+            Err(HelloError::Version(1, 9))
         ));
-        assert_eq!(Hello::read(&mut near).await.unwrap().version, VERSION);
+        assert_eq!(Hello::read(&mut near).await.unwrap().version, 9);
 
         let (mut near, mut far) = tokio::io::duplex(64);
         send(&mut far, old(2, 1).as_bytes()).await.unwrap();
-        let offered = offer(&mut near, OURS, ReplicaId(1), ReplicaId(2), Class::Live).await;
-        assert!(matches!(offered, Err(HelloError::Version(1))));
+        let offered = offer(&mut near, replica(OURS, 1), ReplicaId(2), Class::Live).await;
+        assert!(matches!(offered, Err(HelloError::Version(9, 1))));
     }
 
     #[tokio::test]
     async fn a_hello_with_any_byte_changed_or_cut_off_is_refused_or_says_something_else() {
-        let good = [Hello::new(OURS, ReplicaId(1), 2, 0).as_bytes(), &[0]].concat();
+        let good = [Hello::new(replica(OURS, 1), 2, 0).as_bytes(), &[0]].concat();
         for (place, byte) in
             (0..size_of::<Hello>()).flat_map(|place| (0..=255).map(move |byte| (place, byte)))
         {
@@ -220,10 +264,11 @@ mod tests {
                 let (mut near, mut far) = tokio::io::duplex(64);
                 send(&mut near, bytes).await.unwrap();
                 near.shutdown().await.unwrap();
-                let link = answer(&mut far, OURS, ReplicaId(2)).await.ok();
+                let link = answer(&mut far, replica(OURS, 2)).await.ok();
+                let is_next_release = place == MAGIC.len() && byte == 10 && bytes == changed;
                 assert_eq!(
                     link == Some((ReplicaId(1), Class::Live)),
-                    bytes == good,
+                    bytes == good || is_next_release,
                     "{bytes:?}"
                 );
             }
@@ -233,13 +278,13 @@ mod tests {
     #[tokio::test]
     async fn a_hello_whose_dialler_has_given_up_makes_no_link() {
         let (mut near, mut far) = tokio::io::duplex(64);
-        send(&mut near, Hello::new(OURS, ReplicaId(1), 2, 0).as_bytes())
+        send(&mut near, Hello::new(replica(OURS, 1), 2, 0).as_bytes())
             .await
             .unwrap();
         near.shutdown().await.unwrap();
 
         assert!(matches!(
-            answer(&mut far, OURS, ReplicaId(2)).await,
+            answer(&mut far, replica(OURS, 2)).await,
             Err(HelloError::Io(_))
         ));
     }

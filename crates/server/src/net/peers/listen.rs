@@ -104,8 +104,7 @@ impl Listener {
     ) -> Result<(impl Transport + use<>, ConnectionGrant, ReplicaId, Class), HelloError> {
         enable_keepalive(&socket)?;
         let (mut transport, proved, grant) = self.peer_links.security.accept_peer(socket).await?;
-        let (peer, class) =
-            hello::answer(&mut transport, self.peer_links.cluster, self.peer_links.me).await?;
+        let (peer, class) = hello::answer(&mut transport, self.peer_links.speaker).await?;
         if proved.is_some_and(|proved| proved != peer)
             || !self.peer_links.links.contains_key(&(peer, class))
         {
@@ -155,7 +154,7 @@ impl Listener {
                 }
                 _ => continue,
             };
-            let message = Message::decode(self.peer_links.cluster, bytes)
+            let message = Message::decode(self.peer_links.speaker.cluster, bytes)
                 .map_err(|malformed| io::Error::new(io::ErrorKind::InvalidData, malformed))?;
             let room = room
                 .clone()

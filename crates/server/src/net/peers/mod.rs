@@ -22,8 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use mendlog_base::{ReplicaId, ReplicaSet};
-use mendlog_replica::{Config, Message};
-use mendlog_store::ClusterId;
+use mendlog_replica::{Config, Message, WireVersion};
 use rustix::net::sockopt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime;
@@ -34,6 +33,7 @@ use crate::config::{PEER_ENCODE_QUEUE, PEER_TIMEOUT};
 use crate::inbox::Handle;
 use crate::metrics::{Metrics, QueueName};
 use dial::Link;
+use hello::Speaker;
 
 const LENGTH_SIZE: usize = 4;
 
@@ -54,8 +54,7 @@ pub type SampleHandler = Box<dyn Fn(ReplicaId, &[u8]) + Send + Sync>;
 
 /// What all of one replica's links share.
 struct PeerLinks {
-    cluster: ClusterId,
-    me: ReplicaId,
+    speaker: Speaker,
     security: Security,
     metrics: Arc<Metrics>,
     on_sample: SampleHandler,
@@ -120,8 +119,11 @@ impl Links {
             .flat_map(|peer| classes.map(|class| ((peer, class), link(peer, class))))
             .collect();
         let peer_links = Arc::new(PeerLinks {
-            cluster: config.cluster.id(),
-            me: config.me,
+            speaker: Speaker {
+                cluster: config.cluster.id(),
+                me: config.me,
+                wire: config.release.wire,
+            },
             security,
             metrics,
             on_sample,
@@ -173,7 +175,7 @@ impl Links {
                 .iter()
                 .filter(|((_, class), _)| *class == wanted)
             {
-                link.outbox.push(frame.clone());
+                link.outbox.push(frame.clone(), WireVersion::FIRST);
             }
         }
     }
@@ -207,13 +209,13 @@ async fn encode(peer_links: Arc<PeerLinks>, class: Class, mut batches: mpsc::Rec
     while let Some(batch) = batches.recv().await {
         for (to, message) in batch {
             let frame = frame(&mut buffer, MESSAGE, |buffer| {
-                message.encode(peer_links.cluster, buffer)
+                message.encode(peer_links.speaker.cluster, buffer)
             });
             for link in to
                 .iter()
                 .filter_map(|peer| peer_links.links.get(&(peer, class)))
             {
-                link.outbox.push(frame.clone());
+                link.outbox.push(frame.clone(), message.since());
             }
         }
     }

@@ -115,6 +115,7 @@ function drawReplica(card, replica, number, ownVersion) {
   field("role", ...(ROLES[it.role] ?? [it.role]));
   field("host", `${it.host}:${portOf(it)}`);
   field("version", it.version, it.version === ownVersion ? "" : "note");
+  field("offers", `level ${it.offered_level} · wire ${[...new Set(it.wire_versions)].join("–")}`, it.offered_level > it.level ? "note" : "");
   field("uptime", span(it.uptime_seconds));
   field("rate", `${whole(sum(it.latencies, ([, count]) => count))} /s`);
   field("lag", it.lag ? counted(it.lag, "entry", "entries") : "none");
@@ -261,7 +262,7 @@ function draw({ cluster, replica, version, tls, replicas, history, events }, ban
   put($("#cluster"), cluster);
   put($("#verdict"), health, tone);
   put($("#where"), `view ${Math.max(0, ...live.map((it) => it.view))} · as replica ${replica} sees it`);
-  put($("#version"), `mendlog ${version} · ${tls ? "mutual TLS" : "insecure: no TLS"} · damage and banks are counted since each replica started`);
+  put($("#version"), `mendlog ${version} · level ${own.level} · ${tls ? "mutual TLS" : "insecure: no TLS"} · damage and banks are counted since each replica started`);
   drawTroubles(live);
   drawTotals(live, history.at(-1));
 

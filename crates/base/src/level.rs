@@ -1,0 +1,33 @@
+//! Levels: the numbered sets of rules and layouts that a ledger can run under. See
+//! `docs/design/upgrades.md`.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// The set of rules and on-disk layouts that a ledger uses.
+///
+/// A ledger starts at the level that it was founded at, and moves to a higher level only by an
+/// entry in its log. So every replica changes its behaviour at the same position, whichever build
+/// it runs, and replaying an old log gives the same bytes as it did at first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Level(pub u8);
+
+impl Level {
+    /// The level of the first stable release.
+    pub const FIRST: Self = Self(1);
+    /// The highest level that this build implements.
+    pub const NEWEST: Self = Self::FIRST;
+}
+
+impl Default for Level {
+    fn default() -> Self {
+        Self::FIRST
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}

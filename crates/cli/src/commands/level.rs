@@ -1,0 +1,42 @@
+//! `mendlog level`: the last step of an upgrade, which turns on what the new release has added.
+
+use clap::Subcommand;
+use mendlog_client::Control;
+
+use super::controls::Controlling;
+use crate::error::Result;
+
+/// Finish an upgrade by raising the ledger's level; only the operator may
+///
+/// `mendlog status` shows the ledger's level, and the level that each replica offers.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(Subcommand)]
+enum Action {
+    /// Raise the ledger to a level that every replica offers. This cannot be undone
+    ///
+    /// Until this is run, any replica can go back to the previous release. Afterwards, releases
+    /// that do not offer the level refuse to start. Every replica must be running. Running it again
+    /// does no harm.
+    #[command(after_help = "\
+Examples:
+  mendlog level raise 2")]
+    Raise {
+        /// The new level
+        #[arg(value_parser = clap::value_parser!(u8).range(1..))]
+        level: u8,
+        #[command(flatten)]
+        controlling: Controlling,
+    },
+}
+
+/// Runs `mendlog level`.
+pub async fn run(args: Args) -> Result {
+    let Action::Raise { level, controlling } = args.action;
+    let level = level.into();
+    controlling.send([Control::RaiseLevel { level }]).await
+}
