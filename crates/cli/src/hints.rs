@@ -56,7 +56,10 @@ mod tests {
     #[test]
     fn every_rejection_that_is_retried_is_recognized() {
         for rejection in Rejection::ALL {
-            let is_retried = rejection != Rejection::NumberUsed;
+            let is_retried = !matches!(
+                rejection,
+                Rejection::NumberUsed | Rejection::LevelNotOffered(_)
+            );
             let is_recognized = super::is_from_replica(&rejection.to_string());
             assert_eq!(is_recognized, is_retried, "{rejection}");
         }

@@ -54,6 +54,8 @@ mod config;
 mod context;
 mod effect;
 mod founding;
+#[cfg(test)]
+mod golden_tests;
 mod histogram;
 mod job;
 mod levels;

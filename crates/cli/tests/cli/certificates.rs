@@ -105,7 +105,7 @@ fn pose_as_peer(cluster: &Cluster, holder: &str, claim: u8) {
     .id();
     let mut wire = dial(cluster, holder, &cluster.peer_address(0));
     let hello = [
-        &b"mendlog\x08"[..],
+        &b"mendlog\x09"[..],
         &id.0.to_le_bytes(),
         &[claim, 0, 0],
         &[0],

@@ -300,7 +300,7 @@ async fn garbage_and_silence_on_every_port_keep_neither_banks_nor_peers_out() {
             &noise[..3],
             &[0xff; 4096],
             &[0; 4096],
-            b"mendlog\x08",
+            b"mendlog\x09",
             &http2,
         ];
         for sample in samples.into_iter().chain([&[][..]; 300]) {
@@ -326,7 +326,7 @@ async fn invalid_frames_after_a_good_hello_harm_nobody() {
         let mut socket = TcpStream::connect(cluster.peer_address(0)).unwrap();
         let mut answer = [0; HELLO_SIZE];
         socket
-            .write_all(&[b"mendlog\x08", cluster_id, &[2, 0, 0]].concat())
+            .write_all(&[b"mendlog\x09", cluster_id, &[2, 0, 0]].concat())
             .unwrap();
         socket.read_exact(&mut answer).unwrap();
         (socket, answer)

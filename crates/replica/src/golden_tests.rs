@@ -1,0 +1,774 @@
+//! Pins the bytes of every message between replicas, every kind of log entry, the superblock and
+//! the archive's metadata, against `testing/golden/encodings.txt`.
+//!
+//! Most of these encodings are derived from the order of a type's fields or variants. Every field
+//! of a sample has a different value, so a change to that order fails this test. See
+//! `testing/golden/README.md` for how to add a sample.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use mendlog_archive::{BucketId, EpochMarker, Fork, Identity, Origin};
+use mendlog_base::{Hash, Head, Level, Position, ReplicaId, ReplicaSet, Timestamp, View};
+use mendlog_ledger::{
+    Account, AccountId, BankId, BankStatus, Caller, CertificateSerial, ClientId, Control, Currency,
+    Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome, Reason, Reference, Request,
+    RequestId, Restored, SetLimit, Transfer, TransferId, TransferKind,
+};
+use mendlog_state::{Checkpoint, Receipt, seal_control, seal_with_seed};
+use mendlog_store::{
+    Address, Batch, BlockRef, ClusterId, Geometry, LedgerId, PruneFloor, Table, TableKind,
+    TableName,
+};
+use mendlog_vsr::{self as vsr, BootId, HardState, Progress, ReadId, Report, TrustLevel};
+
+use crate::founding::Membership;
+use crate::levels::{LevelClaim, RecordedLevels};
+use crate::message::{
+    Alarms, Announcement, ArchiveGossip, Blocks, Body, BucketGossip, CallId, Claim, ClockSample,
+    CommitHash, Gossip, LogEnd, Ping, RequestBlocks, WantedTimeouts,
+};
+use crate::restore::Target;
+use crate::superblock::{Critical, Gap, Hints, Loss, State, Superblock};
+use crate::{Cluster, Founding, Message, Rejection, Role};
+
+const FILE: &str = concat!(
+    env!("CARGO_MANIFEST_DIR"),
+    "/../../testing/golden/encodings.txt"
+);
+
+const FOUNDING: Founding = Founding {
+    ledger: LedgerId(0xa1),
+    incarnation: 0xa2,
+};
+const BOOT: BootId = BootId(0xb1);
+const VIEW: View = View(0xc1);
+const GEOMETRY: Geometry = Geometry {
+    log_file_blocks: 0xd1,
+    segment_blocks: 0xd2,
+    merge_width: 3,
+    epoch_tiers: 4,
+    skip_key_gap: 0xd5,
+    clients: 0xd6,
+    client_ranges: 0xd7,
+    account_table_accounts: 0xd8,
+};
+
+#[test]
+fn every_encoding_has_its_golden_bytes() {
+    let mut samples = Samples::default();
+    samples.add_messages();
+    samples.add_parts_of_messages();
+    samples.add_entries();
+    samples.add_stored_records();
+
+    let mut text = std::fs::read_to_string(FILE).unwrap();
+    if std::env::var_os("ADD_GOLDEN").is_some() {
+        for (name, hex) in &samples.0 {
+            if !text
+                .lines()
+                .any(|line| line.split(' ').next() == Some(name))
+            {
+                writeln!(text, "{name} {hex}").unwrap();
+            }
+        }
+        std::fs::write(FILE, &text).unwrap();
+    }
+    for (name, golden) in text.lines().filter_map(|line| line.split_once(' ')) {
+        let actual = samples.0.remove(name);
+        assert_eq!(
+            actual.as_deref(),
+            Some(golden),
+            "the encoding of {name} has changed"
+        );
+    }
+    let unpinned: Vec<_> = samples.0.keys().collect();
+    assert!(
+        unpinned.is_empty(),
+        "run this test with ADD_GOLDEN=1 to pin {unpinned:?}"
+    );
+}
+
+/// Each sample's bytes in hexadecimal, by the sample's name.
+#[derive(Default)]
+struct Samples(BTreeMap<String, String>);
+
+impl Samples {
+    fn add_bytes(&mut self, name: impl Into<String>, bytes: &[u8]) {
+        let hex = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+        assert_eq!(
+            self.0.insert(name.into(), hex),
+            None,
+            "two samples have one name"
+        );
+    }
+
+    /// Adds a value, and checks that its bytes decode to a value with the same encoding.
+    fn add<T: BorshSerialize + BorshDeserialize>(&mut self, name: impl Into<String>, value: &T) {
+        let bytes = borsh::to_vec(value).unwrap();
+        assert_eq!(
+            borsh::to_vec(&T::try_from_slice(&bytes).unwrap()).unwrap(),
+            bytes
+        );
+        self.add_bytes(name, &bytes);
+    }
+
+    /// Adds the values of an enum, which must include every variant. Each sample is named by its
+    /// place in `values`, so a new variant goes at the end.
+    fn add_variants<T: BorshSerialize + BorshDeserialize>(&mut self, name: &str, values: &[T]) {
+        assert_has_every_variant(name, values);
+        for (nth, value) in values.iter().enumerate() {
+            self.add(format!("{name}/{nth:02}"), value);
+        }
+    }
+
+    fn add_messages(&mut self) {
+        let cluster = ClusterId::new("golden", 6, GEOMETRY);
+        self.add("cluster-id", &cluster.0);
+        let bodies = bodies();
+        assert_has_every_variant("message", &bodies);
+        for body in bodies {
+            let message = Message {
+                body,
+                founding: Some(FOUNDING),
+                boot: BootId(0xb2),
+                levels: LevelClaim {
+                    offered: Level(0xe1),
+                    in_force: Level(0xe2),
+                },
+            };
+            let mut bytes = Vec::new();
+            message.encode(cluster, &mut bytes);
+            let mut again = Vec::new();
+            Message::decode(cluster, &bytes)
+                .unwrap()
+                .encode(cluster, &mut again);
+            assert_eq!(again, bytes);
+            self.add_bytes(
+                format!("wire-{}/{}", message.since(), message.kind()),
+                &bytes,
+            );
+        }
+    }
+
+    fn add_parts_of_messages(&mut self) {
+        assert_has_every_variant("protocol message", &protocol_messages());
+        self.add_variants(
+            "role",
+            &[
+                Role::Primary,
+                Role::Backup,
+                Role::ChangingView,
+                Role::Recovering,
+            ],
+        );
+        self.add_variants(
+            "trust-level",
+            &[
+                TrustLevel::Empty,
+                TrustLevel::Unsure {
+                    max_acked_blocks: 1,
+                },
+                TrustLevel::Suspect,
+                TrustLevel::CaughtUp,
+            ],
+        );
+        self.add_variants(
+            "progress",
+            &[
+                Progress::Suspect {
+                    boot: BOOT,
+                    round: 1,
+                },
+                Progress::CaughtUp {
+                    round: 1,
+                    ack: Some(head(1)),
+                },
+            ],
+        );
+        self.add_variants(
+            "claim",
+            &[
+                Claim::Empty,
+                Claim::Formatted,
+                Claim::Proposed(FOUNDING),
+                Claim::Member(FOUNDING),
+            ],
+        );
+        self.add_variants("caller", &[Caller::Operator, Caller::Bank(BankId(1))]);
+        self.add_variants(
+            "address",
+            &[Address::Log(1), Address::Table(table(1).name, 2)],
+        );
+        assert_has_every_variant("rejection", &Rejection::ALL);
+        for rejection in Rejection::ALL {
+            self.add(format!("rejection/{}", rejection.reason()), &rejection);
+        }
+        let setters: [fn(&mut Alarms); 8] = [
+            |it| it.lost = true,
+            |it| it.awaiting_archive = true,
+            |it| it.archive_lost = true,
+            |it| it.full = true,
+            |it| it.recomputing = true,
+            |it| it.fetching = Some(7),
+            |it| it.unfit_to_lead = true,
+            |it| it.loading = true,
+        ];
+        for (nth, set) in setters.iter().enumerate() {
+            let mut alarms = Alarms::default();
+            set(&mut alarms);
+            self.add(format!("alarm/{nth}"), &alarms);
+        }
+    }
+
+    /// Adds a sealed log block for every kind of entry.
+    fn add_entries(&mut self) {
+        for (name, operation) in operations() {
+            let mut bytes = Vec::new();
+            operation.encode(&mut bytes);
+            assert_eq!(Operation::decode(&bytes), Some(operation));
+            self.add_bytes(format!("operation/{name}"), &bytes);
+        }
+        let control = Control::Archived { epochs: 1 };
+        let own = seal_control(FOUNDING.ledger, head(1), VIEW, Timestamp(0x99), control);
+        self.add("batch/cluster-written", &own);
+        self.add("batch/requests", &batch());
+    }
+
+    fn add_stored_records(&mut self) {
+        self.add("superblock", &superblock());
+        self.add_variants(
+            "membership",
+            &[
+                Membership::None,
+                Membership::Proposed(FOUNDING),
+                Membership::Member(FOUNDING),
+            ],
+        );
+        self.add_variants(
+            "restore-target",
+            &[
+                Target::End,
+                Target::Position(Position(1)),
+                Target::Time(Timestamp(1)),
+            ],
+        );
+        let identity = Identity {
+            ledger: FOUNDING.ledger,
+            bucket: BucketId(1),
+            cluster: "golden".into(),
+            replicas: 6,
+            geometry: GEOMETRY,
+        };
+        self.add("archive/identity", &identity);
+        let parent = Some(Fork {
+            incarnation: 2,
+            head: head(1),
+        });
+        self.add("archive/origin", &Origin { parent, identity });
+        self.add(
+            "archive/epoch-marker",
+            &EpochMarker {
+                head: head(1),
+                manifest: table(2),
+            },
+        );
+    }
+}
+
+/// Fails if the enum `T` decodes a tag that none of `values` has.
+fn assert_has_every_variant<T: BorshSerialize + BorshDeserialize>(name: &str, values: &[T]) {
+    let is_known = |&tag: &u8| {
+        let error = T::try_from_slice(&[tag]).err();
+        error.is_none_or(|error| !error.to_string().contains("Unexpected variant"))
+    };
+    let known: BTreeSet<u8> = (0..=u8::MAX).filter(is_known).collect();
+    let sampled = values.iter().map(|value| borsh::to_vec(value).unwrap()[0]);
+    assert_eq!(
+        known,
+        sampled.collect(),
+        "every kind of {name} needs a sample"
+    );
+}
+
+/// A head whose fields differ from each other, and from those of every other `nth`.
+fn head(nth: u8) -> Head {
+    let first = 0x10 * u64::from(nth);
+    Head {
+        blocks: first + 1,
+        position: Position(first + 2),
+        time: Timestamp(first + 3),
+        hash: Hash([0x10 * nth + 4; Hash::SIZE]),
+    }
+}
+
+fn table(nth: u8) -> Table {
+    let first = 0x10 * u32::from(nth);
+    Table {
+        name: TableName {
+            kind: TableKind::Manifest,
+            first: first + 5,
+            end: first + 6,
+        },
+        leaves: first + 7,
+        root: Hash([0x10 * nth + 8; Hash::SIZE]),
+    }
+}
+
+fn checkpoint(nth: u8) -> Option<Checkpoint> {
+    Some(Checkpoint {
+        head: head(nth),
+        manifest: table(nth),
+    })
+}
+
+fn block_ref() -> BlockRef {
+    BlockRef {
+        address: Address::Log(0x71),
+        hash: Hash([0x72; Hash::SIZE]),
+    }
+}
+
+fn replicas(only: u8) -> ReplicaSet {
+    ReplicaSet::NONE.with(ReplicaId(only))
+}
+
+fn transfer(kind: TransferKind) -> Transfer {
+    Transfer {
+        id: TransferId(0x0102),
+        kind,
+        debit: AccountId(3),
+        credit: AccountId(4),
+        amount: 500,
+        linked: false,
+        reference: Reference::new("rent").unwrap(),
+        created_at: None,
+    }
+}
+
+fn expiry() -> Transfer {
+    Transfer {
+        id: TransferId::NIL,
+        reference: Reference::EMPTY,
+        ..transfer(TransferKind::Expire {
+            hold: TransferId(6),
+        })
+    }
+}
+
+fn operations() -> Vec<(&'static str, Operation)> {
+    let hold = TransferId(6);
+    let reason = Reason::new("AC04").unwrap();
+    let original = Original {
+        id: TransferId(7),
+        position: Position(8),
+        time: Timestamp(9),
+        amount: 1000,
+        mac: 11,
+    };
+    let immediate = transfer(TransferKind::Immediate);
+    let dated = |nanos| Transfer {
+        created_at: Some(Timestamp(nanos)),
+        ..immediate
+    };
+    let transfers = [
+        ("immediate", immediate),
+        (
+            "linked",
+            Transfer {
+                linked: true,
+                ..immediate
+            },
+        ),
+        ("dated-in-seconds", dated(12_000_000_000)),
+        ("dated-in-nanoseconds", dated(12_000_000_013)),
+        (
+            "hold",
+            transfer(TransferKind::Hold {
+                timeout_seconds: 14,
+            }),
+        ),
+        ("post", transfer(TransferKind::Post { hold })),
+        ("void", transfer(TransferKind::Void { hold, reason })),
+        (
+            "return",
+            transfer(TransferKind::Return { original, reason }),
+        ),
+        ("expiry", expiry()),
+    ];
+    let account = AccountId(1);
+    let bank = BankId(2);
+    let currency = Currency(*b"GBP");
+    let controls = [
+        (
+            "set-limit",
+            Control::SetLimit(SetLimit {
+                bank: Some(bank),
+                limit: Limit::OwnAccounts,
+                value: Some(3),
+            }),
+        ),
+        (
+            "set-id-window",
+            Control::SetIdWindow(IdWindow {
+                seconds: 1,
+                entries: 2,
+            }),
+        ),
+        (
+            "move-horizon",
+            Control::MoveHorizon(Horizon {
+                epochs: 1,
+                position: Position(2),
+                time: Timestamp(3),
+            }),
+        ),
+        ("archived", Control::Archived { epochs: 1 }),
+        (
+            "accept-archive-loss",
+            Control::AcceptArchiveLoss { epochs: 1 },
+        ),
+        (
+            "restored",
+            Control::Restored(Restored {
+                incarnation: 1,
+                parent: 2,
+                parent_hash: head(1).hash,
+            }),
+        ),
+        ("open", Control::Open { incarnation: 1 }),
+        (
+            "freeze-account",
+            Control::FreezeAccount {
+                account,
+                debits: true,
+                credits: false,
+            },
+        ),
+        ("close-account", Control::CloseAccount(account)),
+        (
+            "set-overdraft-limit",
+            Control::SetOverdraftLimit { account, limit: 2 },
+        ),
+        (
+            "set-bank-status",
+            Control::SetBankStatus {
+                bank,
+                status: BankStatus::Releasing,
+            },
+        ),
+        (
+            "set-net-debit-cap",
+            Control::SetNetDebitCap {
+                bank,
+                currency,
+                cap: Some(3),
+            },
+        ),
+        ("close-cycle", Control::CloseCycle { cycle: 1 }),
+        ("raise-level", Control::RaiseLevel(Level(2))),
+    ];
+    let opened = Account {
+        id: account,
+        bank,
+        currency,
+        overdraft_limit: 300,
+    };
+    let mut all = vec![("account", Operation::Account(opened))];
+    all.extend(transfers.map(|(name, it)| (name, Operation::Transfer(it))));
+    all.extend(controls.map(|(name, it)| (name, Operation::Control(it))));
+    all
+}
+
+/// A bank's request with two transfers, and an operator's control with a certificate.
+fn requests() -> [Request; 2] {
+    let id = |caller| RequestId {
+        caller,
+        client: ClientId(0x8182),
+        number: 0x83,
+    };
+    let payment = Operation::Transfer(transfer(TransferKind::Immediate));
+    let control = Operation::Control(Control::CloseCycle { cycle: 1 });
+    [
+        Request::new(id(Caller::Bank(BankId(0x84))), &[payment; 2]).unwrap(),
+        Request::new(id(Caller::Operator), &[control])
+            .unwrap()
+            .with_certificate(Some(CertificateSerial([0x85; 20]))),
+    ]
+}
+
+/// A batch that has every kind of payload mark.
+fn batch() -> Batch {
+    let seed = KeySeed([0x86; 32]);
+    seal_with_seed(
+        FOUNDING.ledger,
+        head(1),
+        VIEW,
+        Timestamp(0x99),
+        &requests(),
+        &[expiry()],
+        Some(&seed),
+    )
+}
+
+fn protocol_messages() -> Vec<vsr::Message> {
+    use vsr::Message::*;
+
+    let asker = BOOT;
+    let view = VIEW;
+    let commit = head(1);
+    let read = ReadId::try_from_slice(&5u64.to_le_bytes()).unwrap();
+    let report = Report {
+        boot: BootId(1),
+        trust_level: TrustLevel::Suspect,
+        log_view: View(3),
+        head: head(2),
+        commit,
+    };
+    let progress = Progress::CaughtUp {
+        round: 2,
+        ack: Some(head(2)),
+    };
+    vec![
+        PreVote { asker, sent: 1 },
+        PreVoteOk {
+            asker,
+            sent: 1,
+            view,
+            commit,
+        },
+        StartViewChange { asker, view },
+        DoViewChange {
+            asker,
+            view,
+            report,
+        },
+        ConfirmViewChange { asker, view },
+        ConfirmViewChangeOk {
+            asker,
+            view,
+            report,
+        },
+        Refuse {
+            view,
+            seen: View(1),
+        },
+        Heartbeat {
+            view,
+            start: head(2),
+            counted: vec![BOOT],
+            head: head(3),
+            commit,
+            round: 2,
+            isolated: true,
+        },
+        PrepareOk {
+            view,
+            received: 1,
+            progress,
+        },
+        Resign { view },
+        Recovery { asker },
+        RecoveryResponse {
+            asker,
+            view,
+            leading: Some(head(1)),
+        },
+        ReadIndex { asker, read },
+        ReadIndexOk {
+            asker,
+            read,
+            view,
+            commit,
+        },
+        Ack {
+            view,
+            head: head(1),
+        },
+    ]
+}
+
+fn gossip() -> Gossip {
+    let ping = |sent| Ping { boot: BOOT, sent };
+    let mut echoes = [None; ReplicaId::LIMIT as usize];
+    echoes[1] = Some((ping(0x51), Timestamp(0x52)));
+    let bucket = BucketGossip {
+        id: BucketId(0x53),
+        log_end: LogEnd::at(head(4)),
+        is_fit: true,
+        uploading_epoch: Some(0x54),
+        reading: Some(0x55),
+        marker_writes: 0x56,
+    };
+    Gossip {
+        boot: BOOT,
+        view: VIEW,
+        role: Role::Recovering,
+        trust_level: TrustLevel::Suspect,
+        alarms: Alarms::default(),
+        hears: replicas(3),
+        diverged: replicas(4),
+        commit: head(1),
+        rank: (View(0x57), 0x58),
+        is_proven_unforked: true,
+        applied: Position(0x59),
+        checkpoints: [checkpoint(2), checkpoint(3)],
+        load_blocks: 0x5a,
+        pruned_epochs: 0x5b,
+        damaged_blocks: 0x5c,
+        missing_blocks: 0x5d,
+        clock_sample: ClockSample {
+            ping: ping(0x5e),
+            wall: Timestamp(0x5f),
+            echoes,
+        },
+        latency_micros: 0x60,
+        timeouts: WantedTimeouts {
+            as_observer: 0x61,
+            as_primary: 0x62,
+        },
+        archive: ArchiveGossip {
+            configured: 2,
+            buckets: [Some(bucket), None],
+            verified_epochs: 0x63,
+            missing: Some((0x64, Address::Log(0x65))),
+        },
+        level: Level(0x66),
+    }
+}
+
+/// One message of every kind.
+fn bodies() -> Vec<Body> {
+    let frontend = BOOT;
+    let view = VIEW;
+    let commit = head(2);
+    let block = batch().blocks()[0].block().clone();
+    let receipt = Receipt {
+        first: Position(3),
+        outcomes: (0..=27).filter_map(Outcome::from_number).collect(),
+    };
+    let mut bodies = vec![
+        Body::Gossip(Box::new(gossip())),
+        Body::Forward {
+            frontend,
+            requests: (1..).map(CallId).zip(requests()).collect(),
+        },
+        Body::Answer {
+            frontend,
+            answers: vec![
+                (CallId(1), Ok(receipt)),
+                (CallId(2), Err(Rejection::DataLoss)),
+            ],
+        },
+        Body::Prepare {
+            view,
+            commit,
+            batch: batch(),
+            onward: replicas(3),
+        },
+        Body::Expect {
+            view,
+            commit,
+            relay: ReplicaId(1),
+            start: 2,
+            head: head(3),
+        },
+        Body::Passed {
+            view,
+            batch: batch(),
+        },
+        Body::Pull { view, from: 1 },
+        Body::Pulled {
+            view,
+            from: 2,
+            batches: vec![batch()],
+        },
+        Body::RequestBlocks(RequestBlocks {
+            asker: BOOT,
+            number: 2,
+            blocks: vec![block_ref()],
+            ancestors: 3,
+            damaged_copies: true,
+        }),
+        Body::Blocks(Blocks {
+            asker: BOOT,
+            number: 2,
+            blocks: vec![block],
+            ancestors: Vec::new(),
+            damaged_copies: vec![(block_ref(), vec![(3, Bytes::from("torn"))])],
+        }),
+        Body::BatchSlots {
+            frontend,
+            head: head(1),
+            slots: vec![(2, CallId(3))],
+        },
+        Body::Announce(Announcement {
+            claim: Claim::Member(FOUNDING),
+            echo: Some(BOOT),
+            wants_reply: true,
+        }),
+        Body::CommitHash(CommitHash {
+            boot: BOOT,
+            index: 2,
+            hash: Some(head(1).hash),
+        }),
+    ];
+    bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
+    bodies
+}
+
+/// A superblock in which every optional field is present.
+fn superblock() -> Superblock {
+    let critical = Critical {
+        levels: RecordedLevels {
+            required: Level(0xe1),
+            in_force: Level(0xe2),
+        },
+        hard_state: HardState {
+            view: VIEW,
+            log_view: View(2),
+            lost_state: true,
+            max_acked_blocks: Some(3),
+        },
+        truncations: 4,
+        checkpoint: checkpoint(1),
+        previous: checkpoint(2),
+        gap: Some(Gap {
+            lacks_checkpoint_tables: true,
+            from: 5,
+            until: 6,
+            tail: 7,
+        }),
+        floor: PruneFloor {
+            segments: 8,
+            blocks: 9,
+        },
+        loss: Some(Loss {
+            block: block_ref(),
+            more: true,
+        }),
+        membership: Membership::Member(FOUNDING),
+        id_window: Some(IdWindow {
+            seconds: 10,
+            entries: 11,
+        }),
+    };
+    Superblock {
+        cluster: Cluster {
+            name: "golden".into(),
+            replicas: 6,
+            geometry: GEOMETRY,
+        },
+        me: ReplicaId(5),
+        state: State {
+            critical,
+            head: head(3),
+            hints: Hints {
+                commit: head(4),
+                scrubbed: 12,
+            },
+        },
+    }
+}

@@ -1,0 +1,161 @@
+//! A host for a cluster of one replica, on a disk and a bucket in memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_archive::MemoryBucket;
+use mendlog_base::{Instant, ReplicaId, Timestamp};
+use mendlog_ledger::{Caller, KeySeed, Request};
+use mendlog_replica::restore::{Destination, History, Plan, Sequential, Settings, Sources};
+use mendlog_replica::{
+    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, Now, Rejection, Release, Replica,
+    Reply, Tuning,
+};
+use mendlog_state::{Found, Query, Receipt};
+use mendlog_store::{Geometry, MemoryDisk};
+
+/// The wall clock's reading when the golden ledgers were founded.
+pub const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000_000);
+const TICK: Duration = Duration::from_millis(10);
+
+/// The golden ledgers' cluster. Its geometry is so small that a few dozen requests make every kind
+/// of table.
+pub fn cluster() -> Cluster {
+    let geometry = Geometry {
+        log_file_blocks: 8,
+        segment_blocks: 4,
+        merge_width: 2,
+        epoch_tiers: 1,
+        skip_key_gap: 2,
+        clients: 2,
+        client_ranges: 2,
+        account_table_accounts: 4,
+    };
+    Cluster {
+        name: "golden".into(),
+        replicas: 1,
+        geometry,
+    }
+}
+
+/// A running replica, with its clock.
+pub struct Host {
+    pub replica: Replica,
+    pub now: Now,
+    disk: Arc<MemoryDisk>,
+    reply: Option<Result<Reply, Rejection>>,
+}
+
+impl Host {
+    /// Starts the replica as `release`, with its wall clock at `wall`, and runs it for a second.
+    pub fn start(
+        disk: &Arc<MemoryDisk>,
+        bucket: &Arc<MemoryBucket>,
+        release: Release,
+        wall: Timestamp,
+    ) -> Self {
+        let config = Config {
+            cluster: cluster(),
+            me: ReplicaId(0),
+            tuning: Tuning::default(),
+            archive: ArchiveConfig {
+                buckets: vec![bucket.clone()],
+                keep: Duration::MAX,
+            },
+            key_seed: KeySeed([7; 32]),
+            release,
+        };
+        let now = Now {
+            instant: Instant(0),
+            wall,
+        };
+        let replica = Replica::open(config, disk.clone(), wall.0, now).unwrap();
+        let mut host = Self {
+            replica,
+            now,
+            disk: disk.clone(),
+            reply: None,
+        };
+        host.run_for(Duration::from_secs(1));
+        host
+    }
+
+    /// Lets time pass, and carries out the replica's effects.
+    pub fn run_for(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() / TICK.as_millis() {
+            self.now = Now {
+                instant: self.now.instant + TICK,
+                wall: self.now.wall + TICK,
+            };
+            let mut effects = Vec::new();
+            self.replica.poll(self.now, &mut effects);
+            for effect in effects {
+                match effect {
+                    Effect::Run(job) => self.replica.finish(self.now, job.run()),
+                    Effect::Write(write) => {
+                        let result = write.data().perform(&*self.disk);
+                        self.replica.finish(self.now, write.finish(result));
+                    }
+                    Effect::Reply(_, reply) => self.reply = Some(reply),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    /// Makes a call, which must succeed.
+    pub fn call(&mut self, call: Call) -> Reply {
+        self.replica.call(self.now, CallToken(0), call);
+        for _ in 0..100_000 {
+            self.run_for(TICK);
+            if let Some(reply) = self.reply.take() {
+                return reply.unwrap();
+            }
+        }
+        panic!("the call was never answered: {:?}", self.replica.status());
+    }
+
+    /// Sends a write, and returns its answer.
+    pub fn write(&mut self, request: Request) -> Receipt {
+        match self.call(Call::Write(request)) {
+            Reply::Written(receipt) => receipt,
+            other => panic!("a write got {other:?}"),
+        }
+    }
+
+    /// Sends a query as the operator, and returns what it found.
+    pub fn read(&mut self, query: Query) -> Found {
+        match self.call(Call::Read(Caller::Operator, query)) {
+            Reply::Read(answer) => answer.found,
+            other => panic!("a read got {other:?}"),
+        }
+    }
+
+    /// The replica's position and state hash, as text.
+    pub fn state(&mut self) -> String {
+        match self.call(Call::StateHash) {
+            Reply::StateHash(position, hash) => format!("{position} {hash}"),
+            other => panic!("a state hash got {other:?}"),
+        }
+    }
+}
+
+/// Restores all of a bucket's ledger to a new disk.
+pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
+    let sources = Sources {
+        buckets: vec![bucket.clone()],
+        disks: Vec::new(),
+    };
+    let disk = Arc::new(MemoryDisk::default());
+    let destinations = [Destination {
+        disk: disk.clone(),
+        replica: ReplicaId(0),
+        seed: 1,
+    }];
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    plan.claim(&sources, &destinations).unwrap();
+    plan.publish(&sources, &Sequential).unwrap();
+    plan.install(&sources, &destinations, History::All, &Sequential)
+        .unwrap();
+    (plan, disk)
+}

@@ -1,0 +1,239 @@
+//! Checks this build against the data directories and archives that earlier releases wrote, in
+//! `testing/golden/`. A failure here means that an upgrade or a rollback would break. Fix the code,
+//! and never the golden files.
+
+mod dump;
+mod host;
+mod script;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_archive::MemoryBucket;
+use mendlog_base::{Hash, Level, Position};
+use mendlog_ledger::{AccountId, Operation, Outcome, TransferId, TransferKind};
+use mendlog_replica::Release;
+use mendlog_replica::restore::{ArchiveCheck, Replay, Sequential};
+use mendlog_state::{Entry, Found, Query};
+use mendlog_store::{Disk, FileName, MemoryDisk};
+
+use host::{FOUNDED_AT, Host};
+use script::{OPEN_HOLD, first_payment, from_bank, transfer};
+
+/// A ledger as the release that introduced `level` left it.
+struct Golden {
+    level: Level,
+    disk: Arc<MemoryDisk>,
+    bucket: Arc<MemoryBucket>,
+}
+
+impl Golden {
+    fn path(level: Level, file: &str) -> PathBuf {
+        format!(
+            "{}/../../testing/golden/level-{level}/{file}",
+            env!("CARGO_MANIFEST_DIR")
+        )
+        .into()
+    }
+
+    fn text(level: Level, file: &str) -> String {
+        let text = std::fs::read_to_string(Self::path(level, file));
+        text.unwrap_or_else(|_| panic!("level {level} has no {file}; see testing/golden/README.md"))
+    }
+
+    /// The golden ledger of every level.
+    fn all() -> impl Iterator<Item = Self> {
+        (Level::FIRST.0..=Level::NEWEST.0)
+            .map(Level)
+            .map(|level| Self {
+                level,
+                disk: dump::to_disk(&Self::text(level, "directory.txt")),
+                bucket: dump::to_bucket(&Self::text(level, "archive.txt")),
+            })
+    }
+
+    /// Starts this build on the ledger, an hour after it was founded.
+    fn start(&self) -> Host {
+        let wall = FOUNDED_AT + Duration::from_secs(3600);
+        Host::start(&self.disk, &self.bucket, Release::NEWEST, wall)
+    }
+
+    /// Asserts that `facts.txt` has this value under this name.
+    #[track_caller]
+    fn expect(&self, name: &str, value: &str) {
+        let facts = Self::text(self.level, "facts.txt");
+        let expected = facts.lines().find_map(|line| line.strip_prefix(name));
+        assert_eq!(
+            expected.map(str::trim),
+            Some(value),
+            "{name} at level {}",
+            self.level
+        );
+    }
+
+    /// Replays the whole archive. `Replay` fails unless it recomputes every archived segment index
+    /// and base checkpoint byte for byte. Returns the position and state hash at the end.
+    fn replay(&self) -> String {
+        let check = ArchiveCheck::open(&[self.bucket.clone()], None).unwrap();
+        let scratch = Arc::new(MemoryDisk::default());
+        let mut replay = Replay::start(&check, 0, scratch, 1, &Sequential).unwrap();
+        for epoch in check.epochs() {
+            assert_eq!(check.check_epoch(epoch, &Sequential).unwrap().missing, []);
+            replay.replay_epoch(epoch, &Sequential).unwrap();
+        }
+        let end = replay.finish(&Sequential).unwrap();
+        format!("{} {}", end.position, end.state_hash)
+    }
+
+    /// Restores the archive, and returns a hash of the new disk and of the archive afterwards.
+    fn restore(&mut self) -> String {
+        self.disk = host::restore(&self.bucket).1;
+        let written = dump::of_disk(&self.disk) + &dump::of_bucket(&self.bucket);
+        Hash::of(written.as_bytes()).to_string()
+    }
+}
+
+fn read_log(host: &mut Host) -> Vec<Entry> {
+    let mut log = Vec::new();
+    loop {
+        let after = Position(log.len() as u64);
+        match host.read(Query::Log { after, limit: 1000 }) {
+            Found::Log { entries, .. } if entries.is_empty() => return log,
+            Found::Log { entries, .. } => log.extend(entries),
+            other => panic!("a read of the log found {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_golden_directory_verifies_and_starts_in_the_same_state() {
+    for golden in Golden::all() {
+        let verification = mendlog_replica::verify(golden.disk.clone()).unwrap();
+        assert!(verification.damage.is_empty(), "{verification:?}");
+        // Start at the time of the founding, so that the ID window has no reason to move.
+        let mut host = Host::start(&golden.disk, &golden.bucket, Release::NEWEST, FOUNDED_AT);
+        golden.expect("state:", &host.state());
+        assert_eq!(host.replica.status().level, golden.level);
+    }
+}
+
+#[test]
+fn a_golden_archive_replays_to_the_same_tables_and_state() {
+    for golden in Golden::all() {
+        golden.expect("state:", &golden.replay());
+    }
+}
+
+#[test]
+fn a_restore_of_a_golden_archive_writes_the_same_bytes_and_starts() {
+    for mut golden in Golden::all() {
+        let written = golden.restore();
+        golden.expect("restore:", &written);
+        let mut host = Host::start(&golden.disk, &golden.bucket, Release::NEWEST, FOUNDED_AT);
+        golden.expect("restored state:", &host.state());
+    }
+}
+
+#[test]
+fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
+    for golden in Golden::all() {
+        let mut host = golden.start();
+        let log = read_log(&mut host);
+        let is_first_payment = |entry: &&Entry| entry.request == Some(first_payment().id());
+        let paid_at = log.iter().find(is_first_payment).unwrap().position;
+        assert_eq!(host.write(first_payment()).first, paid_at);
+
+        let hold = TransferId(OPEN_HOLD);
+        let late = from_bank(
+            300,
+            &[
+                transfer(213, TransferKind::Immediate),
+                transfer(300, TransferKind::Post { hold }),
+            ],
+        );
+        assert_eq!(
+            *host.write(late).outcomes,
+            [Outcome::DuplicateId, Outcome::Accepted]
+        );
+        let statement = Query::Statement {
+            account: AccountId(1),
+            before: None,
+            limit: 100,
+        };
+        let Found::Statement(account, ..) = host.read(statement) else {
+            panic!("account 1 has no statement");
+        };
+        assert_eq!((account.balance, account.held), (-226, 0));
+
+        // Until a raise, this build may write only the kinds of file that the golden ledger has.
+        let kinds = table_kinds(&golden.disk);
+        for id in 301..330 {
+            host.write(from_bank(id, &[transfer(id, TransferKind::Immediate)]));
+        }
+        host.run_for(Duration::from_secs(30));
+        assert_eq!(table_kinds(&golden.disk), kinds);
+        assert_eq!(host.replica.status().required_level, golden.level);
+        assert_eq!(golden.replay(), host.state());
+    }
+}
+
+fn table_kinds(disk: &MemoryDisk) -> BTreeSet<u8> {
+    let files = disk.list().unwrap().into_iter();
+    let kinds = files.filter_map(|file| match file {
+        FileName::Table(name) => Some(name.kind as u8),
+        _ => None,
+    });
+    kinds.collect()
+}
+
+#[test]
+fn the_first_golden_ledger_has_every_kind_of_table_and_entry_of_its_level() {
+    let golden = Golden::all().next().unwrap();
+    assert_eq!(table_kinds(&golden.disk), [1, 2, 3, 4, 5, 6, 8].into());
+    let code = |operation: Operation| {
+        let mut bytes = Vec::new();
+        operation.encode(&mut bytes);
+        match operation {
+            Operation::Control(_) => (bytes[0], bytes[1]),
+            _ => (bytes[0] & 7, 0),
+        }
+    };
+    let log = read_log(&mut golden.start());
+    let logged: BTreeSet<_> = log
+        .iter()
+        .filter_map(|entry| Some(code(entry.result?.0)))
+        .collect();
+    let controls = [0, 3, 4, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16].map(|kind| (6, kind));
+    assert_eq!(
+        logged,
+        (0..=7).map(|kind| (kind, 0)).chain(controls).collect()
+    );
+}
+
+#[test]
+#[ignore = "it writes the golden files of a new level"]
+fn write_the_golden_ledger_of_the_newest_level() {
+    let level = Level::NEWEST;
+    let folder = Golden::path(level, "");
+    std::fs::create_dir(folder)
+        .expect("this level already has golden files, which must not change");
+    let write = |file, text: String| std::fs::write(Golden::path(level, file), text).unwrap();
+
+    let (disk, bucket) = script::run(Release::NEWEST);
+    write("directory.txt", dump::of_disk(&disk));
+    write("archive.txt", dump::of_bucket(&bucket));
+    let mut golden = Golden {
+        level,
+        disk,
+        bucket,
+    };
+    let state = golden.replay();
+    let written = golden.restore();
+    let restored = Host::start(&golden.disk, &golden.bucket, Release::NEWEST, FOUNDED_AT).state();
+    write(
+        "facts.txt",
+        format!("state: {state}\nrestore: {written}\nrestored state: {restored}\n"),
+    );
+}

@@ -1,0 +1,226 @@
+//! The script that made the golden ledgers. It logs every kind of entry, and leaves something in
+//! every part of a snapshot.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use mendlog_archive::MemoryBucket;
+use mendlog_base::{ReplicaId, Timestamp};
+use mendlog_ledger::{
+    Account, AccountId, BankId, BankStatus, Caller, CertificateSerial, ClientId, Control, Currency,
+    IdWindow, Limit, Operation, Outcome, Reason, Reference, Request, RequestId, SetLimit, Transfer,
+    TransferId, TransferKind,
+};
+use mendlog_replica::Release;
+use mendlog_state::{Found, Query, Receipt};
+use mendlog_store::MemoryDisk;
+
+use crate::host::{self, FOUNDED_AT, Host};
+
+const GBP: Currency = Currency(*b"GBP");
+/// The ID of a hold that the script leaves open.
+pub const OPEN_HOLD: u128 = 10;
+
+/// A transfer of 10 from account 1 to account 2.
+pub fn transfer(id: u128, kind: TransferKind) -> Transfer {
+    Transfer {
+        id: TransferId(id),
+        kind,
+        debit: AccountId(1),
+        credit: AccountId(2),
+        amount: 10,
+        linked: false,
+        reference: Reference::new("golden").unwrap(),
+        created_at: None,
+    }
+}
+
+/// The first request of a client of bank 1.
+pub fn from_bank(client: u128, transfers: &[Transfer]) -> Request {
+    let id = RequestId {
+        caller: Caller::Bank(BankId(1)),
+        client: ClientId(client),
+        number: 1,
+    };
+    let operations: Vec<_> = transfers.iter().copied().map(Operation::Transfer).collect();
+    Request::new(id, &operations).unwrap()
+}
+
+/// The script's first payment, which has left the ID window by the end of the script.
+pub fn first_payment() -> Request {
+    from_bank(1, &[transfer(1, TransferKind::Immediate)])
+}
+
+struct Script {
+    host: Host,
+    requests: u64,
+}
+
+/// Founds a ledger as `release`, and returns its disk and its archive at the end of the script.
+pub fn run(release: Release) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
+    let disk = Arc::new(MemoryDisk::default());
+    let bucket = Arc::new(MemoryBucket::default());
+    let id_window = IdWindow {
+        seconds: 5,
+        entries: 8,
+    };
+    mendlog_replica::format(&*disk, &host::cluster(), ReplicaId(0), Some(id_window), 1).unwrap();
+    let host = Host::start(&disk, &bucket, release, FOUNDED_AT);
+    let mut script = Script { host, requests: 0 };
+    script.open_accounts();
+    script.pay();
+    script.send_controls(release);
+    script.fill(100..104);
+
+    let (plan, disk) = host::restore(&bucket);
+    script.host = Host::start(&disk, &bucket, release, script.host.now.wall);
+    script.control(&[Control::Open {
+        incarnation: plan.founding.incarnation,
+    }]);
+    script.fill(200..214);
+    (disk, bucket)
+}
+
+impl Script {
+    /// Sends the operator's next request, all of whose items must be accepted.
+    fn operate(&mut self, operations: &[Operation]) -> Receipt {
+        // Skip a number each time, so that the client's used numbers form several ranges.
+        self.requests += 2;
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: ClientId(99),
+            number: self.requests,
+        };
+        let request = Request::new(id, operations).unwrap();
+        let receipt = self
+            .host
+            .write(request.with_certificate(Some(CertificateSerial([9; 20]))));
+        assert!(
+            receipt.outcomes.iter().all(|&it| it == Outcome::Accepted),
+            "{operations:?}: {receipt:?}"
+        );
+        receipt
+    }
+
+    fn control(&mut self, controls: &[Control]) {
+        let operations: Vec<_> = controls.iter().copied().map(Operation::Control).collect();
+        self.operate(&operations);
+    }
+
+    fn open_accounts(&mut self) {
+        let account = |id: u32| {
+            Operation::Account(Account {
+                id: AccountId(id.into()),
+                bank: BankId(id),
+                currency: GBP,
+                overdraft_limit: 1000,
+            })
+        };
+        self.operate(&[1, 2, 3, 4, 5].map(account));
+    }
+
+    fn pay(&mut self) {
+        let paid = self.host.write(first_payment());
+        let immediate = |id| transfer(id, TransferKind::Immediate);
+        let hold = |id, timeout_seconds| transfer(id, TransferKind::Hold { timeout_seconds });
+        let now = self.host.now.wall;
+        let whole_seconds = Timestamp(now.0 - now.0 % 1_000_000_000);
+        let reason = Reason::new("AC04").unwrap();
+        self.host.write(from_bank(
+            2,
+            &[
+                Transfer {
+                    linked: true,
+                    created_at: Some(now),
+                    ..immediate(2)
+                },
+                Transfer {
+                    created_at: Some(whole_seconds),
+                    ..immediate(3)
+                },
+                Transfer {
+                    amount: 1_000_000,
+                    ..immediate(4)
+                },
+                immediate(1),
+                hold(5, 60),
+                hold(6, 60),
+                hold(7, 1),
+                hold(OPEN_HOLD, 30 * 86_400),
+            ],
+        ));
+        self.host.write(from_bank(
+            3,
+            &[
+                transfer(
+                    8,
+                    TransferKind::Post {
+                        hold: TransferId(5),
+                    },
+                ),
+                transfer(
+                    9,
+                    TransferKind::Void {
+                        hold: TransferId(6),
+                        reason,
+                    },
+                ),
+            ],
+        ));
+        let Found::Returnable(Some(returnable)) = self.host.read(Query::Returnable(paid.first))
+        else {
+            panic!("the first payment cannot be returned");
+        };
+        let original = returnable.original;
+        self.operate(&[Operation::Transfer(Transfer {
+            debit: AccountId(2),
+            credit: AccountId(1),
+            amount: 4,
+            ..transfer(11, TransferKind::Return { original, reason })
+        })]);
+        self.host.run_for(Duration::from_secs(3));
+    }
+
+    fn send_controls(&mut self, release: Release) {
+        self.control(&[
+            Control::SetLimit(SetLimit {
+                bank: Some(BankId(2)),
+                limit: Limit::OpenHolds,
+                value: Some(50),
+            }),
+            Control::FreezeAccount {
+                account: AccountId(3),
+                debits: true,
+                credits: false,
+            },
+            Control::CloseAccount(AccountId(4)),
+            Control::SetOverdraftLimit {
+                account: AccountId(1),
+                limit: 2000,
+            },
+            Control::SetBankStatus {
+                bank: BankId(5),
+                status: BankStatus::Suspended,
+            },
+            Control::SetNetDebitCap {
+                bank: BankId(1),
+                currency: GBP,
+                cap: Some(5000),
+            },
+            Control::CloseCycle { cycle: 0 },
+            Control::AcceptArchiveLoss { epochs: 0 },
+        ]);
+        self.control(&[Control::RaiseLevel(release.level)]);
+    }
+
+    /// Makes one payment for each ID, slowly enough for history to be archived and to leave the ID
+    /// window.
+    fn fill(&mut self, ids: std::ops::Range<u128>) {
+        for id in ids {
+            self.host
+                .write(from_bank(id, &[transfer(id, TransferKind::Immediate)]));
+            self.host.run_for(Duration::from_secs(2));
+        }
+        self.host.run_for(Duration::from_secs(60));
+    }
+}
