@@ -1,7 +1,7 @@
 //! `mendlog status`: prints a table of all replicas' roles, progress and health.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use futures::future::join_all;
@@ -17,6 +17,13 @@ use crate::output::{self, Format, table};
 /// shown as silent.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// How often `--wait` asks the replicas again.
+const WAIT_PERIOD: Duration = Duration::from_millis(200);
+
+/// How many entries a replica may have yet to apply, and still be up to date for `--wait`. A replica
+/// that is further behind would delay payments if it had to take over as primary.
+const MAX_LAG: u64 = 20_000;
+
 const MISMATCH_SECTION: &str = "A disk with another ledger";
 
 /// Show each replica's role, progress and health
@@ -26,8 +33,13 @@ const MISMATCH_SECTION: &str = "A disk with another ledger";
 #[command(after_help = "\
 Examples:
   mendlog status
-  mendlog status --addresses a:7400,b:7400,c:7400 --json")]
+  mendlog status --addresses a:7400,b:7400,c:7400 --json
+  mendlog status --wait 10m && systemctl restart mendlog")]
 pub struct Args {
+    /// Wait this long for it to be safe to stop a replica: all are serving, up to date and
+    /// undamaged. Exit with 5 if they are not by then
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -49,9 +61,21 @@ pub struct Report {
 
 /// Runs `mendlog status`.
 pub async fn run(args: Args) -> Result {
-    let mut reports = ask(&args.cluster.replicas()?).await;
+    let replicas = args.cluster.replicas()?;
+    let deadline = Instant::now() + args.wait.unwrap_or_default();
+    let mut reports = ask(&replicas).await;
+    while Instant::now() < deadline && reason_not_to_stop(&reports).is_some() {
+        tokio::time::sleep(WAIT_PERIOD).await;
+        reports = ask(&replicas).await;
+    }
     drop_surplus(&mut reports);
     args.format.print(&reports, describe)?;
+    if let Some(reason) = args.wait.and(reason_not_to_stop(&reports)) {
+        let error = Error::new(format!("it is not safe to stop a replica: {reason}"));
+        return Err(error
+            .help("stop no replica until this succeeds; --addresses must give all of them")
+            .exit(Exit::NoAnswer));
+    }
     let mut statuses = reports.iter().flat_map(|report| &report.status).peekable();
     let error = if statuses.peek().is_none() {
         let said: String = reports
@@ -79,6 +103,34 @@ pub async fn run(args: Args) -> Result {
         return Ok(());
     };
     Err(error.exit(Exit::NoAnswer))
+}
+
+/// Why stopping a replica now could interrupt payments, if it could.
+fn reason_not_to_stop(reports: &[Report]) -> Option<String> {
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let Some(primary) = statuses.clone().find(|it| it.role == Role::ROLE_PRIMARY) else {
+        return Some("there is no primary".into());
+    };
+    (0..primary.replicas).find_map(|replica| {
+        let Some(status) = statuses.clone().find(|it| it.replica == replica) else {
+            return Some(format!("replica {replica} did not answer"));
+        };
+        let is_serving = status.role == Role::ROLE_PRIMARY || status.role == Role::ROLE_BACKUP;
+        let lag = primary
+            .applied_position
+            .saturating_sub(status.applied_position);
+        let problem =
+            if !is_serving || status.view != primary.view || status.founding != primary.founding {
+                "is not serving"
+            } else if status.catch_up.is_set() || lag > MAX_LAG {
+                "is catching up"
+            } else if status.damaged_blocks > 0 || !status.trouble.is_empty() {
+                "is damaged or in trouble"
+            } else {
+                return None;
+            };
+        Some(format!("replica {replica} {problem}"))
+    })
 }
 
 /// Asks all `replicas` for their status, concurrently.

@@ -76,7 +76,7 @@ impl Golden {
     /// Replays the whole archive. `Replay` fails unless it recomputes every archived segment index
     /// and base checkpoint byte for byte. Returns the position and state hash at the end.
     fn replay(&self) -> String {
-        let check = ArchiveCheck::open(&[self.bucket.clone()], None).unwrap();
+        let check = ArchiveCheck::open(&[self.bucket.clone() as _], None).unwrap();
         let scratch = Arc::new(MemoryDisk::default());
         let mut replay = Replay::start(&check, 0, scratch, 1, &Sequential).unwrap();
         for epoch in check.epochs() {
