@@ -299,3 +299,31 @@ The manifest's blocks are now requested together, small tables are fetched in gr
 The tests are `a_long_manifest_and_many_small_runs_do_not_cost_a_round_trip_each` and `a_lag_that_is_shorter_than_the_manifest_does_not_restart_a_state_transfer`.
 
 Seed 1003089378002944, in which `inspect` could not find an entry, was a prune floor that had been inferred from missing files and not reported. It passes now that such a floor is logged as `Pruned`.
+
+## Three in 212,600, and a near miss
+
+These were at 7cfc409. None lost an entry or gave a wrong answer.
+
+**Every backup was asked for history that only the primary had.** Seed 4100005000173. After a restore, three backups kept the old history only in
+the archive. Two empty replicas asked those backups and each other for every block before they asked the primary, and had not finished after 60 s. Gossip already
+carried each peer's prune floor, so a peer that has pruned a block is now asked last.
+The test is `history_that_only_the_primary_still_has_is_not_requested_from_each_backup_first`.
+
+**A requested scrub left out the seals that were not yet verified.** Seed 4100005003225. A bucket had been emptied and refilled, and an object was corrupted after the
+read-backs had checked it but before they finished. The scrub took those epochs to be covered by the read-backs, and the next scrub was a day away.
+The test is `a_requested_scrub_covers_an_epoch_that_only_one_replica_has_read_back`.
+
+**A crash left a head that named a block which had never been written.** Seed 4100017003929. A replica could not open its log at startup, so its uncommitted blocks became a hole.
+The next view had other blocks there. The replica accepted them into the hole, recorded the shorter head, and lost power before it wrote them. `verify` then found damage on a disk that had had none.
+
+- Rereading the hole later would have fixed this seed, but not an outage that lasts until the view starts.
+- Writing the blocks before the head only moves the mismatch to the other end of the hole.
+- Each block names the view that wrote it, and a replica acknowledges no block of a view later than its log view. So the hole can be truncated at such a block, as at any mismatch. This was chosen.
+
+A hole can still be overwritten with different blocks of a view no later than the log view, so a rarer form of this false alarm remains.
+The tests are `a_crash_while_a_later_views_blocks_replace_a_hole_leaves_no_damage` and `a_hole_that_may_have_been_acknowledged_stays_in_the_log_until_it_is_rewritten`.
+
+**An empty candidate fetched the pruned log from the archive.** This failed no seed, but seeds 4100010103120 and 4100011103486 took 18 and 15 s to recover, of 30 allowed. Each such candidate kept
+the voters for 11 s. A replica whose peers have pruned past its checkpoint now campaigns only if its log reaches their commit points. The server's epochs are far longer than
+the lag that a candidate is allowed, so only small geometries were affected.
+The test is `a_replica_that_lacks_history_which_its_peers_have_pruned_leaves_the_view_change_to_them`.
