@@ -520,9 +520,9 @@ pub enum StopReason {
         offered: Level,
     },
     /// The disk was unreadable at startup. Once readable, it turned out to belong to another
-    /// replica, or to have another format version or a higher level.
+    /// replica or to have another format version.
     #[error(
-        "it is another replica's or another cluster's directory, or was written by another release of mendlog"
+        "it is another replica's or another cluster's directory, or has another format version"
     )]
     WrongDirectory,
     /// The archive says that the ledger has been restored elsewhere. The value is the new

@@ -202,6 +202,10 @@ impl Replica {
                 }
                 *self = started;
             }
+            Err(OpenError::Level { required, offered }) => self.stop(StopReason::LevelNotOffered {
+                level: required,
+                offered,
+            }),
             Err(error) => {
                 self.cx.event(Event::Unreadable(error.to_string()));
                 self.stop(StopReason::WrongDirectory);
