@@ -319,6 +319,16 @@ pub enum Mark {
     RestoreInterrupted,
     /// A cluster that had been restored was restored again.
     RestoredAgain,
+    /// A replica was restarted with the previous release.
+    ReleaseRolledBack,
+    /// A replica learned that the level had been raised.
+    LevelRaised,
+    /// A raise was refused, because some replica did not offer its level.
+    RefusedRaise,
+    /// A release stopped, or refused to start, because it did not offer the cluster's level.
+    OldReleaseTurnedAway,
+    /// A message was not delivered, because its link had negotiated an older wire version.
+    NewerMessageWithheld,
     /// An entry was committed that declares some epochs archived.
     ArchivedLogged,
     /// A replica repaired an object in a bucket.
@@ -374,6 +384,7 @@ impl Mark {
             Event::Pruned { .. } => Self::HistoryPruned,
             Event::BucketEmptied(_) => Self::BucketRefilled,
             Event::AwaitingArchive(_) => Self::AwaitedArchive,
+            Event::LevelRaised(_) => Self::LevelRaised,
             Event::DiskFull => Self::FullDiskSeen,
             _ => return None,
         })
@@ -389,7 +400,7 @@ impl Mark {
             Rejection::DataLoss => Self::RefusedDataLoss,
             Rejection::TransferRateLimit => Self::RefusedTransferRate,
             Rejection::NewClientLimit => Self::RefusedNewClient,
-            Rejection::LevelNotOffered(_) => Self::RefusedUnavailable,
+            Rejection::LevelNotOffered(_) => Self::RefusedRaise,
         }
     }
 }

@@ -14,7 +14,7 @@ mod unreadable;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
+use mendlog_base::{Head, Instant, Level, ReplicaId, Timestamp, View};
 use mendlog_ledger::{IdWindow, WindowState};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
@@ -330,6 +330,17 @@ impl Replica {
     /// The end of the longest prefix of the log that this replica holds and knows to be committed.
     pub fn committed(&self) -> Head {
         self.log.commit()
+    }
+
+    /// The highest level that this replica knows the ledger to have reached.
+    pub fn level(&self) -> Level {
+        self.cx.levels.in_force()
+    }
+
+    /// The level that this replica's disk requires, or is about to. It is above
+    /// [`level`](Self::level) while a raise is in the log and has not been applied.
+    pub fn required_level(&self) -> Level {
+        self.cx.levels.recorded().required
     }
 
     /// Passes the current time to every module that keeps time.

@@ -160,6 +160,8 @@ pub struct RecordedLog {
     pub head: Head,
     /// Where the local log begins, after pruning.
     pub floor: PruneFloor,
+    /// The level that a process must offer in order to start on the disk.
+    pub required_level: Level,
 }
 
 impl RecordedLog {
@@ -173,6 +175,7 @@ impl RecordedLog {
             log_view: state.critical.hard_state.log_view,
             head: state.head,
             floor: state.critical.floor,
+            required_level: state.critical.levels.required,
         })
     }
 }

@@ -51,6 +51,8 @@ pub enum Guarantee {
     Live,
     /// Every call gets exactly one reply, within the time limit.
     Prompt,
+    /// No release is given data of a level that it does not offer.
+    Compatible,
 }
 
 impl Guarantee {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId};
-use mendlog_replica::Lane;
+use mendlog_replica::{Lane, Release};
 use mendlog_store::{BLOCK_SIZE, FileName};
 
 use super::Cluster;
@@ -100,6 +100,13 @@ impl Cluster {
     /// connections close.
     pub fn stop(&mut self, whom: impl IntoIterator<Item = u8>) -> &mut Self {
         self.each(whom, |world, replica| world.end(replica, CrashKind::Kill))
+    }
+
+    /// Installs a release on these machines. Each runs it from its replica's next start.
+    pub fn install(&mut self, whom: impl IntoIterator<Item = u8>, release: Release) -> &mut Self {
+        self.each(whom, |world, replica| {
+            world.machine(replica).release = release
+        })
     }
 
     /// Cuts the power of these replicas.

@@ -196,6 +196,7 @@ impl Cluster {
             clients.act(&mut self.world);
         }
         self.subscribers.act(&mut self.world);
+        self.world.roll_outdated_forward();
     }
 
     /// Runs long enough for the messages and writes in progress to complete.

@@ -17,6 +17,7 @@ mod restore;
 mod special_scenarios;
 mod startup;
 mod targeted_faults;
+mod upgrades;
 
 use std::time::Duration;
 
@@ -26,6 +27,7 @@ use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::BLOCK_SIZE;
 use nemesis::Nemesis;
+use upgrades::Upgrades;
 
 use crate::check::{Guarantee, ensure};
 use crate::clients::{Clients, LateTraffic};
@@ -115,11 +117,13 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
         clients.send_late_traffic(Rng::new(seed.rotate_left(17)));
     }
     cluster.clients = Some(clients);
+    let upgrades = Upgrades::draw(seed, &mut cluster.world);
     cluster.start(cluster.all());
     draw_subscribers(&mut cluster, Rng::new(seed.rotate_left(41)));
 
     let mut nemesis = Nemesis::draw(rng.fork(), replicas);
     nemesis.bucket_faults = Some(bucket_faults);
+    nemesis.upgrades = upgrades;
     // Usually let the cluster build a log before the first fault. In a third of the runs, inject
     // faults while the cluster is starting for the first time instead.
     match rng.of(&[Duration::ZERO, seconds(1), seconds(1)]) {
@@ -240,6 +244,9 @@ impl Nemesis {
         self.end_transient_faults(cluster, core);
         self.replace_foreign_disks(&mut cluster.world, core);
         self.put_back_what_is_needed(&mut cluster.world, core);
+        if let Some(upgrades) = &self.upgrades {
+            upgrades.prepare_core(&mut cluster.world, core);
+        }
         core.iter().for_each(|replica| self.start(cluster, replica));
         core
     }

@@ -11,6 +11,7 @@ use mendlog_base::{ReplicaId, ReplicaSet};
 use mendlog_replica::{Event, Lane};
 
 use super::archive::BucketFaults;
+use super::upgrades::Upgrades;
 use crate::{
     Cluster, CrashKind, Fault, Image, Link, Machine, Mark, MessageFaultRates, Messages, Rng,
     SimulatedDisk, World,
@@ -54,6 +55,8 @@ pub(super) struct Nemesis {
     /// The source of faults in the archive's buckets. `None` in kinds of run that never have an
     /// archive.
     pub(super) bucket_faults: Option<BucketFaults>,
+    /// The operator who changes releases and raises the level, in the runs that have one.
+    pub(super) upgrades: Option<Upgrades>,
     pub(super) rng: Rng,
     /// The faults that this seed enables, each repeated in proportion to its probability.
     enabled_faults: Vec<Fault>,
@@ -116,6 +119,7 @@ impl Nemesis {
         };
         Self {
             bucket_faults: None,
+            upgrades: None,
             enabled_faults,
             fault_rates,
             gap: rng.span(millis(30), millis(600)),
@@ -140,7 +144,11 @@ impl Nemesis {
         ));
         cluster.world.network.fault_rates = self.fault_rates;
         while cluster.world.now() < end {
-            cluster.step(self.next_action_due().min(next).min(end));
+            let upgrade_due = self.upgrades.as_ref().map_or(end, Upgrades::next_due);
+            cluster.step(self.next_action_due().min(next).min(end).min(upgrade_due));
+            if let Some(upgrades) = &mut self.upgrades {
+                upgrades.act(&mut cluster.world);
+            }
             let now = cluster.world.now();
             for nth in std::mem::replace(&mut heard, cluster.world.replica_events.len())..heard {
                 self.maybe_target_event(&cluster.world, nth);

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use mendlog_base::{Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_replica::{
-    ArchiveConfig, CallToken, Config, Job, Lane, Now, Rejection, Replica, Status, Unavailability,
+    ArchiveConfig, CallToken, Config, Job, Lane, Now, OpenError, Rejection, Release, Replica,
+    Status, Unavailability,
 };
 use parking_lot::MutexGuard;
 
@@ -36,6 +37,8 @@ pub struct Machine {
     /// Whether the disk holds another ledger. If so, the replica must never count toward a quorum
     /// or answer a call.
     pub foreign: bool,
+    /// The release that is installed, which the replica runs from its next start.
+    pub release: Release,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
@@ -74,6 +77,7 @@ pub struct Image {
 /// A running replica, and the state that the server would keep around it.
 pub(super) struct Process {
     pub(super) replica: Replica,
+    pub(super) release: Release,
     pub(super) started: Duration,
     /// What the replica's monotonic clock read when the process started.
     pub(super) origin: Instant,
@@ -119,6 +123,7 @@ impl Machine {
             crash_kind: CrashKind::PowerCut,
             forged: false,
             foreign: false,
+            release: Release::NEWEST,
             stalled_lanes: Vec::new(),
             process: None,
             boots: 0,
@@ -230,13 +235,14 @@ impl World {
             buckets,
             keep: self.setup.keep,
         };
+        let release = self.machine(me).release;
         let config = Config {
             cluster: self.setup.cluster(),
             me,
             tuning: self.setup.tuning.clone(),
             archive,
             key_seed: KEY_SEED,
-            release: mendlog_replica::Release::NEWEST,
+            release,
         };
         let seed = self.rng.any();
         let origin = Instant(self.rng.scale(0..=1 << 50));
@@ -246,14 +252,22 @@ impl World {
             wall: machine.clock.wall(self.now),
         };
         machine.limit_destroyed_writes();
-        let replica =
-            Replica::open(config, machine.disk.clone(), seed, now).unwrap_or_else(|error| {
-                panic!("replica {me} would not start on its own disk: {error}")
-            });
+        let replica = match Replica::open(config, machine.disk.clone(), seed, now) {
+            Ok(replica) => replica,
+            Err(OpenError::Level { required, .. }) => {
+                self.trace(format_args!(
+                    "r{me} refuses to start without level {required}"
+                ));
+                self.observe_outdated(me, required);
+                return self.roll_outdated_forward();
+            }
+            Err(error) => panic!("replica {me} would not start on its own disk: {error}"),
+        };
         machine.disk.drive().take_work();
         machine.boots += 1;
         machine.process = Some(Process {
             replica,
+            release,
             started: self.now,
             origin,
             committed_at_start: self.truth.commit_position(),
@@ -264,6 +278,8 @@ impl World {
             calls: BTreeMap::new(),
             pause: None,
         });
+        self.observe_release(me, release);
+        let machine = self.machine(me);
         if machine.disk.drive().dead {
             let crash_kind = machine.crash_kind;
             self.inject(Fault::CrashMidWrite, format_args!("r{me}, in its start"));

@@ -9,6 +9,7 @@
 mod archive_checker;
 mod bucket;
 mod copies;
+mod levels;
 mod machine;
 mod network;
 mod pruning_checker;
@@ -28,6 +29,7 @@ use mendlog_store::{Address, ClusterId, FileName, TableKind};
 
 use archive_checker::ArchiveChecker;
 pub use bucket::{BucketLie, Service, SimulatedBucket};
+use levels::LevelChecker;
 pub use machine::{CrashKind, DiskCondition, Image, Machine};
 pub use network::{Link, MessageFaultRates, Messages, Network, Packet, RuleAction};
 use pruning_checker::PruningChecker;
@@ -102,6 +104,7 @@ pub struct World {
     pub(crate) real_time: RealTimeChecker,
     archive_checker: ArchiveChecker,
     pruning_checker: PruningChecker,
+    pub(crate) levels: LevelChecker,
     /// Every event that any replica has reported, in order.
     pub replica_events: Vec<(ReplicaId, Event)>,
     /// Responses that nobody has collected yet.
@@ -148,6 +151,7 @@ impl World {
             real_time: RealTimeChecker::default(),
             archive_checker: ArchiveChecker::default(),
             pruning_checker: PruningChecker::default(),
+            levels: LevelChecker::default(),
             replica_events: Vec::new(),
             responses: BTreeMap::new(),
             cluster: cluster.id(),
@@ -302,6 +306,9 @@ impl World {
 
     fn feed(&mut self, me: ReplicaId, input: Input) {
         if let Input::Message(from, message) = &input {
+            if !self.can_carry(me, message) {
+                return self.coverage.reach(Mark::NewerMessageWithheld);
+            }
             self.detail(format_args!("r{me} <- r{from} {message:?}"));
         }
         let machine = &mut self.machines[me.index()];
@@ -393,6 +400,7 @@ impl World {
             self.carry_out(me, effect);
         }
         self.effects = effects;
+        self.check_levels(me);
         self.check_archive();
         self.machine(me).clear_condition_if_recovered();
         self.wake(me, wait);
@@ -493,6 +501,9 @@ impl World {
                     .buckets
                     .iter()
                     .any(|it| !it.keys("-superseded").is_empty()) => {}
+            Event::Stopped(StopReason::LevelNotOffered { level, .. }) => {
+                self.observe_outdated(me, level)
+            }
             Event::Stopped(reason) => {
                 ensure!(
                     machine.foreign,
@@ -669,18 +680,19 @@ impl World {
     /// Passes a disk's newly durable blocks to the checkers, and its faults to the trace.
     fn observe_disk(&mut self, me: ReplicaId) {
         let mut drive = self.machines[me.index()].disk.drive();
-        drive
-            .medium
-            .settled
-            .drain(..)
-            .for_each(|bytes| self.truth.observe_durable(me, bytes));
-        if let Some(block) = drive.medium.flushed_superblock.take() {
-            self.truth.observe_flushed_superblock(me, &block);
-            self.pruning_checker.observe_flushed_superblock(me, &block);
+        let settled = std::mem::take(&mut drive.medium.settled);
+        let superblock = drive.medium.flushed_superblock.take();
+        for bytes in &settled {
+            self.truth.observe_durable(me, bytes.clone());
+        }
+        if let Some(block) = &superblock {
+            self.truth.observe_flushed_superblock(me, block);
+            self.pruning_checker.observe_flushed_superblock(me, block);
         }
         let struck = std::mem::take(&mut drive.medium.struck);
         let removed = std::mem::take(&mut drive.medium.unchecked_removals);
         drop(drive);
+        self.check_durable_levels(me, &settled, superblock.as_ref());
         removed
             .into_iter()
             .for_each(|file| self.check_removal(me, file));

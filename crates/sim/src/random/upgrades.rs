@@ -1,0 +1,117 @@
+//! A careless operator, who upgrades the cluster while the nemesis injects its faults. The operator
+//! rolls replicas forward and back, and tries to raise the level at any moment, even while rolling
+//! a replica back. `world/levels.rs` has the checks.
+
+use std::time::Duration;
+
+use mendlog_base::{ReplicaId, ReplicaSet};
+use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId};
+use mendlog_replica::{Call, Release};
+
+use crate::{CrashKind, Mark, Rng, World, millis};
+
+/// The operator's client ID, which no simulated client uses.
+const CLIENT: ClientId = ClientId(0x0075_7067_7261_6465);
+
+/// The operator's state.
+pub(super) struct Upgrades {
+    rng: Rng,
+    previous: Release,
+    /// The mean time between the operator's steps.
+    gap: Duration,
+    next_at: Duration,
+    requests: u64,
+    /// Whether the next step is to roll a replica back, because a raise has just been sent.
+    is_racing: bool,
+}
+
+impl Upgrades {
+    /// Chooses the releases that found the cluster, and returns the operator, in a third of the
+    /// runs. Seeds below 1,000 never have an operator, so that the regression tests that use those
+    /// seeds keep their workloads.
+    pub(super) fn draw(seed: u64, world: &mut World) -> Option<Self> {
+        let mut rng = Rng::new(seed.rotate_left(23));
+        let previous = *Release::ALL.iter().rev().nth(1)?;
+        if seed < 1000 || !rng.one_in(3) {
+            return None;
+        }
+        world.levels.rolls_forward = true;
+        let share_of_old = rng.of(&[0.0, 0.2, 0.2, 0.5, 1.0]);
+        for machine in &mut world.machines {
+            if rng.chance(share_of_old) {
+                machine.release = previous;
+            }
+        }
+        Some(Self {
+            previous,
+            gap: millis(rng.of(&[50, 150, 400])),
+            next_at: Duration::ZERO,
+            requests: 0,
+            is_racing: false,
+            rng,
+        })
+    }
+
+    /// When the operator next acts.
+    pub(super) fn next_due(&self) -> Duration {
+        self.next_at
+    }
+
+    /// Takes the operator's next step, if it is due.
+    pub(super) fn act(&mut self, world: &mut World) {
+        if world.now() < self.next_at {
+            return;
+        }
+        self.next_at = world.now() + self.rng.about(self.gap);
+        let anyone = ReplicaId(self.rng.below(world.machines.len()) as u8);
+        let old = self
+            .rng
+            .pick(world.those(|it| it.release != Release::NEWEST).iter());
+        if std::mem::take(&mut self.is_racing) || self.rng.one_in(6) {
+            world.coverage.reach(Mark::ReleaseRolledBack);
+            self.restart(world, anyone, self.previous);
+        } else if let Some(old) = old.filter(|_| !self.rng.one_in(4)) {
+            self.restart(world, old, Release::NEWEST);
+        } else {
+            self.raise(world, anyone);
+        }
+    }
+
+    fn restart(&mut self, world: &mut World, replica: ReplicaId, release: Release) {
+        world.trace(format_args!("r{replica} gets {release:?}"));
+        let crash_kind = self.rng.of(&[CrashKind::Kill, CrashKind::PowerCut]);
+        world.end(replica, crash_kind);
+        world.machine(replica).release = release;
+        world.start(replica);
+    }
+
+    fn raise(&mut self, world: &mut World, via: ReplicaId) {
+        self.requests += 1;
+        let id = RequestId {
+            caller: Caller::Operator,
+            client: CLIENT,
+            number: self.requests,
+        };
+        let raise = Operation::Control(Control::RaiseLevel(Release::NEWEST.level));
+        world.call(
+            via,
+            Call::Write(Request::new(id, &[raise]).expect("a raise is well-formed")),
+        );
+        if self.rng.one_in(3) {
+            self.is_racing = true;
+            let commit_time = world.setup.longest_latency() * 4 + world.setup.disk_latency * 8;
+            self.next_at = world.now() + self.rng.span(commit_time / 16, commit_time);
+        }
+    }
+
+    /// Once a raise has been logged, installs the newest release on the replicas that must serve.
+    /// An older release cannot tell that it must stop while it hears only a few newer replicas.
+    pub(super) fn prepare_core(&self, world: &mut World, core: ReplicaSet) {
+        if world.levels.highest_required > self.previous.level {
+            let old = world.those(|it| it.release != Release::NEWEST);
+            for replica in core.iter().filter(|&it| old.contains(it)) {
+                world.roll_forward(replica);
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! The releases that the machines run, and the checks on levels (rule 18):
+//!
+//! - A raise is logged only if every replica has offered its level.
+//! - No process holds data of a level that it does not offer.
+//! - A replica claims a level only if the committed log reaches it.
+//! - A raise reaches a disk only after that disk's superblock requires its level.
+//! - A process stops, or refuses to start, over its level only if the cluster has begun a raise.
+
+use bytes::Bytes;
+use mendlog_base::{Level, ReplicaId};
+use mendlog_replica::{Message, RecordedLog, Release};
+use mendlog_state::raised_level;
+
+use super::{CrashKind, World};
+use crate::Mark;
+use crate::check::{Guarantee, ensure, parse};
+
+/// What the checks remember about one machine.
+#[derive(Clone, Copy, Default)]
+struct Seen {
+    /// The highest level that any of its processes has offered.
+    offered: Level,
+    /// The level that its running process has last been checked at.
+    claimed: Level,
+    /// The level that its last flushed superblock requires.
+    required_on_disk: Level,
+    /// Whether its process has stopped because it does not offer the cluster's level.
+    is_outdated: bool,
+}
+
+/// The state of the checks on levels.
+#[derive(Default)]
+pub(crate) struct LevelChecker {
+    machines: [Seen; ReplicaId::LIMIT as usize],
+    /// The highest level that any replica has required, which it does from the moment that a raise
+    /// enters its log.
+    pub highest_required: Level,
+    /// Whether a simulated operator installs the newest release on any machine that needs it.
+    pub rolls_forward: bool,
+}
+
+impl World {
+    /// Records that a process of `release` has started.
+    pub(super) fn observe_release(&mut self, me: ReplicaId, release: Release) {
+        let seen = &mut self.levels.machines[me.index()];
+        seen.offered = seen.offered.max(release.level);
+        seen.claimed = Level::FIRST;
+        seen.is_outdated = false;
+    }
+
+    /// Whether a link between the two machines' processes would carry this message. A real link
+    /// drops the kinds of message that its negotiated wire version lacks.
+    pub(super) fn can_carry(&self, to: ReplicaId, message: &Message) -> bool {
+        let receiver = self.machines[to.index()].process.as_ref();
+        receiver.is_none_or(|process| message.since() <= process.release.wire)
+    }
+
+    /// Checks a replica's levels after it has been polled.
+    pub(super) fn check_levels(&mut self, me: ReplicaId) {
+        let machine = &self.machines[me.index()];
+        let Some(process) = machine.process.as_ref().filter(|_| !machine.foreign) else {
+            return;
+        };
+        let required = process.replica.required_level();
+        let claimed = process.replica.level();
+        ensure!(
+            required <= process.release.level,
+            Guarantee::Compatible,
+            "replica {me} holds data of level {required}, which it does not offer"
+        );
+        if required > self.levels.highest_required {
+            ensure!(
+                self.has_everyone_offered(required),
+                Guarantee::Compatible,
+                "replica {me} requires level {required}, which some replica has never offered"
+            );
+            self.levels.highest_required = required;
+        }
+        if claimed > self.levels.machines[me.index()].claimed {
+            let founding = process.replica.status().founding;
+            let founded_at = founding.map_or(claimed, |it| it.ledger.founding_level());
+            let raises = self.truth.committed().iter().filter_map(raised_level);
+            ensure!(
+                claimed <= raises.fold(founded_at, Level::max),
+                Guarantee::Compatible,
+                "replica {me} claims level {claimed}, but no raise to it is committed"
+            );
+            self.levels.machines[me.index()].claimed = claimed;
+        }
+    }
+
+    /// Checks what a job has just made durable: `blocks`, and perhaps a superblock.
+    pub(super) fn check_durable_levels(
+        &mut self,
+        me: ReplicaId,
+        blocks: &[Bytes],
+        superblock: Option<&Bytes>,
+    ) {
+        let seen = &mut self.levels.machines[me.index()];
+        if let Some(recorded) = superblock.and_then(|block| RecordedLog::decode(block)) {
+            seen.required_on_disk = recorded.required_level;
+        }
+        if !self.levels.rolls_forward || self.machines[me.index()].disk.drive().medium.tampered {
+            return;
+        }
+        let blocks = blocks.iter().cloned().filter_map(parse);
+        for level in blocks.filter_map(|block| raised_level(&block)) {
+            ensure!(
+                level <= seen.required_on_disk,
+                Guarantee::Compatible,
+                "replica {me} wrote a raise to level {level} before its superblock required that"
+            );
+        }
+    }
+
+    /// Checks that a process had reason to stop, or to refuse to start, for lack of `level`.
+    pub(super) fn observe_outdated(&mut self, me: ReplicaId, level: Level) {
+        let machine = &self.machines[me.index()];
+        let is_being_founded =
+            self.truth.committed().is_empty() && self.has_everyone_offered(level);
+        ensure!(
+            level <= self.levels.highest_required || is_being_founded || machine.foreign,
+            Guarantee::Live,
+            "replica {me} wants level {level}, which the cluster has no need of"
+        );
+        self.coverage.reach(Mark::OldReleaseTurnedAway);
+        self.levels.machines[me.index()].is_outdated = true;
+    }
+
+    fn has_everyone_offered(&self, level: Level) -> bool {
+        let machines = &self.levels.machines[..self.machines.len()];
+        machines.iter().all(|seen| seen.offered >= level)
+    }
+
+    /// Restarts with the newest release each replica that has stopped, or has refused to start,
+    /// because of its level. This does nothing unless the run has an operator who would do so.
+    pub(crate) fn roll_outdated_forward(&mut self) {
+        if !self.levels.rolls_forward {
+            return;
+        }
+        for me in self.setup.everyone().iter() {
+            if self.levels.machines[me.index()].is_outdated {
+                self.roll_forward(me);
+            }
+        }
+    }
+
+    /// Restarts a replica with the newest release.
+    pub(crate) fn roll_forward(&mut self, me: ReplicaId) {
+        self.end(me, CrashKind::Kill);
+        self.machine(me).release = Release::NEWEST;
+        self.start(me);
+    }
+
+    /// Makes the checks treat a restored disk as requiring `level`, since a restore writes its
+    /// superblock last.
+    pub(crate) fn observe_restored_level(&mut self, level: Level) {
+        for seen in &mut self.levels.machines {
+            seen.required_on_disk = level;
+        }
+    }
+}
