@@ -327,3 +327,7 @@ The tests are `a_crash_while_a_later_views_blocks_replace_a_hole_leaves_no_damag
 the voters for 11 s. A replica whose peers have pruned past its checkpoint now campaigns only if its log reaches their commit points. The server's epochs are far longer than
 the lag that a candidate is allowed, so only small geometries were affected.
 The test is `a_replica_that_lacks_history_which_its_peers_have_pruned_leaves_the_view_change_to_them`.
+
+**A candidate whose disk hung was not always seen to hang.** This failed no seed either, but 4160000009259, 4160000011696 and 4160000012402, at e628539, took 19 to 23 s to recover.
+Before it fetches the log, a candidate compares each voter's commit point with its own log, and that may need a disk job. Only the fetch's own reads were timed, so a hung job kept the voters
+for 16 timeouts instead of two. Those jobs are now timed too. The test is `a_candidate_whose_disk_hangs_while_it_checks_the_voters_commit_points_soon_gives_up`.

@@ -160,6 +160,11 @@ impl Applier {
         cx.now - self.worked_at > cx.tuning.apply_stall_timeout()
     }
 
+    /// When the running job of the log check began, if one is running.
+    pub fn checking_log_since(&self) -> Option<Instant> {
+        self.check.running_since()
+    }
+
     /// How many blocks a state transfer has yet to fetch.
     pub fn missing_blocks(&self) -> u64 {
         self.state_transfer.missing_blocks(&self.checkpoints)

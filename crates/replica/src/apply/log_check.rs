@@ -5,7 +5,7 @@
 //! The check reads the newest blocks first, `Tuning::window_blocks` at a time. A restarted replica
 //! can count in quorums again as soon as the first such group is verified.
 
-use mendlog_base::{Hash, Head};
+use mendlog_base::{Hash, Head, Instant};
 use mendlog_store::BlockRef;
 
 use super::{CheckpointSet, StateMachineFinished};
@@ -27,7 +27,8 @@ pub(crate) struct Check {
     left: u64,
     /// How many blocks have been found intact.
     checked: u64,
-    running: bool,
+    /// When the job that is running began, or `None` if no job is running.
+    running_since: Option<Instant>,
     read_ahead: ReadAhead,
 }
 
@@ -48,7 +49,7 @@ impl Check {
             floor,
             left,
             checked: 0,
-            running: false,
+            running_since: None,
             read_ahead: ReadAhead::default(),
         }
     }
@@ -68,15 +69,20 @@ impl Check {
         self.is_done() || repairer.is_lost(&self.next)
     }
 
+    /// When the job that is running began, if one is running.
+    pub fn running_since(&self) -> Option<Instant> {
+        self.running_since
+    }
+
     /// Starts a job to verify the next blocks, unless the check is waiting for a repair.
     pub fn poll(&mut self, cx: &mut Context, repairer: &Repairer, generation: Generation) {
-        if !self.running && cx.store.floor().covers(self.next.address) {
+        if self.running_since.is_none() && cx.store.floor().covers(self.next.address) {
             self.left = 0;
         }
-        if self.left == 0 || self.running || repairer.wants(&self.next) {
+        if self.left == 0 || self.running_since.is_some() || repairer.wants(&self.next) {
             return;
         }
-        self.running = true;
+        self.running_since = Some(cx.now);
         let next = self.next;
         let count = self.left.min(cx.tuning.window_blocks);
         cx.run(Lane::Background, "check log", move |store| {
@@ -96,7 +102,7 @@ impl Check {
         repairer: &mut Repairer,
     ) {
         tail.learn_walk(walked);
-        self.running = false;
+        self.running_since = None;
         self.next = walked.next;
         self.left -= walked.found.len() as u64;
         self.checked += walked.found.len() as u64;

@@ -34,6 +34,9 @@ pub(crate) struct Fetch {
 
 enum Stage {
     Ready,
+    /// The fetch is waiting for a job that reads the local hashes, which are needed to check the
+    /// voters' commit points. The value is when the job started.
+    Comparing(Instant),
     /// A job is reading the local disk. The value is when the job started.
     Reading(Instant),
     /// The repairer is asking the peers for `next`.
@@ -69,7 +72,7 @@ impl Fetch {
                 Collected::Failed => return self.conclude(None),
             }
         }
-        let Stage::Ready = self.stage else {
+        let (Stage::Ready | Stage::Comparing(_)) = self.stage else {
             return None;
         };
         let left = self
@@ -115,11 +118,19 @@ impl Fetch {
         }
     }
 
+    /// Records that the fetch cannot advance until the voters' commit points have been checked.
+    /// `reading_since` is when the disk job that the check waits for began, if there is one.
+    pub fn wait_for_comparison(&mut self, reading_since: Option<Instant>) {
+        if let Stage::Ready | Stage::Comparing(_) = self.stage {
+            self.stage = reading_since.map_or(Stage::Ready, Stage::Comparing);
+        }
+    }
+
     /// Whether this replica's own disk or links have stalled the fetch for longer than `limit`, so
     /// that another candidate would do better.
     pub fn is_hung(&self, cx: &Context, detector: &FailureDetector, limit: Duration) -> bool {
         match self.stage {
-            Stage::Reading(since) => cx.now - since > limit,
+            Stage::Comparing(since) | Stage::Reading(since) => cx.now - since > limit,
             Stage::Asking => {
                 cx.now - self.began > limit && detector.suspects_own_links(cx, self.began)
             }

@@ -77,10 +77,12 @@ struct Peer {
     /// difference was last seen.
     differs: Option<(u64, Instant)>,
     agreement: Option<(Agreement, BootId, Instant)>,
-    /// Whether a job is reading a hash from the local disk, to compare with this peer's.
-    looking_up: bool,
+    /// When a job began to read a hash from the local disk, to compare with this peer's. It is
+    /// `None` if no such job is running.
+    looking_up_since: Option<Instant>,
     /// Whether a job is reading a hash from the archive, to compare with this peer's. This is
-    /// separate from `looking_up` so that a slow archive does not block look-ups on the local disk.
+    /// separate from `looking_up_since` so that a slow archive does not block look-ups on the local
+    /// disk.
     looking_up_pruned: bool,
     /// The last commit point from this peer's `DoViewChange` for which the local hash has been read
     /// from the disk. It is remembered so that the read is not repeated.
@@ -167,6 +169,14 @@ impl Divergence {
             || self.compare(cx, Comparison::new(peer, theirs, Source::DoViewChange), own)
     }
 
+    /// When the oldest running job that reads a hash from the local disk began, if one is running.
+    pub fn looking_up_since(&self) -> Option<Instant> {
+        self.peers
+            .iter()
+            .filter_map(|peer| peer.looking_up_since)
+            .min()
+    }
+
     /// Handles the result of a job that read history. `ours` is `None` if the hash could not be
     /// read.
     pub fn on_looked_up(
@@ -176,11 +186,11 @@ impl Divergence {
         ours: Option<BlockRef>,
     ) {
         let peer = &mut self.peers[comparison.peer.index()];
-        *if comparison.is_pruned {
-            &mut peer.looking_up_pruned
+        if comparison.is_pruned {
+            peer.looking_up_pruned = false;
         } else {
-            &mut peer.looking_up
-        } = false;
+            peer.looking_up_since = None;
+        }
         if comparison.source == Source::DoViewChange {
             self.peers[comparison.peer.index()].looked_up = Some(comparison.theirs);
         }
@@ -267,9 +277,9 @@ impl Divergence {
         let Some(&segment) = own.checkpoints.segment_of(index) else {
             return own.checkpoints.knows_tail();
         };
-        if source != Source::Protocol
-            && !std::mem::replace(&mut self.peers[peer.index()].looking_up, true)
-        {
+        let looking_up_since = &mut self.peers[peer.index()].looking_up_since;
+        if source != Source::Protocol && looking_up_since.is_none() {
+            *looking_up_since = Some(cx.now);
             cx.run(Lane::Read, "look up hash", move |store| {
                 let names = segment.log_blocks(store, index..index + 1);
                 Finished::HashLookedUp(

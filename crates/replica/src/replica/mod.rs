@@ -494,6 +494,11 @@ impl Replica {
         let fetched = if are_compared {
             fetch.poll(&mut self.cx, &mut self.repairer)
         } else {
+            let jobs = [
+                self.divergence.looking_up_since(),
+                self.applier.checking_log_since(),
+            ];
+            fetch.wait_for_comparison(jobs.into_iter().flatten().min());
             None
         };
         let has_forked = |&(voter, commit): &(ReplicaId, Head)| {

@@ -2,7 +2,7 @@
 //! cuts.
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::{Event, Lane};
+use mendlog_replica::{Event, Lane, Reason};
 use mendlog_sim::{Cluster, Messages, Setup, micros, millis, replicas, seconds, transfer};
 
 use crate::fixtures::*;
@@ -58,6 +58,41 @@ fn a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another() {
 
     let began = cluster.world.now();
     assert!(cluster.primary() != 1 && cluster.world.now() - began < seconds(3));
+}
+
+#[test]
+fn a_candidate_whose_disk_hangs_while_it_checks_the_voters_commit_points_soon_gives_up() {
+    // B needs the first lane to look up a hash in its history, and the second to learn the hashes
+    // after its checkpoint. C's commit point lies in the one part of the log or in the other.
+    for (setup, lane) in [
+        (Setup::of(6).tiny(), Lane::Read),
+        (Setup::of(6), Lane::Background),
+    ] {
+        let patience = setup.tuning.grace + setup.tuning.timeout * 6;
+        let mut cluster = Cluster::led_by(A, setup);
+        cluster.commit_blocks(2).run_for(seconds(1)).stop([C]);
+        cluster.commit_blocks(9).run_for(seconds(1));
+        let campaign = || Messages::of("start-view-change").from([B]);
+        cluster.stop([A, B, D, E, F]).nominate(B).tap(campaign());
+        cluster
+            .stall([B], lane)
+            .start(B..=E)
+            .run_until_held(campaign());
+
+        let has_given_up = |event: &Event| {
+            matches!(
+                event,
+                Event::Withdrew {
+                    reason: Reason::FetchTimeout,
+                    ..
+                }
+            )
+        };
+        assert!(
+            cluster.run_for(patience).has_event(has_given_up),
+            "{lane:?}"
+        );
+    }
 }
 
 #[test]
