@@ -732,6 +732,10 @@ pub(crate) const UNREADABLE_MAX_ATTEMPT: Duration = Duration::from_secs(1);
 /// After a restart, at least this many blocks at the end of the log are verified, even if a
 /// checkpoint covers them.
 pub(crate) const MIN_STARTUP_CHECK_BLOCKS: u64 = 256;
+/// The most blocks in one job of the log check after a restart. A job must end well within
+/// [`Tuning::apply_stall_timeout`] even on a slow disk. Otherwise the slowest replica would count as
+/// stuck rather than loading, and would campaign ahead of the replicas that are still loading.
+pub(crate) const STARTUP_CHECK_STEP_BLOCKS: u64 = 512;
 /// During the replay after a restart, no checkpoints are written until at most this many entries
 /// remain to be replayed. Writing a checkpoint slows the replay down, which matters little once so
 /// few entries are left.

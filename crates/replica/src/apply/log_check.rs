@@ -2,15 +2,15 @@
 //! check learns the block hashes that the replay needs, and starts a repair of each damaged block
 //! that it meets.
 //!
-//! The check reads the newest blocks first, `Tuning::window_blocks` at a time. A restarted replica
-//! can count in quorums again as soon as the first such group is verified.
+//! The check reads the newest blocks first. A restarted replica can count in quorums again as soon
+//! as the last `Tuning::window_blocks` blocks are verified.
 
 use mendlog_base::{Hash, Head, Instant};
 use mendlog_store::BlockRef;
 
 use super::{CheckpointSet, StateMachineFinished};
 use crate::Lane;
-use crate::config::MIN_STARTUP_CHECK_BLOCKS;
+use crate::config::{MIN_STARTUP_CHECK_BLOCKS, STARTUP_CHECK_STEP_BLOCKS};
 use crate::context::Context;
 use crate::job::Generation;
 use crate::log::Tail;
@@ -84,7 +84,10 @@ impl Check {
         }
         self.running_since = Some(cx.now);
         let next = self.next;
-        let count = self.left.min(cx.tuning.window_blocks);
+        let count = self
+            .left
+            .min(cx.tuning.window_blocks)
+            .min(STARTUP_CHECK_STEP_BLOCKS);
         cx.run(Lane::Background, "check log", move |store| {
             StateMachineFinished::LogChecked(walk_back(store, next, count, |block| block.hash()))
                 .into_finished(generation)

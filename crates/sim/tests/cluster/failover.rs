@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use mendlog_replica::{Event, Lane, Reason, ReasonCounts};
+use mendlog_replica::{Event, Lane, Reason, ReasonCounts, Tuning};
 use mendlog_sim::{Cluster, Messages, Setup, micros, millis, seconds, transfer};
 use mendlog_store::{FileName, TableKind};
 
@@ -254,6 +254,19 @@ fn a_cold_start_with_a_long_replay_takes_one_view() {
     cluster.run_for(seconds(5)).assert_converges();
     assert_eq!(views_started(&cluster), before + 1);
     assert!(!cluster.has_event(|event| matches!(event, Event::Resigned { .. })));
+}
+
+#[test]
+fn the_slowest_replica_does_not_lead_a_cold_start_while_its_log_check_advances() {
+    let mut cluster = with_long_log();
+    cluster.world.setup.tuning.window_blocks = Tuning::default().window_blocks;
+    cluster.world.setup.block_time = micros(450);
+    let before = views_started(&cluster);
+    cluster.slow_disk([B], 2).reboot(ALL);
+
+    cluster.commit(transfer(1, 2, 1));
+    assert_ne!(cluster.primary(), B);
+    assert_eq!(views_started(&cluster), before + 1);
 }
 
 #[test]
