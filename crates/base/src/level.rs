@@ -8,8 +8,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 /// The set of rules and on-disk layouts that a ledger uses.
 ///
 /// A ledger starts at the level that it was founded at, and moves to a higher level only by an
-/// entry in its log. So every replica changes its behaviour at the same position, whichever build
-/// it runs, and replaying an old log gives the same bytes as it did at first.
+/// entry in its log, called a *raise*. So every replica changes its behaviour at the same position,
+/// whichever build it runs, and replaying an old log gives the same bytes as it did at first. A
+/// process *offers* a level if it can run at that level.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Level(pub u8);
 

@@ -163,7 +163,8 @@ pub fn kind(kind: TransferKind) -> &'static str {
 /// be able to move the cursor, forge a line, or reverse the text that follows it.
 pub fn reference(transfer: &Transfer) -> String {
     let printable = |c: char| {
-        // Unicode's line and paragraph separators, and its controls for the direction of text.
+        // These are Unicode's line and paragraph separators, and its controls for the direction of
+        // text.
         let changes_layout = matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
         if c.is_control() || changes_layout {
             c.escape_default().to_string()

@@ -238,8 +238,9 @@ fn check_item(
         (_, Operation::Control(control)) if control.is_cluster_written() => {
             Some("kind must not be one that only the cluster logs")
         }
-        // A replica stops at a logged raise to a level that it lacks, whatever the raise's outcome.
-        // So a bank's raise must never reach the log.
+        // Reject a bank's request to raise the level, instead of logging and refusing it. A replica
+        // stops at any logged request for a level that it does not implement, even a refused one,
+        // so a bank could otherwise stop the cluster.
         (_, Operation::Control(Control::RaiseLevel(_)))
             if count > 1 || caller != Caller::Operator =>
         {

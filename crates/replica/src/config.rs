@@ -779,7 +779,7 @@ pub(crate) const ARCHIVE_REVIEW_PERIOD: Duration = Duration::from_millis(40);
 /// The size, in blocks, of the cache for clients' reads of pruned history (32 MiB).
 pub(crate) const OLD_READ_CACHE_BLOCKS: usize = 8192;
 
-/// The size, in blocks, of the cache for sealing, reading back and scrubbing the archive (3 MiB).
+/// The size, in blocks, of the cache for uploading, reading back and scrubbing the archive (3 MiB).
 /// These read each block once, so the cache needs room only for the tables' Merkle trees.
 pub(crate) const PASS_CACHE_BLOCKS: usize = 768;
 

@@ -21,7 +21,7 @@ pub(crate) struct Context {
     /// The founding (ledger ID and incarnation) that this replica belongs to, according to its
     /// superblock.
     pub founding: Option<Founding>,
-    /// What this process offers to its peers.
+    /// The wire versions and the level that this process offers to its peers.
     pub release: Release,
     pub levels: Levels,
     pub quorums: Quorums,

@@ -19,7 +19,7 @@ use mendlog_store::Batch;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct RecordedLevels {
     /// The level that a process must offer in order to use this disk. It is above `in_force` while
-    /// the log may hold a raise that has not been applied.
+    /// the log may hold an entry that raises the level, and that has not been applied.
     pub required: Level,
     /// The highest level that the replica knows the ledger to have reached.
     pub in_force: Level,
@@ -40,9 +40,10 @@ impl RecordedLevels {
 pub(crate) struct LevelClaim {
     /// The highest level that the sender's process can run at.
     pub offered: Level,
-    /// The highest level that the sender knows the ledger to have reached. An uncommitted raise
-    /// does not count. Otherwise a raise that a cut-off primary had logged alone would later stop
-    /// every peer that had been rolled back.
+    /// The highest level that the sender knows the ledger to have reached. An uncommitted entry
+    /// that raises the level does not count. Otherwise a partitioned primary could log such an
+    /// entry alone, and its messages would later stop every peer that had gone back to an older
+    /// release.
     pub in_force: Level,
 }
 
@@ -50,7 +51,8 @@ pub(crate) struct LevelClaim {
 pub(crate) struct Levels {
     offered: Level,
     recorded: RecordedLevels,
-    /// Every raise that may be in the log ends at or before this block count.
+    /// Every entry that raises the level, and that may be in the log, is within this many blocks of
+    /// the log's start.
     raises_end: u64,
     /// The level of a raise that was refused because this process does not offer that level.
     refused: Option<Level>,
@@ -77,7 +79,7 @@ impl Levels {
         self.recorded
     }
 
-    /// What this replica's messages say.
+    /// The levels that this replica states in each of its messages.
     pub fn claim(&self) -> LevelClaim {
         LevelClaim {
             offered: self.offered,
@@ -90,7 +92,8 @@ impl Levels {
         self.refused
     }
 
-    /// Records that the ledger has reached `level`. Returns whether that is news.
+    /// Records that the ledger has reached `level`. Returns whether that is higher than the level
+    /// known so far.
     pub fn learn(&mut self, level: Level) -> bool {
         let is_news = level > self.recorded.in_force;
         self.recorded.in_force = self.recorded.in_force.max(level);

@@ -74,8 +74,8 @@ pub(crate) struct Archiver {
 struct Connected {
     targets: Vec<Target>,
     sources: Sources,
-    /// The store that old reads use. It has its own cache, so that the blocks of a pass do not
-    /// evict those that a client's next try will need.
+    /// The store for clients' reads of pruned history. It has its own cache, so that uploading or
+    /// scrubbing does not evict the blocks that a client's next try will need.
     old_reads: Store,
     backlog: Backlog,
     /// Archived entries that are lost, unless the operator has accepted their loss.

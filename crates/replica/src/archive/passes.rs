@@ -470,9 +470,10 @@ impl Passes {
         };
         match result {
             Ok(progress) => {
-                // An inspection covers only the blocks near one address, but objects are lost whole
-                // and often together. So once the inspected blocks are mended, scrub their epoch
-                // next. Otherwise the rest of the damage would wait for the scrub's regular round.
+                // A check that a failed read triggered covers only the blocks near one address, but
+                // objects are lost whole and often together. So if that check found damage, scrub
+                // the whole epoch next. Otherwise the rest of the damage would wait for the scrub's
+                // regular round.
                 let was_damaged = progress.uploaded > 0 || pass.obstacle().is_some();
                 if pass.only.is_some() && was_damaged {
                     let requested = self.scrubbed.filter(|_| self.is_scrub_requested);

@@ -27,8 +27,9 @@ pub(super) enum Probed {
         /// How far the bucket's log goes. It is looked up only if the bucket's ID has changed since
         /// the last probe.
         log_end: Option<LogEnd>,
-        /// Whether the bucket's ID has changed, and the bucket now holds less than it did. The ID
-        /// alone changes if only the identity object was lost, or if two replicas both wrote one.
+        /// Whether the bucket has been emptied: its ID has changed, and it now holds less than it
+        /// did. A new ID is not enough to show that, since the ID also changes if only the identity
+        /// object was lost, or if two replicas both wrote one.
         was_emptied: bool,
         /// Log blocks that were uploaded earlier but must be checked again. The range starts at the
         /// first block that is missing from the bucket's listing.

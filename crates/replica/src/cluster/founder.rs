@@ -161,8 +161,9 @@ impl Founder {
                 self.announce_at = cx.now;
             }
         }
-        // Believe only a verified process. A copy of the cluster on which an upgrade is rehearsed
-        // could otherwise stop a real replica whose address it had been given by mistake.
+        // Believe a claim of a higher level only from a process that has echoed this replica's boot
+        // ID. Otherwise a copy of the cluster on which an upgrade is being rehearsed could stop a
+        // real replica whose address it had been given by mistake.
         if peer.is_verified(message.boot) {
             peer.newer = is_newer.then_some((message.levels.in_force, cx.now));
         }
@@ -244,7 +245,8 @@ impl Founder {
             if let Some(proposal) = self.proposal(cx).filter(|_| !empty) {
                 self.membership = Membership::Proposed(proposal);
             }
-            // This process may have been rolled back since it offered the proposal's level.
+            // Check that this process still offers the level of the proposed founding. The replica
+            // may have been restarted with an older release since it accepted the proposal.
             if let Membership::Proposed(proposal) = self.membership
                 && proposal.ledger.founding_level() > cx.release.level
             {

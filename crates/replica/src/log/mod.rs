@@ -428,7 +428,8 @@ impl Log {
             return false;
         };
         if !cx.levels.admit(batch) {
-            // Poll again at once, so that the replica stops (rule 18).
+            // The batch needs a level that this process does not offer. Poll again at once, so that
+            // the replica stops (rule 18).
             cx.wake = cx.now;
             return false;
         }

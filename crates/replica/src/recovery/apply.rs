@@ -214,8 +214,9 @@ impl Plan {
             max_acked_blocks,
         };
         state.critical.membership = Membership::Member(report.founding);
-        // The kept log may include a raise that only another disk has, or lack one that this disk
-        // had applied. The replica learns the level in force again when it loads its state.
+        // Do not keep this disk's record of the ledger's level. The kept log may raise the level in
+        // an entry that only another disk has, or may lack such an entry that this disk had
+        // applied. The replica learns the level again when it loads its state.
         let founding_level = report.founding.ledger.founding_level();
         let disks = self.steps.values().map(|step| &step.evidence.metadata);
         let required = disks.map(|disk| disk.state.critical.levels.required);

@@ -131,7 +131,7 @@ impl Replica {
         }
     }
 
-    /// Records that the ledger has reached `level`, and emits an event if that is news.
+    /// Records that the ledger has reached `level`, and emits an event if that was not known yet.
     pub(super) fn learn_level(&mut self, level: Level) {
         if self.cx.levels.learn(level) {
             self.cx.event(Event::LevelRaised(level));
@@ -143,8 +143,8 @@ impl Replica {
         if let Some(manifest) = self.applier.checkpoints.manifest() {
             self.learn_level(manifest.level);
         }
-        // Read the applied head first. The state machine runs on another thread, and is at least as
-        // far on when its level is read.
+        // Read the applied head before the level. The state machine runs on another thread, so in
+        // this order the level is at least as recent as the head.
         let applied = self.applier.applied();
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
             self.learn_level(state_machine.stats().level);

@@ -846,8 +846,9 @@ impl Replica {
             .superblock_writer
             .critical()
             .filter(|_| !self.superblock_writer.is_writing())
-            // Write a raise to the log only after the superblock requires its level (rule 18).
-            // Otherwise an older release could find the raise after a crash, and acknowledge it.
+            // Write an entry that raises the level to the log only after the superblock says that
+            // the disk requires that level (rule 18). Otherwise an older release could start on
+            // this disk after a crash, find the entry, and acknowledge it.
             .filter(|critical| critical.levels.required >= wanted.critical.levels.required);
         self.log.poll(
             &mut self.cx,

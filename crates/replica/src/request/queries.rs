@@ -435,9 +435,9 @@ impl Queue {
     /// small, jobs of large reads are not counted. Large reads can run for seconds, and small reads
     /// must not wait for them.
     ///
-    /// A bank that already has jobs in `job_owners` gets another only while it has fewer than are
-    /// still free. One bank therefore takes at most half of the jobs, and a second bank at most
-    /// half of the remainder.
+    /// A bank that already has jobs in `job_owners` gets another only while the number of its jobs
+    /// is less than the number that are still free. One bank therefore takes at most half of the
+    /// jobs, and a second bank at most half of the remainder.
     fn next_job(
         &mut self,
         now: Instant,

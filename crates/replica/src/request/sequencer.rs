@@ -221,7 +221,8 @@ impl Sequencer {
                 continue;
             }
             if request.raises_level().is_some() {
-                // The frontend of a displaced raise gets no answer, and sends the raise again.
+                // This replaces any earlier request to raise the level that is still waiting. That
+                // request gets no answer, so its frontend sends it again.
                 self.raise = Some((origin, request));
                 continue;
             }

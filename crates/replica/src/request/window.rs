@@ -43,9 +43,10 @@ const ONE_BANK: Span = Span {
     round_trips: 2,
     processing: Duration::from_millis(10),
 };
-/// A disk has enough to write when its unflushed transfers amount to this long at the recent
-/// throughput, and to at least three quarters of the minimum window. By default the latter is just
-/// over one request of the largest size, so a second such request can wait for the disk.
+/// The primary's disk has enough to write once its unflushed transfers would take this long at the
+/// recent throughput, and are at least three quarters of the minimum window. By default those three
+/// quarters are just over one request of the largest size, so that a second such request can be
+/// queued for the disk.
 const DISK_BACKLOG: Duration = Duration::from_millis(10);
 /// A bank with fewer transfers than this in the fair queue counts as having no backlog. A bank that
 /// sends a tenth of the throughput queues about this many during one slow write.

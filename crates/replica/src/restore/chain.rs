@@ -47,7 +47,8 @@ pub(super) struct Chain {
     start: Head,
     /// The head at the end of each part, in order.
     waypoints: Vec<Head>,
-    /// The position and level of each raise that was seen while following the archive's log.
+    /// The position and level of each entry that raises the ledger's level, as seen while following
+    /// the archive's log.
     raises: Vec<(Position, Level)>,
 }
 
@@ -76,7 +77,7 @@ impl Run {
 #[derive(Default)]
 struct Successors {
     next: BTreeMap<(u64, Hash), Head>,
-    /// The level of each raise among the blocks, by its position.
+    /// The level of each entry in these blocks that raises the ledger's level, by position.
     raises: BTreeMap<Position, Level>,
 }
 

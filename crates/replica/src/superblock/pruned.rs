@@ -18,8 +18,9 @@ use super::{Critical, Gap, State, checkpoints_on_disk};
 pub(crate) struct AbsentHistory {
     /// The last epoch whose files are missing.
     pub epoch: Epoch,
-    /// The superblock's own record, if the files may instead have been lost. It is `None` if the
-    /// disk looks just as pruning leaves it, or if even the superblock's checkpoint is gone.
+    /// What the superblock itself recorded, for use if the files turn out to have been lost rather
+    /// than pruned. It is `None` if the disk looks exactly as pruning leaves it, or if even the
+    /// superblock's checkpoint is gone.
     pub if_lost: Option<Critical>,
 }
 

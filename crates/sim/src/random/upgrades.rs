@@ -21,7 +21,8 @@ pub(super) struct Upgrades {
     gap: Duration,
     next_at: Duration,
     requests: u64,
-    /// Whether the next step is to roll a replica back, because a raise has just been sent.
+    /// Whether the operator's next step is to restart a replica with the older release, so as to
+    /// race with the request to raise the level that it has just sent.
     is_racing: bool,
 }
 
@@ -104,8 +105,9 @@ impl Upgrades {
         }
     }
 
-    /// Once a raise has been logged, installs the newest release on the replicas that must serve.
-    /// An older release cannot tell that it must stop while it hears only a few newer replicas.
+    /// Once an entry that raises the level has been logged, installs the newest release on the
+    /// replicas that must serve. This is needed because an older release cannot tell that it must
+    /// stop while it hears only a few newer replicas.
     pub(super) fn prepare_core(&self, world: &mut World, core: ReplicaSet) {
         if world.levels.highest_required > self.previous.level {
             let old = world.those(|it| it.release != Release::NEWEST);

@@ -432,7 +432,8 @@ fn a_bucket_that_is_emptied_is_filled_again() {
     }
 }
 
-/// A bucket's ID also changes if two replicas claim it at once, and its puts are not atomic.
+/// A new bucket ID must not be taken to mean that the bucket was emptied. The ID also changes if
+/// two replicas claim the bucket at once and its puts are not atomic.
 #[test]
 fn a_bucket_that_only_gets_a_new_id_is_not_reported_as_emptied() {
     let mut cluster = with_epochs(1);

@@ -188,8 +188,9 @@ fn salvage_splices_a_block_that_is_damaged_on_every_disk() {
     assert_goes_on(&mut cluster, &plan);
 }
 
-/// The hash of the block before the spliced ones is then only in the archive, as it is for the
-/// first block above a prune floor.
+/// In this test the disks have pruned the block before the damaged ones, so its hash, which
+/// splicing needs, is only in the archive. That is always so for the first block after pruned
+/// history.
 #[test]
 fn salvage_splices_blocks_with_no_header_left_whose_parent_is_on_no_disk() {
     let mut cluster = with_bucket();

@@ -62,8 +62,9 @@ fn a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another() {
 
 #[test]
 fn a_candidate_whose_disk_hangs_while_it_checks_the_voters_commit_points_soon_gives_up() {
-    // B needs the first lane to look up a hash in its history, and the second to learn the hashes
-    // after its checkpoint. C's commit point lies in the one part of the log or in the other.
+    // To check C's commit point, B needs a hash from its own disk. If that point is before B's
+    // checkpoint, the look-up runs in the first of these lanes, and otherwise B learns the hash
+    // from a job in the second. Test both cases.
     for (setup, lane) in [
         (Setup::of(6).tiny(), Lane::Read),
         (Setup::of(6), Lane::Background),

@@ -313,7 +313,8 @@ impl Decoded {
                 group = None;
             }
             expected = label.and_then(Label::next);
-            // A raise to a level that this build lacks decodes, but is an unknown entry.
+            // An entry that raises the ledger to a level that this build does not implement can be
+            // decoded, but must be treated as an entry of an unknown kind.
             let operation = Operation::decode(payload.operation)
                 .filter(|it| it.raises_level().is_none_or(|level| level <= Level::NEWEST));
             match (&mut group, operation) {

@@ -415,7 +415,8 @@ async fn a_probe_is_answered_though_silent_sockets_arrive_while_it_is_being_sent
     assert!(answer.starts_with("HTTP/1.1 200"), "{answer:?}");
 }
 
-/// A client queues the calls beyond its connection's limit, so a low limit would cap its rate.
+/// One connection must be allowed nearly all of a bank's calls. A client queues the calls beyond
+/// its connection's limit, so a low limit would cap its rate.
 #[tokio::test]
 async fn one_connection_carries_nearly_all_the_calls_that_a_bank_may_have_open() {
     const CALLS: u32 = 2_000;
