@@ -239,7 +239,8 @@ impl Archive {
         }
     }
 
-    /// Whether `object` contains exactly these consecutive blocks, at the right offsets.
+    /// Whether each of these consecutive blocks is intact at its offset in `object`. The object's
+    /// other blocks are not checked.
     fn holds(&self, object: &Object, blocks: &[Block]) -> Result<bool, Outage> {
         let first = blocks[0].address().index();
         let found = self.get_blocks(object, first..first + blocks.len() as u64)?;

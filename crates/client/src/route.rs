@@ -32,7 +32,8 @@ use crate::{Error, Options, Receipts, Result};
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 /// How much each item of a request adds to the timeout of an attempt.
 const TIMEOUT_PER_ITEM: Duration = Duration::from_micros(50);
-/// The first back-off delay. It doubles each time, up to `MAX_PAUSE`.
+/// The first back-off delay. It doubles each time, up to `MAX_PAUSE`. The actual wait is a random
+/// 50 to 100% of the delay.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// The longest back-off delay.
 const MAX_PAUSE: Duration = Duration::from_millis(250);

@@ -417,7 +417,7 @@ pub enum Event {
          the two disks is from a copy of the cluster"
     )]
     DivergedPeer {
-        /// The peer.
+        /// The replica whose log differs.
         peer: ReplicaId,
         /// The index of a block at which the logs differ.
         block: u64,

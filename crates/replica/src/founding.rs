@@ -4,6 +4,8 @@
 //! had the same name. So each time a cluster is *founded*, it gets a random [`Founding`], which is
 //! stored in the superblock and sent in every message. `cluster/founder.rs` runs the protocol that
 //! founds a cluster or joins one.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use std::fmt;
 

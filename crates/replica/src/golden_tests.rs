@@ -598,7 +598,7 @@ fn gossip() -> Gossip {
         id: BucketId(0x53),
         log_end: LogEnd::at(head(4)),
         is_fit: true,
-        uploading_epoch: Some(0x54),
+        uploading_up_to: Some(0x54),
         reading: Some(0x55),
         marker_writes: 0x56,
     };

@@ -69,8 +69,8 @@ impl Scrubber {
         self.waiting.push(token);
     }
 
-    /// Starts every sweep again, because the state machine is being rebuilt and the listed tables
-    /// may be gone.
+    /// Restarts every sweep. The state machine is being rebuilt, so tables that a sweep was going to
+    /// check may have been deleted.
     pub fn restart(&mut self, cx: &Context) {
         self.round = Round::NotBefore(cx.now);
         self.nearby = Sweep::default();

@@ -8,6 +8,8 @@
 //!    still true (rule 7).
 //!
 //! The candidate writes only its own promise to its disk, so it can give up at any point.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use std::collections::BTreeMap;
 

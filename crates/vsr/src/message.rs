@@ -3,6 +3,8 @@
 //! Every reply carries the boot ID of the process that asked, so that a reply to an earlier process
 //! is never mistaken for a reply to the current one (rule 4). Acks carry a view instead of a boot
 //! ID. That is enough, because only one process ever leads a given view.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Head, View};

@@ -9,6 +9,8 @@
 //! `ack_tracker`). A backup can then answer a write that the primary does not yet know to be
 //! committed. A read index must cover such writes too, which is the purpose of
 //! `Primary::last_broadcast_ack` and `Primary::backup_may_be_ahead`.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use std::collections::VecDeque;
 
@@ -158,7 +160,8 @@ impl Primary {
         }
     }
 
-    /// Queues a request for a read index until the next round of heartbeats has been answered.
+    /// Queues a request for a read index until the next round of heartbeats has been answered. If
+    /// the queue is full, its oldest request is dropped.
     pub fn on_read(&mut self, from: ReplicaId, asker: BootId, read: ReadId) {
         if self.reads.len() == MAX_PENDING_READS {
             self.reads.pop_front();

@@ -34,7 +34,7 @@ const GROUP: usize = 128;
 
 /// How many look-ups [`Clients::check_all`] prefetches together, so that their cache misses
 /// overlap.
-const WINDOW: usize = 32;
+const PREFETCH_COUNT: usize = 32;
 
 /// Bounds on the client table's memory. They decide which requests spill, which is part of the
 /// replicated state, so all replicas of a cluster must use the same limits.
@@ -163,8 +163,8 @@ impl Clients {
     /// dozen requests at once, so that their misses overlap.
     pub fn check_all(&self, ids: &[RequestId]) -> Vec<Seen> {
         let mut seen = Vec::with_capacity(ids.len());
-        for ids in ids.chunks(WINDOW) {
-            let mut tags = [0; WINDOW];
+        for ids in ids.chunks(PREFETCH_COUNT) {
+            let mut tags = [0; PREFETCH_COUNT];
             Burst::of(|burst| {
                 for (id, tag) in ids.iter().zip(&mut tags) {
                     *tag = self.tag(id.caller, id.client);
@@ -173,7 +173,7 @@ impl Clients {
             });
             // Prefetch the first client that matches each tag (short hash). Tags rarely collide, so
             // this is nearly always the wanted client.
-            let mut places = [None; WINDOW];
+            let mut places = [None; PREFETCH_COUNT];
             Burst::of(|burst| {
                 for (&tag, place) in tags[..ids.len()].iter().zip(&mut places) {
                     *place = self.index.find(tag, |_| true).map(|slot| slot as usize);

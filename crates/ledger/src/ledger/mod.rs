@@ -25,7 +25,7 @@ use crate::{
 
 /// How many operations are prefetched at a time: enough to overlap their cache misses, and few
 /// enough to stay in cache.
-const WINDOW: usize = 32;
+const PREFETCH_COUNT: usize = 32;
 
 /// The in-memory state that transfers act on: the accounts, the open holds, the amount returned of
 /// each payment, and the banks' settlement positions and limits.
@@ -110,8 +110,8 @@ impl Ledger {
             };
             let end = done + chain.len();
             while prefetched < end {
-                self.prefetch(operations[prefetched..].iter().take(WINDOW));
-                prefetched += WINDOW;
+                self.prefetch(operations[prefetched..].iter().take(PREFETCH_COUNT));
+                prefetched += PREFETCH_COUNT;
             }
             match chain {
                 [Operation::Account(account)] => {
@@ -139,10 +139,10 @@ impl Ledger {
     pub fn prefetch<'a>(&self, operations: impl IntoIterator<Item = &'a Operation>) {
         let mut operations = operations.into_iter().peekable();
         while let Some(&filler) = operations.peek() {
-            let mut window = [filler; WINDOW];
+            let mut window = [filler; PREFETCH_COUNT];
             let mut count = 0;
             Burst::of(|burst| {
-                for operation in operations.by_ref().take(WINDOW) {
+                for operation in operations.by_ref().take(PREFETCH_COUNT) {
                     self.prefetch_indexes(operation, burst);
                     window[count] = operation;
                     count += 1;
@@ -188,7 +188,7 @@ impl Ledger {
         if transfers.peek().is_none() {
             return;
         }
-        let mut names = [(Caller::Operator, TransferId::NIL); 2 * WINDOW];
+        let mut names = [(Caller::Operator, TransferId::NIL); 2 * PREFETCH_COUNT];
         let mut count = 0;
         for transfer in transfers {
             let Some(bank) = self.bank_of(transfer.debit) else {

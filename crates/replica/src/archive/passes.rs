@@ -237,7 +237,7 @@ impl Passes {
             || bucket_peers
                 .peers
                 .iter()
-                .any(|(_, peer)| peer.uploading_epoch.is_some())
+                .any(|(_, peer)| peer.uploading_up_to.is_some())
         {
             return None;
         }

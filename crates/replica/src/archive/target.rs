@@ -174,7 +174,7 @@ impl Target {
             id: self.id?,
             log_end: self.log.end(),
             is_fit: self.is_fit,
-            uploading_epoch: self.passes.working_on(cx.now, Goal::Upload),
+            uploading_up_to: self.passes.working_on(cx.now, Goal::Upload),
             reading: self.passes.working_on(cx.now, Goal::ReadBack),
             marker_writes: self.marker_writes,
         })

@@ -9,6 +9,8 @@
 //! - An unfit primary resigns if a fit backup can take over: [`Fitness::reason_to_resign`].
 //!
 //! Safety never depends on the verdict.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use std::time::Duration;
 

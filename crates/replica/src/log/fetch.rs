@@ -4,6 +4,8 @@
 //! The blocks are gathered in memory, newest first, back to this replica's commit point. The local
 //! log is not changed until the view starts, since the fetch may fail and the candidate may then
 //! choose another log.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use std::time::Duration;
 

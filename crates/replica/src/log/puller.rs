@@ -1,6 +1,7 @@
 //! Keeps a backup's log up to date with the primary's. The backup accepts the batches that are
-//! pushed to it, and pulls any that it missed. If it is far behind, it pulls from other backups, to
-//! reduce the load on the primary.
+//! pushed to it, and pulls any that it missed, which is the VSR paper's state transfer. If it is far
+//! behind, it pulls from other backups, to reduce the load on the primary. State transfer of a whole
+//! checkpoint is in `apply/state_transfer.rs`.
 
 use std::collections::BTreeMap;
 

@@ -138,7 +138,7 @@ pub(crate) struct BucketGossip {
     pub is_fit: bool,
     /// If the sender is uploading a whole epoch to this bucket, the number of epochs that the
     /// bucket will then hold. It is `None` if there is no such upload, or the upload has stalled.
-    pub uploading_epoch: Option<u32>,
+    pub uploading_up_to: Option<u32>,
     /// If the sender is reading an uploaded epoch back to verify it, the number of epochs that will
     /// then have been read back.
     pub reading: Option<u32>,

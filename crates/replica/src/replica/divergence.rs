@@ -11,6 +11,8 @@
 //!
 //! Detection takes a moment, so safety does not depend on it alone: see `Ancestry` in
 //! [`log`](crate::log).
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet};
 use mendlog_store::{Address, BlockRef, Store};

@@ -15,6 +15,8 @@
 //! peers could form a view without it (rule 3). If it has lost only the exact end of its log, it
 //! waits for one peer whose log ranks at least as high as the longest log that this replica could
 //! have had (rule 14).
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use std::sync::Arc;
 use std::time::Duration;

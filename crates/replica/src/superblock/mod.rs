@@ -10,6 +10,8 @@
 //! acked (rule 13). This order lets a replica distinguish a torn write from corruption, as in
 //! Protocol-Aware Recovery. A bad block beyond the superblock's head was never acknowledged, and is
 //! ignored. A bad block before the head is damage, and must be repaired.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 mod origin;
 mod pruned;

@@ -4,6 +4,8 @@
 //! finish interrupted repairs. A read that fails is never mistaken for a blank block or an absent
 //! file. If the outcome could depend on a failed read, [`Recovered::obstacle`] is set, and the
 //! replica waits (see `replica/unreadable.rs`).
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use std::io;
 use std::ops::Range;
@@ -316,7 +318,7 @@ pub(crate) fn resolve(mut state: State, reading: Reading, store: &Store) -> io::
     let may_have_acked_more =
         reading.doubt == Doubt::Growth && is_installed(hard_state) && !hard_state.lost_state;
 
-    let tail = Tail::scan(store, state.head, hard_state, may_have_acked_more)?;
+    let tail = UnrecordedTail::scan(store, state.head, hard_state, may_have_acked_more)?;
     let is_cut_short = may_have_acked_more && tail.may_be_cut_short(store, &state, &reading);
     if tail.head.blocks - state.head.blocks > UNRECORDED_BLOCKS {
         state.hints.commit =
@@ -449,7 +451,7 @@ fn may_adopt(hard_state: HardState, view: View) -> bool {
 }
 
 /// What the log's files hold beyond the recorded head.
-struct Tail {
+struct UnrecordedTail {
     /// The head that the replica takes: the superblock's head, or the end of a later batch.
     head: Head,
     /// The log view that goes with `head`.
@@ -461,7 +463,7 @@ struct Tail {
     last_unreadable: Option<u64>,
 }
 
-impl Tail {
+impl UnrecordedTail {
     /// Reads the log forward from the `recorded` head, and moves the head over whole batches of the
     /// replica's log view or a later view. Any other block is left over from an abandoned view. A
     /// batch of a later view also raises the log view, because a primary appends blocks only after

@@ -108,8 +108,8 @@ impl EventRecorder {
         self.history.insert(started);
     }
 
-    /// Records an event for the console, unless the event is routine or every backup would report
-    /// it.
+    /// Records an event for the console's list. Routine events are skipped. So is `Following`: every
+    /// backup emits it for the same view change, which the new primary records as `Leading`.
     pub fn record(&mut self, event: &Event) {
         match event {
             Event::Following { view, primary } => {

@@ -5,6 +5,8 @@
 //! - A replica claims a level only if the committed log reaches it.
 //! - A raise reaches a disk only after that disk's superblock requires its level.
 //! - A process stops, or refuses to start, over its level only if the cluster has begun a raise.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use bytes::Bytes;
 use mendlog_base::{Level, ReplicaId};

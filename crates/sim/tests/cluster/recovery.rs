@@ -38,7 +38,7 @@ fn assert_stuck(cluster: &mut Cluster) {
     cluster.stop(ALL);
 }
 
-/// The contents of every file on a replica's disk.
+/// The first 1,024 blocks of every file on a replica's disk.
 fn contents(cluster: &Cluster, replica: u8) -> Vec<(FileName, Vec<u8>)> {
     let medium = cluster.disk_image(replica).medium;
     let read = |file| (file, medium.read(file, 0, 1024).unwrap().to_vec());

@@ -20,7 +20,7 @@ use crate::restores::Fork;
 use crate::{Account, BankId, Caller, Ledger, Limit, MAX_AMOUNT, PackedLink, SetLimit, TransferId};
 
 /// How many accounts are added to the index together, so that their buckets can be prefetched.
-const WINDOW: usize = 64;
+const PREFETCH_COUNT: usize = 64;
 
 const BEYOND_LIMIT: &str = "an account is beyond its overdraft limit";
 
@@ -239,7 +239,7 @@ impl Reader {
     #[inline]
     fn add(&mut self, account: Account, balances: Balances, last: bool) -> Result<(), BadSnapshot> {
         self.waiting.push((account, balances));
-        if last || self.waiting.len() == WINDOW {
+        if last || self.waiting.len() == PREFETCH_COUNT {
             self.add_waiting()
         } else {
             Ok(())

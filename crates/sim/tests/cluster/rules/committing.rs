@@ -1,4 +1,6 @@
 //! Rules 12 and 15: committing, the read index, and resigning.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use mendlog_replica::{Event, Lane};
 use mendlog_sim::{Messages, millis, seconds, transfer};

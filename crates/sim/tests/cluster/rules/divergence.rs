@@ -1,6 +1,8 @@
 //! Rule 17: a disk from the same founding whose committed log has forked, such as one from a
 //! staging cluster that began as a copy of the real disks. Only hashes can tell it from the
 //! cluster's own.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{AccountId, Caller};

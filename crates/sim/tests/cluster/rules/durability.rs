@@ -1,5 +1,7 @@
 //! Rules 13 and 14, and the rules on history and lost entries: what a replica must have flushed,
 //! and what it must report as missing.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::Operation;

@@ -1,4 +1,6 @@
 //! Rule 16: founding a cluster, and keeping the disks of different foundings apart.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use bytes::Bytes;
 use mendlog_base::ReplicaId;

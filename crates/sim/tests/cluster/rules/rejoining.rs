@@ -1,5 +1,7 @@
 //! Rules 1, 4, 10 and 11: how a replica that has restarted catches up, so that it counts in quorums
 //! again.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Messages, Paid, millis, seconds, transfer};

@@ -1,4 +1,6 @@
 //! Rules 2 to 9: the view change.
+//!
+//! The numbered rules are in `docs/design/protocol.md`.
 
 use std::collections::BTreeSet;
 
