@@ -6,7 +6,12 @@ use std::path::{Path, PathBuf};
 
 use hyper_util::rt::TokioIo;
 use s3s::auth::SimpleAuth;
+use s3s::dto::{
+    GetObjectInput, GetObjectOutput, ListObjectsV2Input, ListObjectsV2Output, Object,
+    PutObjectInput, PutObjectOutput,
+};
 use s3s::service::S3ServiceBuilder;
+use s3s::{S3, S3Request, S3Response, S3Result};
 use tempfile::TempDir;
 use tokio::runtime::{Builder, Runtime};
 
@@ -29,8 +34,10 @@ impl S3Server {
             std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
         let root = TempDir::new_in(parent).unwrap();
         fs::create_dir_all(root.path().join("buckets/ledger")).unwrap();
-        let mut service =
-            S3ServiceBuilder::new(s3s_fs::FileSystem::new(root.path().join("buckets")).unwrap());
+        let mut service = S3ServiceBuilder::new(Objects {
+            files: s3s_fs::FileSystem::new(root.path().join("buckets")).unwrap(),
+            bucket: root.path().join("buckets/ledger"),
+        });
         service.set_auth(SimpleAuth::from_single(ACCESS_KEY, SECRET_KEY));
         let service = service.build();
 
@@ -107,17 +114,93 @@ impl Drop for S3Server {
     }
 }
 
-/// Every file under a directory, with its contents, in order.
-pub fn files_under(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
-    let mut files = Vec::new();
+/// The server's objects. Gets and puts go to `s3s-fs`, but listings do not. To answer any listing,
+/// `s3s-fs` walks the whole bucket and switches threads for each directory, which on an overloaded
+/// machine takes longer than a client waits.
+struct Objects {
+    files: s3s_fs::FileSystem,
+    bucket: PathBuf,
+}
+
+#[async_trait::async_trait]
+impl S3 for Objects {
+    async fn get_object(
+        &self,
+        request: S3Request<GetObjectInput>,
+    ) -> S3Result<S3Response<GetObjectOutput>> {
+        self.files.get_object(request).await
+    }
+
+    async fn put_object(
+        &self,
+        request: S3Request<PutObjectInput>,
+    ) -> S3Result<S3Response<PutObjectOutput>> {
+        self.files.put_object(request).await
+    }
+
+    async fn list_objects_v2(
+        &self,
+        request: S3Request<ListObjectsV2Input>,
+    ) -> S3Result<S3Response<ListObjectsV2Output>> {
+        let input = request.input;
+        let prefix = input.prefix.unwrap_or_default();
+        assert!(prefix.ends_with('/'), "only directories can be listed");
+        let after = input.continuation_token.max(input.start_after);
+        let directory = self.bucket.join(prefix);
+        let paths = directory.is_dir().then(|| paths_under(&directory));
+        let key_of = |path: PathBuf| {
+            path.strip_prefix(&self.bucket)
+                .unwrap()
+                .display()
+                .to_string()
+        };
+        let mut keys: Vec<String> = paths.into_iter().flatten().map(key_of).collect();
+        keys.retain(|key| Some(key) > after.as_ref());
+        keys.sort();
+        let page_size = input.max_keys.unwrap_or(1000) as usize;
+        let is_truncated = keys.len() > page_size;
+        keys.truncate(page_size);
+        let object = |key: &String| {
+            let file = fs::metadata(self.bucket.join(key)).unwrap();
+            Object {
+                key: Some(key.clone()),
+                last_modified: Some(file.modified().unwrap().into()),
+                size: Some(file.len() as i64),
+                ..Object::default()
+            }
+        };
+        Ok(S3Response::new(ListObjectsV2Output {
+            contents: Some(keys.iter().map(object).collect()),
+            is_truncated: Some(is_truncated),
+            next_continuation_token: keys.pop().filter(|_| is_truncated),
+            ..ListObjectsV2Output::default()
+        }))
+    }
+}
+
+/// The path of every file under a directory, in order.
+fn paths_under(directory: &Path) -> Vec<PathBuf> {
+    let mut paths = Vec::new();
     for entry in fs::read_dir(directory).unwrap() {
         let path = entry.unwrap().path();
         if path.is_dir() {
-            files.extend(files_under(&path));
+            paths.extend(paths_under(&path));
         } else {
-            files.push((path.clone(), fs::read(path).unwrap()));
+            paths.push(path);
         }
     }
-    files.sort();
-    files
+    paths.sort();
+    paths
+}
+
+/// Every file under a directory, with its contents, in order.
+pub fn files_under(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let with_contents = |path| {
+        let contents = fs::read(&path).unwrap();
+        (path, contents)
+    };
+    paths_under(directory)
+        .into_iter()
+        .map(with_contents)
+        .collect()
 }
