@@ -553,6 +553,10 @@ const _: () = {
     assert!(STALL_CHECK_PERIOD.as_millis() < WRITE_TIMEOUT_UNDER_PRESSURE.as_millis());
 };
 
+/// How often a long-lived thread gives its spare memory pages back to the allocator. A release
+/// visits each of the thread's pages, and a busy thread soon takes some of them again.
+pub const HEAP_RELEASE_PERIOD: Duration = Duration::from_secs(1);
+
 /// A pool thread ends once it has had no job for this long. The allocator releases a thread's free
 /// pages only when the thread next allocates or ends. So the extra threads that a burst starts
 /// would otherwise hold their peak memory for ever.

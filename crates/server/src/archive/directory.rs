@@ -23,6 +23,7 @@ use rustix::io::Errno;
 use tokio::sync::Semaphore;
 
 use super::{Caller, IfAbsent, unreachable};
+use crate::threads::{ThreadPriority, release_pages_if_due};
 
 /// The subdirectory of the store's root for temporary files that are still being written.
 const INCOMING: &str = ".incoming";
@@ -93,6 +94,7 @@ impl DirectoryBucket {
             let permit = self.calls.clone().acquire_owned().await;
             let helper = tokio::task::spawn_blocking(move || {
                 let _permit = permit;
+                release_pages_if_due(ThreadPriority::Archive);
                 operation(&files)
             });
             helper

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::config::POOL_THREAD_IDLE_TIMEOUT;
 use crate::inbox::{Handle, Input};
 use crate::metrics::{QueueMeter, QueueName, Queues};
-use crate::threads::ThreadPriority;
+use crate::threads::{ThreadPriority, release_pages_if_due};
 
 /// Each lane, with the `queue` label under which its waiting jobs are reported.
 const LANES: [(Lane, &str); 8] = [
@@ -148,6 +148,7 @@ fn work(lane: Lane, queue: &Mutex<Queue>, meter: &QueueMeter, inbox: &Handle) {
         if let Some(done) = done.take() {
             inbox.send(Input::Done(done));
         }
+        release_pages_if_due(priority(lane));
         let job = job.map(|(job, since)| {
             meter.leave(1, since.elapsed());
             job

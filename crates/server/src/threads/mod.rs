@@ -4,12 +4,14 @@
 //! work-stealing one. A connection's tasks then wake each other without crossing threads, and a
 //! batch of replies from the driver costs one wake-up.
 
+mod heap;
 mod priority;
 
-use std::{future, io, thread};
+use std::{io, thread};
 
 use tokio::runtime::{Builder, Handle};
 
+pub use heap::release_pages_if_due;
 pub use priority::ThreadPriority;
 
 /// Starts a thread with a single-threaded Tokio runtime, which runs until the process ends.
@@ -29,7 +31,7 @@ pub fn spawn_runtime_with(
     let handle = runtime.handle().clone();
     thread::Builder::new().name(name).spawn(move || {
         priority.apply();
-        runtime.block_on(future::pending::<()>())
+        runtime.block_on(heap::release_pages_forever(priority))
     })?;
     Ok(handle)
 }
