@@ -44,3 +44,26 @@ Gaps of 20 to 60 ms remain, about one in a run.
 - In others, the loops of one to four replicas stop, in no job and no turn. My guess was the ring. If a direct write ends before its
   submission returns, the kernel flushes on the submitting thread, and that was seen in 3 of 27,600 sleeps of the loop.
   But sending every write to a kernel worker (`IOSQE_ASYNC`) left those gaps as they were, and cost 0.15 ms. I suspect the host.
+
+## Pages that threads keep
+
+**The problem.** `make soak` failed because resident memory rose by about 10 MiB at each pause of the primary ([pruning.md](pruning.md#what-the-soak-test-found)).
+
+**It was not a leak.** With a counting allocator, the live heap went from about 63 to 71 MiB over a whole run, as the bounded caches filled. Anonymous memory went from 119 to 172 MiB.
+A walk of mimalloc's pages, with `mincore`, showed where the rest was. Pages that a thread owned and that held no block at all grew from 30 to 62 MiB. mimalloc keeps one page, of 64 or
+512 KiB, for each size of block in each of some fifty threads, and a page that is cut from recycled memory is resident in full.
+
+Six replicas took 20,000 transfers a second, each with its own setting and each paused for 2 s in every 20. These are single runs on a busy machine. The last two rows are from a second run.
+
+| | Anonymous MiB, at first | After six pauses |
+|---|--:|--:|
+| As it was | 128, and 138 in the second run | 169, and 194 |
+| mimalloc collects after every 50 slow allocations | 128 | 216 |
+| Free memory is returned after 10 ms | 111 | 180 |
+| Free memory is returned at once | 72 | 107 |
+| Every thread frees its empty pages once a second | 100 to 133 | 130 to 174 |
+| Every thread also hands its partly used pages to the others | 105 to 117 | 119 to 131 |
+
+I expected more frequent collection to work, but a thread that seldom allocates never gets that far. Returning memory at once saves the most, but it still grows, and a delay of 10 ms
+had already cost full batches a sixth of their rate. Handing pages over takes a process-wide lock. So **threads that payments wait for only free their empty pages, and the other
+threads hand over all of theirs.** In the soak test that did about as well as the last row. [The results](../results/2027-01-02-pruning.md#the-soak-test) have the runs.

@@ -33,14 +33,14 @@ The design had four rules for deleting, and one floor that obeyed them all. Two 
 
 ## What the soak test found
 
-It compares the last five of 25 ID windows with the second five, and has failed on resident memory in every run so far.
+It compares the last five of 25 ID windows with the second five, and failed on resident memory in each of these runs.
 
 | Run | Disk, MiB | Resident, MiB | Cause |
 |---|---|---|---|
 | glibc's allocator | 55.4 to 57.2 | 138.6 to 180.2 | Each pause of the primary ends in a burst, and memory stepped up at each. `malloc_stats` showed the live heap steady at 79 to 82 MB |
 | With the heap trimmed once a minute | 50.5 to 58.3 | 145.2 to 160.1 | The pool of recycled files stayed as large as the worst backlog had made it |
 | With unused recycled files given back, and mimalloc in place of trimming | 48.5 to 49.6 | 171.8 to 235.6 | The same steps, of 20 MiB each |
-| With idle threads ended too, which is the present code | 48.4 to 52.4 | 147.4 to 185.3 | Smaller steps |
+| With idle threads ended too | 48.4 to 52.4 | 147.4 to 185.3 | Smaller steps |
 | With a cache for old reads alone, which was not kept | 48.5 to 50.7 | 162.4 to 190.1 | The same |
 | With mimalloc told to collect more often, which was not kept | 48.6 to 50.5 | 152.7 to 177.5 | The same |
 
@@ -48,7 +48,7 @@ My first thought was to soak with five times the accounts and the rate, which wo
 replica took a peer's checkpoint and leaked the old state machine, but its log showed none. The steps went with the number of threads: a burst starts more of
 each pool's threads, the newest idle thread always gets the next job, and an allocator keeps a thread's pages until that thread allocates again.
 With three replicas and a pause every 8 s, anonymous memory after twelve pauses was 211 to 222 MiB. Making mimalloc collect more often gave 167 to 175, and ending
-threads that have been idle for 5 s gave 137 to 162. The last needs no tuning of any allocator, so that was kept. It is not enough, and the test still fails.
+threads that have been idle for 5 s gave 137 to 162. The last needs no tuning of any allocator, so that was kept. It was not enough: [allocator.md](allocator.md#pages-that-threads-keep) has the rest.
 
 The separate cache made the story `lost_archived_entries_stop_writes_until_they_are_put_back` fail, with one bucket left unfilled. I did not find out why,
 so the shared cache may be hiding a bug.
@@ -72,3 +72,30 @@ uneven it took up to 1,261 against 3,006, and for two that had few lines it was 
 
 The first 512-segment merges wait until there are four epochs, so that two copies of a filter fit in the memory budget. I hoped to drop that, since the ID window
 cannot move until they are done. With it switched off, the merge of the first epoch peaked at 1,472 MiB against a budget of 1,336, so it stays.
+
+Four epochs was then found to be too few, by calculation from that trial. The merge added 537 MiB, and all else but the index and the accounts took 341 MiB under load.
+The budget's 512 MiB, plus the 0.24 bytes an entry that the index leaves unused, must cover those 878 MiB:
+
+| The first merge starts after | Room, MiB | Runs of 64 segments that each look-up probes, at most |
+|---|--:|--:|
+| 4 epochs | 830 | 36 |
+| **5** | 903 | 44 |
+| 6 | 977 | 52 |
+
+Each run costs a look-up about 0.17 µs, so five was chosen as the fewest that fit. No log of that length has been measured. Freeing the inputs' filters during
+the merge would remove the extra memory, but look-ups read those filters without a lock.
+
+## What a review found
+
+Each of these was first a doubt, and then a failing test.
+
+- **Lost files were taken for pruning.** A replica that lost one epoch's table and a segment index raised its floor past that epoch, and deleted all the history before it,
+  whatever `--keep` said. My first fix trusted missing files only for epochs older than `--keep`. A replica that had pruned for room, and then got an old superblock, failed
+  its test with that, so a disk that looks exactly as pruning leaves it is trusted too.
+- **Offline splicing did not start from the last known block.** `recover` dropped two or more consecutive acknowledged blocks whose headers were all destroyed, although their entries
+  were intact. `restore --salvage` did the same if the block before them was only in the archive.
+- **A test failed when old reads got their own cache,** and the change had been dropped. With the change it passed on its own seed and failed on 10 of 101 others. A read that missed a block
+  had only that segment's blocks copied back to the second store, and the rest of the lost object waited for the scrub. Now the epoch is scrubbed next, and all 101 pass.
+- **`ArchiveStoreEmptied` was logged for any new bucket ID.** Two replicas can both write an identity to a store whose create-only put is not atomic, as in `s3s-fs`.
+  That probably explains the one false report. The event now needs the store to hold less.
+- **A restore needed the identity object** for the geometry. Each origin now has a copy.
