@@ -1,7 +1,7 @@
 //! A client's write request. It is validated once on arrival, and from then on carried as the
 //! encoded bytes that will be logged.
 
-use std::io;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Few, Level};
@@ -34,6 +34,14 @@ pub struct RequestId {
 /// is big-endian, and padded with zeros to the 20 bytes that X.509 allows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertificateSerial(pub [u8; 20]);
+
+/// Upper-case hex with no leading zeros. Receipts' leaves contain this text, so it must not change.
+impl fmt::Display for CertificateSerial {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let digits: String = self.0.iter().map(|byte| format!("{byte:02X}")).collect();
+        write!(f, "{:0>1}", digits.trim_start_matches('0'))
+    }
+}
 
 /// Why a request is malformed. The text names the field as the API does.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -25,6 +25,7 @@ mod epoch;
 pub mod feed;
 mod feed_pages;
 pub mod index;
+mod leaf;
 mod manifest;
 mod open_segment;
 mod outcome;
@@ -40,6 +41,7 @@ pub use archive_marks::ArchiveMarks;
 pub use checkpoint::Checkpoint;
 pub use cycles::CycleSpan;
 pub use epoch::Epoch;
+pub use leaf::LeafEncoder;
 pub use manifest::Manifest;
 pub use payload::{
     MAX_BATCH_WEIGHT, MAX_EXPIRIES, raised_level, seal, seal_control, seal_prefix, seal_with_seed,

@@ -118,8 +118,7 @@ pub fn entry(entry: Entry) -> api::Entry {
         }
     }
     if let Some(serial) = entry.certificate {
-        let digits: String = serial.0.iter().map(|byte| format!("{byte:02X}")).collect();
-        message.certificate_serial = format!("{:0>1}", digits.trim_start_matches('0'));
+        message.certificate_serial = serial.to_string();
     }
     if let Some((operation, result)) = entry.result {
         message.outcome = outcome(result);

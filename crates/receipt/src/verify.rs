@@ -1,0 +1,151 @@
+//! Verifies receipts, consistency proofs and checkpoints against a list of trusted public keys.
+
+use std::collections::BTreeSet;
+use std::str::FromStr;
+
+use crate::leaf::split_leaf;
+use crate::tree::{is_consistent, is_included};
+use crate::{
+    Checkpoint, Consistency, Error, Opening, PublicKey, Receipt, SignedCheckpoint, leaf_hash,
+};
+
+/// The public keys that a verifier trusts, all for one ledger. As text, they are one to a line.
+/// Blank lines, and lines that start with `#`, are ignored.
+///
+/// The list may have several keys for one replica, so that receipts from before the replica was
+/// replaced still verify. The replica still counts once. The list may also have the keys of several
+/// origins, so that receipts from before a restore still verify.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Keys(Vec<PublicKey>);
+
+/// A checkpoint that a majority of the replicas have signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedCheckpoint {
+    /// The checkpoint, with all of the signatures that came with it.
+    pub signed: SignedCheckpoint,
+    /// The numbers of the replicas whose signatures were verified.
+    pub signers: BTreeSet<u8>,
+}
+
+/// The contents of a leaf that is in a verified checkpoint's tree.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedLeaf {
+    /// The API's `Entry` message in protobuf, as a bank that did not send the entry is shown it.
+    pub entry: Vec<u8>,
+    /// The fields that only the entry's sender is shown, if the receipt discloses them.
+    pub opening: Option<Opening>,
+    /// The checkpoint whose tree includes the leaf.
+    pub checkpoint: VerifiedCheckpoint,
+}
+
+impl Keys {
+    /// Checks that the list is not empty, and that its keys agree with each other.
+    pub fn new(keys: Vec<PublicKey>) -> Result<Self, Error> {
+        if keys.is_empty() {
+            return Err(Error::BadKeys("is empty"));
+        }
+        for (index, key) in keys.iter().enumerate() {
+            if let Some(flaw) = keys[..index].iter().find_map(|other| conflict(key, other)) {
+                return Err(Error::BadKeys(flaw));
+            }
+        }
+        Ok(Self(keys))
+    }
+
+    /// Verifies the text of a receipt.
+    pub fn verify_receipt(&self, receipt: &str) -> Result<VerifiedLeaf, Error> {
+        let receipt: Receipt = receipt.parse()?;
+        let checkpoint = self.verify_checkpoint(receipt.signed)?;
+        let Checkpoint { size, root, .. } = checkpoint.signed.checkpoint;
+        let hash = leaf_hash(&receipt.leaf);
+        if !is_included(hash, receipt.index, &receipt.proof, size, &root) {
+            return Err(Error::NotIncluded);
+        }
+        let (commitment, entry) = split_leaf(&receipt.leaf).ok_or(Error::Malformed("the leaf"))?;
+        if let Some(opening) = receipt.opening
+            && opening.commitment() != *commitment
+        {
+            return Err(Error::NotIncluded);
+        }
+        Ok(VerifiedLeaf {
+            entry: entry.to_vec(),
+            opening: receipt.opening,
+            checkpoint,
+        })
+    }
+
+    /// Verifies the text of a consistency proof from `trusted`, and returns the later checkpoint.
+    /// With no trusted checkpoint, the proof must start from size 0, and only the signatures are
+    /// checked.
+    ///
+    /// The two checkpoints may be from different incarnations of the ledger. The proof then shows
+    /// that the restore kept every entry that `trusted` covers.
+    pub fn verify_consistency(
+        &self,
+        trusted: Option<&Checkpoint>,
+        proof: &str,
+    ) -> Result<VerifiedCheckpoint, Error> {
+        let consistency: Consistency = proof.parse()?;
+        let verified = self.verify_checkpoint(consistency.signed)?;
+        let new = verified.signed.checkpoint;
+        let extends = match trusted {
+            None => consistency.old_size == 0 && consistency.proof.is_empty(),
+            Some(old) => {
+                old.origin.ledger == new.origin.ledger
+                    && old.size == consistency.old_size
+                    && is_consistent(old.size, &old.root, &consistency.proof, new.size, &new.root)
+            }
+        };
+        extends.then_some(verified).ok_or(Error::Inconsistent)
+    }
+
+    /// Checks that a majority of the replicas have signed the checkpoint. As `signed-note`
+    /// specifies, signatures by unknown keys are ignored, and a wrong signature by a known key is
+    /// an error.
+    pub fn verify_checkpoint(&self, signed: SignedCheckpoint) -> Result<VerifiedCheckpoint, Error> {
+        let origin = signed.checkpoint.origin;
+        let keys = || self.0.iter().filter(|key| key.name.origin == origin);
+        let first = keys().next().ok_or(Error::UnknownOrigin(origin))?;
+        let mut signers = BTreeSet::new();
+        for key in keys() {
+            for signature in signed.signatures_of(key) {
+                if !key.verify(&signed.checkpoint, signature) {
+                    return Err(Error::BadSignature(key.name));
+                }
+                signers.insert(key.name.replica);
+            }
+        }
+        let needed = first.name.quorum();
+        if signers.len() < needed {
+            let found = signers.len();
+            return Err(Error::TooFewSigners { found, needed });
+        }
+        Ok(VerifiedCheckpoint { signed, signers })
+    }
+}
+
+/// Says why two keys must not be in the same list, if there is a reason. Each of these mistakes
+/// would let fewer than a majority of the ledger's replicas make a receipt that verifies.
+fn conflict(a: &PublicKey, b: &PublicKey) -> Option<&'static str> {
+    if a.name.origin.ledger != b.name.origin.ledger {
+        Some("has keys of more than one ledger")
+    } else if a.name.origin != b.name.origin {
+        None
+    } else if a.name.replicas != b.name.replicas {
+        Some("has keys that disagree about the number of replicas")
+    } else if a.name.replica != b.name.replica && a.bytes == b.bytes {
+        Some("has the same key for two replicas")
+    } else {
+        None
+    }
+}
+
+impl FromStr for Keys {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let lines = text.lines().map(str::trim_ascii);
+        let keys = lines.filter(|line| !line.is_empty() && !line.starts_with('#'));
+        Self::new(keys.map(str::parse).collect::<Result<_, _>>()?)
+    }
+}

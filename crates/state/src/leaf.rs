@@ -1,0 +1,275 @@
+//! Encodes log entries as leaves of the Merkle tree that receipts are proved against.
+//!
+//! A leaf holds the API's `Entry` message in protobuf, so a verifier in any language can read it
+//! with its generated code. Protobuf libraries do not promise identical bytes from one version to
+//! the next, and every replica must produce identical leaves for ever. So this module writes the
+//! bytes itself: fields in order of number, and no field that has its default value unless the
+//! field is `optional`. The bytes of an existing kind of entry must never change.
+
+use mendlog_base::{Position, varint};
+use mendlog_ledger::{Account, Caller, Control, Operation, Transfer, TransferId, TransferKind};
+use mendlog_receipt::{Opening, TreeHash, leaf_hash, start_leaf};
+use uuid::Uuid;
+
+use crate::Entry;
+
+const SALT_SIZE: usize = 16;
+
+/// How many consecutive positions' salts are derived at once. BLAKE3 computes this much output in
+/// parallel.
+const SALTS_PER_GROUP: usize = 64;
+
+/// Encodes and hashes leaves. It is fastest when given consecutive positions.
+pub struct LeafEncoder {
+    /// A pseudorandom stream, in which each position's salt is at `SALT_SIZE * position`.
+    salt_stream: blake3::OutputReader,
+    /// The number of the group of positions whose salts are in `salts`.
+    group: Option<u64>,
+    salts: [[u8; SALT_SIZE]; SALTS_PER_GROUP],
+    leaf: Vec<u8>,
+}
+
+impl LeafEncoder {
+    /// Creates an encoder whose salts are derived from `secret`. Every replica must use the same
+    /// secret, and no bank may learn it.
+    pub fn new(secret: &[u8; 32]) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("mendlog salts of receipt leaves");
+        Self {
+            salt_stream: hasher.update(secret).finalize_xof(),
+            group: None,
+            salts: [[0; SALT_SIZE]; SALTS_PER_GROUP],
+            leaf: Vec::new(),
+        }
+    }
+
+    /// Returns the hash of the leaf of `entry`, which must not have been redacted.
+    pub fn hash(&mut self, entry: &Entry) -> TreeHash {
+        self.encode(entry);
+        leaf_hash(&self.leaf)
+    }
+
+    /// Returns the leaf of `entry`, which must not have been redacted, and the opening of the
+    /// leaf's commitment.
+    pub fn leaf(&mut self, entry: &Entry) -> (Vec<u8>, Opening) {
+        let opening = self.encode(entry);
+        (self.leaf.clone(), opening)
+    }
+
+    fn encode(&mut self, entry: &Entry) -> Opening {
+        let opening = Opening {
+            salt: self.salt(entry.position),
+            client_id: entry.request.map_or(0, |request| request.client.0),
+            request_number: entry.request.map_or(0, |request| request.number),
+            outcome: entry.result.as_ref().map_or(0, |result| result.1 as u8),
+        };
+        self.leaf.clear();
+        start_leaf(&mut self.leaf, opening);
+        Message(&mut self.leaf).entry(entry);
+        opening
+    }
+
+    fn salt(&mut self, position: Position) -> [u8; SALT_SIZE] {
+        let group = position.0 / SALTS_PER_GROUP as u64;
+        if self.group != Some(group) {
+            let salts = self.salts.as_flattened_mut();
+            self.salt_stream.set_position(group * salts.len() as u64);
+            self.salt_stream.fill(salts);
+            self.group = Some(group);
+        }
+        self.salts[position.0 as usize % SALTS_PER_GROUP]
+    }
+}
+
+/// Protobuf's wire types.
+const VARINT: u64 = 0;
+const FIXED_64: u64 = 1;
+const LENGTH_DELIMITED: u64 = 2;
+
+/// Appends the fields of a protobuf message. The field numbers are those of `ledger.proto`.
+struct Message<'a>(&'a mut Vec<u8>);
+
+impl Message<'_> {
+    fn entry(&mut self, entry: &Entry) {
+        self.number(1, entry.position.0);
+        self.number(2, entry.time.0);
+        if let Some((operation, outcome)) = &entry.result {
+            self.number(5, outcome.for_counterparty() as u8);
+            match operation {
+                Operation::Account(account) => self.nested(6, |m| m.account(account)),
+                Operation::Transfer(transfer) => self.nested(7, |m| m.transfer(transfer)),
+                Operation::Control(_) => {}
+            }
+        }
+        if let Some(Caller::Bank(bank)) = entry.sender() {
+            self.number(8, bank.0);
+        }
+        if let Some((Operation::Control(control), _)) = entry.result {
+            self.nested(9, |m| m.control(control));
+        }
+        if let Some(serial) = entry.certificate {
+            self.text(15, serial.to_string().as_bytes());
+        }
+    }
+
+    fn account(&mut self, account: &Account) {
+        self.number(1, account.id.0);
+        self.number(2, account.bank.0);
+        self.text(3, &account.currency.0);
+        self.number(4, account.overdraft_limit);
+    }
+
+    fn transfer(&mut self, transfer: &Transfer) {
+        let kind: u8 = match transfer.kind {
+            TransferKind::Immediate => 0,
+            TransferKind::Hold { .. } => 1,
+            TransferKind::Post { .. } => 2,
+            TransferKind::Void { .. } => 3,
+            TransferKind::Expire { .. } => 4,
+            TransferKind::Return { .. } => 5,
+        };
+        self.id(1, transfer.id);
+        self.number(2, kind);
+        self.number(3, transfer.debit.0);
+        self.number(4, transfer.credit.0);
+        self.number(5, transfer.amount);
+        if let Some(hold) = transfer.kind.closes() {
+            self.id(6, hold);
+        }
+        if let TransferKind::Hold { timeout_seconds } = transfer.kind {
+            self.number(7, timeout_seconds);
+        }
+        self.number(8, transfer.linked);
+        self.text(9, transfer.reference.as_str().as_bytes());
+        self.number(10, transfer.created_at.map_or(0, |date| date.0));
+        if let TransferKind::Return { original, .. } = transfer.kind {
+            self.nested(11, |m| {
+                m.id(1, original.id);
+                m.number(2, original.position.0);
+                m.number(3, original.time.0);
+                m.number(4, original.amount);
+                m.fixed(5, original.seal);
+            });
+        }
+        if let TransferKind::Void { reason, .. } | TransferKind::Return { reason, .. } =
+            transfer.kind
+        {
+            self.text(12, reason.as_str().as_bytes());
+        }
+    }
+
+    fn control(&mut self, control: Control) {
+        match control {
+            Control::SetLimit(change) => self.nested(1, |m| {
+                m.optional(1, change.bank.map(|bank| bank.0.into()));
+                m.number(2, change.limit as u8);
+                m.optional(3, change.value);
+            }),
+            Control::SetIdWindow(window) => self.nested(4, |m| {
+                m.number(1, window.seconds);
+                m.number(2, window.entries);
+            }),
+            Control::MoveHorizon(horizon) => self.nested(5, |m| {
+                m.number(1, horizon.position.0);
+                m.number(2, horizon.time.0);
+                m.number(3, horizon.epochs);
+            }),
+            Control::Archived { epochs } => self.nested(6, |m| m.number(1, epochs)),
+            Control::AcceptArchiveLoss { epochs } => self.nested(7, |m| m.number(1, epochs)),
+            Control::Restored(restored) => self.nested(8, |m| {
+                m.number(1, restored.incarnation);
+                m.number(2, restored.parent);
+                m.text(3, restored.parent_hash.to_string().as_bytes());
+            }),
+            Control::Open { incarnation } => self.nested(9, |m| m.number(1, incarnation)),
+            Control::FreezeAccount {
+                account,
+                debits,
+                credits,
+            } => self.nested(10, |m| {
+                m.number(1, account.0);
+                m.number(2, debits);
+                m.number(3, credits);
+            }),
+            Control::CloseAccount(account) => self.nested(11, |m| m.number(1, account.0)),
+            Control::SetOverdraftLimit { account, limit } => self.nested(12, |m| {
+                m.number(1, account.0);
+                m.number(2, limit);
+            }),
+            Control::SetBankStatus { bank, status } => self.nested(13, |m| {
+                m.number(1, bank.0);
+                m.number(2, status as u8);
+            }),
+            Control::SetNetDebitCap {
+                bank,
+                currency,
+                cap,
+            } => self.nested(14, |m| {
+                m.number(1, bank.0);
+                m.text(2, &currency.0);
+                m.optional(3, cap);
+            }),
+            Control::CloseCycle { cycle } => self.nested(15, |m| m.number(1, cycle)),
+        }
+    }
+
+    #[inline]
+    fn tag(&mut self, field: u64, wire_type: u64) {
+        varint::put(self.0, field << 3 | wire_type);
+    }
+
+    #[inline]
+    fn optional(&mut self, field: u64, number: Option<u64>) {
+        if let Some(number) = number {
+            self.tag(field, VARINT);
+            varint::put(self.0, number);
+        }
+    }
+
+    #[inline]
+    fn number(&mut self, field: u64, number: impl Into<u64>) {
+        self.optional(field, Some(number.into()).filter(|&number| number != 0));
+    }
+
+    fn fixed(&mut self, field: u64, number: u64) {
+        if number != 0 {
+            self.tag(field, FIXED_64);
+            self.0.extend_from_slice(&number.to_le_bytes());
+        }
+    }
+
+    #[inline]
+    fn text(&mut self, field: u64, text: &[u8]) {
+        if !text.is_empty() {
+            self.tag(field, LENGTH_DELIMITED);
+            varint::put(self.0, text.len() as u64);
+            self.0.extend_from_slice(text);
+        }
+    }
+
+    #[inline]
+    fn id(&mut self, field: u64, id: TransferId) {
+        if id != TransferId::NIL {
+            let mut buffer = Uuid::encode_buffer();
+            let text = Uuid::from_u128(id.0).hyphenated().encode_lower(&mut buffer);
+            self.text(field, text.as_bytes());
+        }
+    }
+
+    /// Appends a nested message, whose fields `write` appends.
+    #[inline]
+    fn nested(&mut self, field: u64, write: impl FnOnce(&mut Self)) {
+        self.tag(field, LENGTH_DELIMITED);
+        // Reserve one byte for the length. A message of 128 bytes or more needs a second byte,
+        // which is inserted afterwards.
+        self.0.push(0);
+        let start = self.0.len();
+        write(self);
+        let length = self.0.len() - start;
+        assert!(length < 1 << 14, "the length fits in two bytes");
+        self.0[start - 1] = length as u8;
+        if length >= 0x80 {
+            self.0[start - 1] |= 0x80;
+            self.0.insert(start, (length >> 7) as u8);
+        }
+    }
+}
