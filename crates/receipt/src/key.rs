@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use ring::signature::{ED25519, Ed25519KeyPair, KeyPair, UnparsedPublicKey};
-use sha2::{Digest, Sha256};
 
+use crate::sha256::sha256;
 use crate::{Error, KeyName, text};
 
 /// The byte that identifies Ed25519 in a key's encoding and in the hash that gives its ID.
@@ -26,11 +26,8 @@ pub struct PublicKey {
 impl PublicKey {
     /// The four bytes that tell this key from other keys with the same name.
     pub(crate) fn id(&self) -> [u8; 4] {
-        let hash = Sha256::new()
-            .chain_update(format!("{}\n", self.name))
-            .chain_update([ALGORITHM])
-            .chain_update(self.bytes)
-            .finalize();
+        let name = self.name.to_string();
+        let hash = sha256::<2>(&[name.as_bytes(), &[b'\n', ALGORITHM], &self.bytes]);
         *hash.first_chunk().expect("four of 32")
     }
 

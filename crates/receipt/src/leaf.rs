@@ -5,9 +5,8 @@
 //! and a secret salt. Because of the salt, someone who has only a leaf's hash, as a sibling in a
 //! proof, cannot test guesses at the leaf's contents.
 
-use sha2::{Digest, Sha256};
-
 use crate::TreeHash;
+use crate::sha256::sha256;
 
 const LEAF_VERSION: u8 = 1;
 
@@ -59,11 +58,7 @@ impl Opening {
 
     #[inline]
     pub(crate) fn commitment(self) -> TreeHash {
-        Sha256::new()
-            .chain_update([COMMITMENT_PREFIX])
-            .chain_update(self.to_bytes())
-            .finalize()
-            .into()
+        sha256::<1>(&[&[COMMITMENT_PREFIX], &self.to_bytes()])
     }
 }
 

@@ -18,6 +18,7 @@ mod key;
 mod leaf;
 mod name;
 mod proof;
+mod sha256;
 mod text;
 mod tree;
 mod verify;

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use sha2::{Digest, Sha256};
+use crate::sha256::sha256;
 
 /// A SHA-256 hash of a leaf or of an interior node.
 pub type TreeHash = [u8; 32];
@@ -13,15 +13,13 @@ pub type TreeHash = [u8; 32];
 /// The hash of a leaf.
 #[inline]
 pub fn leaf_hash(leaf: &[u8]) -> TreeHash {
-    let hasher = Sha256::new().chain_update([0]).chain_update(leaf);
-    hasher.finalize().into()
+    sha256::<3>(&[&[0], leaf])
 }
 
 /// The hash of an interior node.
 #[inline]
 pub fn node_hash(left: &TreeHash, right: &TreeHash) -> TreeHash {
-    let hasher = Sha256::new().chain_update([1]).chain_update(left);
-    hasher.chain_update(right).finalize().into()
+    sha256::<2>(&[&[1], left, right])
 }
 
 /// A complete subtree, with 2^`level` leaves.
@@ -99,7 +97,7 @@ fn join(hashes: &[TreeHash]) -> TreeHash {
     let from_right = hashes.iter().rev().copied();
     from_right
         .reduce(|right, left| node_hash(&left, &right))
-        .unwrap_or_else(|| Sha256::digest([]).into())
+        .unwrap_or_else(|| sha256::<1>(&[]))
 }
 
 /// Computes the root hash of the tree of the first `size` leaves. `read` returns the hash of a
