@@ -6,7 +6,7 @@
 //! bytes itself: fields in order of number, and no field that has its default value unless the
 //! field is `optional`. The bytes of an existing kind of entry must never change.
 
-use mendlog_base::{Position, varint};
+use mendlog_base::{Position, Timestamp, varint};
 use mendlog_ledger::{Account, Caller, Control, Operation, Transfer, TransferId, TransferKind};
 use mendlog_receipt::{Opening, TreeHash, leaf_hash, start_leaf};
 use uuid::Uuid;
@@ -21,10 +21,9 @@ const SALTS_PER_GROUP: usize = 64;
 
 /// Encodes and hashes leaves. It is fastest when given consecutive positions.
 pub struct LeafEncoder {
-    /// A pseudorandom stream, in which each position's salt is at `SALT_SIZE * position`.
-    salt_stream: blake3::OutputReader,
-    /// The number of the group of positions whose salts are in `salts`.
-    group: Option<u64>,
+    salt_key: [u8; 32],
+    /// The time and the group of positions whose salts are in `salts`.
+    group: Option<(Timestamp, u64)>,
     salts: [[u8; SALT_SIZE]; SALTS_PER_GROUP],
     leaf: Vec<u8>,
 }
@@ -33,9 +32,8 @@ impl LeafEncoder {
     /// Creates an encoder whose salts are derived from `secret`. Every replica must use the same
     /// secret, and no bank may learn it.
     pub fn new(secret: &[u8; 32]) -> Self {
-        let mut hasher = blake3::Hasher::new_derive_key("mendlog salts of receipt leaves");
         Self {
-            salt_stream: hasher.update(secret).finalize_xof(),
+            salt_key: blake3::derive_key("mendlog salts of receipt leaves", secret),
             group: None,
             salts: [[0; SALT_SIZE]; SALTS_PER_GROUP],
             leaf: Vec::new(),
@@ -57,7 +55,7 @@ impl LeafEncoder {
 
     fn encode(&mut self, entry: &Entry) -> Opening {
         let opening = Opening {
-            salt: self.salt(entry.position),
+            salt: self.salt(entry.time, entry.position),
             client_id: entry.request.map_or(0, |request| request.client.0),
             request_number: entry.request.map_or(0, |request| request.number),
             outcome: entry.result.as_ref().map_or(0, |result| result.1 as u8),
@@ -68,13 +66,18 @@ impl LeafEncoder {
         opening
     }
 
-    fn salt(&mut self, position: Position) -> [u8; SALT_SIZE] {
+    /// Returns the 16 bytes at offset `16 * position` in the keyed hash of `time`. A restored log
+    /// uses positions again, so without the time, the opening of a lost entry would reveal the salt
+    /// of the entry that replaced it.
+    fn salt(&mut self, time: Timestamp, position: Position) -> [u8; SALT_SIZE] {
         let group = position.0 / SALTS_PER_GROUP as u64;
-        if self.group != Some(group) {
+        if self.group != Some((time, group)) {
             let salts = self.salts.as_flattened_mut();
-            self.salt_stream.set_position(group * salts.len() as u64);
-            self.salt_stream.fill(salts);
-            self.group = Some(group);
+            let mut hasher = blake3::Hasher::new_keyed(&self.salt_key);
+            let mut stream = hasher.update(&time.0.to_le_bytes()).finalize_xof();
+            stream.set_position(group * salts.len() as u64);
+            stream.fill(salts);
+            self.group = Some((time, group));
         }
         self.salts[position.0 as usize % SALTS_PER_GROUP]
     }
