@@ -308,3 +308,23 @@ tests:
           - {labels: '{alertname="MendlogArchiveFailing",store="1"}', value: 1}
           - {labels: '{alertname="MendlogArchiveDamaged",store="1"}', value: 1}
           - {labels: '{alertname="MendlogLedgerClosed"}', value: 1}
+
+  - name: One replica with a new receipt key, one that cannot load its key, and one with another tree
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_receipts_key_info{cluster="h",replica="0",key="old"}', values: 1x5}
+      - {series: 'mendlog_receipts_key_info{cluster="h",replica="0",key="new"}', values: _x10 1x20}
+      - {series: 'mendlog_receipts_key_info{cluster="h",replica="2",key="same"}', values: 1x30}
+      - {series: 'mendlog_receipts_key_failing{cluster="h",replica="1"}', values: 1x30}
+      - {series: 'mendlog_receipts_unsigned_seconds{cluster="h",replica="0"}', values: 0.8x30}
+      - {series: 'mendlog_receipts_unsigned_seconds{cluster="h",replica="1"}', values: 0+60x30}
+      - {series: 'mendlog_receipts_root_mismatches_total{cluster="h",replica="2"}', values: 0+300x30}
+    promql_expr_test:
+      - expr: group by (alertname, replica) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="MendlogReceiptKeyChanged",replica="0"}', value: 1}
+          - {labels: '{alertname="MendlogReceiptKeyFailing",replica="1"}', value: 1}
+          - {labels: '{alertname="MendlogReceiptsUnsigned",replica="1"}', value: 1}
+          - {labels: '{alertname="MendlogReceiptTreesDiffer",replica="2"}', value: 1}

@@ -153,6 +153,36 @@ groups:
           summary: "{{ $labels.cluster }} has been restored, and refuses writes until it is opened."
           runbook: docs/archive.md#restoring
 
+      - alert: MendlogReceiptsUnsigned
+        expr: mendlog_receipts_unsigned_seconds > 30
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} can give no receipts for new payments, because a majority has not signed them."
+          runbook: docs/operations.md#receipt-keys
+
+      - alert: MendlogReceiptKeyFailing
+        expr: mendlog_receipts_key_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} cannot use the file of its receipt key."
+          runbook: docs/operations.md#receipt-keys
+
+      - alert: MendlogReceiptKeyChanged
+        expr: count by (cluster, replica) (count by (cluster, replica, key) (last_over_time(mendlog_receipts_key_info[1d]))) > 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "Replica {{ $labels.replica }} signs receipts with a new key, which the banks must be given."
+          runbook: docs/operations.md#receipt-keys
+
+      - alert: MendlogReceiptTreesDiffer
+        expr: increase(mendlog_receipts_root_mismatches_total[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Replica {{ $labels.replica }} and a peer have computed different receipt trees from the same log."
+          runbook: docs/operations.md#receipt-keys
+
       - alert: MendlogSlowWrites
         expr: histogram_quantile(0.99, sum by (cluster, le) (rate(mendlog_call_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 5m

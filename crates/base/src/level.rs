@@ -17,8 +17,10 @@ pub struct Level(pub u8);
 impl Level {
     /// The level of the first stable release.
     pub const FIRST: Self = Self(1);
+    /// The level that adds the receipt tree, and signed receipts.
+    pub const RECEIPTS: Self = Self(2);
     /// The highest level that this build implements.
-    pub const NEWEST: Self = Self::FIRST;
+    pub const NEWEST: Self = Self::RECEIPTS;
 }
 
 impl Default for Level {

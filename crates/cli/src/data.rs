@@ -140,7 +140,7 @@ impl Member {
     /// Formats the data directory, as an initial member of the new `cluster`.
     pub fn format(&self, cluster: &Cluster, id_window: Option<IdWindow>) -> Result {
         let disk = FileDisk::open(&self.data).map_err(|error| unusable(&self.data, error))?;
-        if disk.has_recycled_files() {
+        if disk.has_recycled_files() || self.data.join(mendlog_server::RECEIPT_KEY_FILE).exists() {
             return Err(unreadable(&self.data, OpenError::NotEmpty));
         }
         mendlog_replica::format(&disk, cluster, self.id(), id_window, rand::random())

@@ -184,6 +184,7 @@ impl World {
             tuning: self.setup.tuning.clone(),
             archive: Default::default(),
             key_seed: mendlog_ledger::KeySeed([1; 32]),
+            receipt_key: Arc::new(mendlog_replica::FixedKey([1; 32])),
         };
         let now = self.clock();
         let machine = &mut self.machines[me.index()];

@@ -68,6 +68,11 @@ impl MacKey {
         Self(hasher.finalize().into())
     }
 
+    /// Derives the secret from which the salts of the receipt tree's leaves are derived.
+    pub fn receipt_secret(&self) -> [u8; 32] {
+        blake3::derive_key("mendlog secret of the receipt tree", &self.0)
+    }
+
     /// Computes the MAC of a payment from `payer` to `payee`, ignoring any MAC already in
     /// `original`. `incarnation` is the log incarnation in which the payment was logged. Including
     /// it makes the MAC invalid if a restore later discards the payment.

@@ -327,6 +327,22 @@ pub enum Event {
         "this disk is empty or has lost its superblock, and will not count in quorums until it has caught up"
     )]
     Empty,
+    /// The key that signs receipts has been loaded, or has changed. This is its public key.
+    #[error("signing receipts with the key {0}")]
+    ReceiptKeyLoaded(String),
+    /// The file of the key that signs receipts cannot be used, because of this error.
+    #[error("cannot use the file of the receipt key, and will keep trying; payments continue: {0}")]
+    ReceiptKeyUnusable(String),
+    /// A peer has signed a receipt tree that has the same size as this replica's, but another root.
+    #[error(
+        "replica {peer} has another receipt tree at position {position}; restart whichever of the two differs from the rest"
+    )]
+    ReceiptRootDiffers {
+        /// The peer.
+        peer: ReplicaId,
+        /// The last entry in both trees.
+        position: Position,
+    },
     /// A checkpoint was completed at this position.
     #[error("made a checkpoint at position {0}")]
     Checkpointed(Position),
@@ -584,6 +600,7 @@ impl Event {
                 | Following { .. }
                 | Rejoined(_)
                 | Checkpointed(_)
+                | ReceiptKeyLoaded(_)
                 | HorizonMoved(_)
                 | Pruned { .. }
                 | HistoryFetched(_)

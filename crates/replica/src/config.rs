@@ -20,6 +20,8 @@ use mendlog_ledger::KeySeed;
 use mendlog_store::{ClusterId, Geometry};
 use mendlog_vsr::Timing;
 
+use crate::KeySource;
+
 use crate::Release;
 
 /// The settings that all replicas of a cluster must share. They are fixed when the cluster's disks
@@ -59,6 +61,8 @@ pub struct Config {
     /// Freshly random bytes. They seed the ledger's secret key if this replica is the primary when
     /// the operator's first request is logged.
     pub key_seed: KeySeed,
+    /// The key with which the replica signs receipts.
+    pub receipt_key: Arc<dyn KeySource>,
     /// The wire versions and the level that this process offers. It is [`Release::NEWEST`], unless
     /// the process must act as an older release.
     pub release: Release,
@@ -948,6 +952,19 @@ pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
 /// How many reads of pruned history may run at once. Each has a job to itself, and mostly waits for
 /// the archive.
 pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
+
+// Limits for signing receipts.
+
+/// The receipt tree is signed when nothing has been applied for this long. Otherwise the last
+/// payments before a lull would have no receipts until the next payment.
+pub(crate) const SIGN_IDLE_LOG_AFTER: Duration = Duration::from_millis(200);
+/// A replica that has signed nothing for this long sends its newest signature again.
+pub(crate) const SIGNATURE_RESEND_PERIOD: Duration = Duration::from_secs(1);
+/// How many of each replica's newest signatures are kept. Signatures of one tree can be combined
+/// only if the slowest signer is no more than this many signatures behind the fastest.
+pub(crate) const RECENT_SIGNATURES: usize = 16;
+/// How often the signing key's file is read again, to repair it or to notice a new key.
+pub(crate) const KEY_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 // Limits for applying the log.
 

@@ -11,6 +11,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Level, View};
+use mendlog_receipt::Origin;
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
 
@@ -69,6 +70,16 @@ impl Founding {
     /// Whether this is a copy that was restored for a drill, beside the real ledger.
     pub fn is_rehearsal(self) -> bool {
         self.incarnation & REHEARSAL_BIT != 0
+    }
+
+    /// The name under which this founding's receipt tree is signed. A restore or a recovery may put
+    /// other entries at positions that have been signed. Both also change the incarnation, so one
+    /// origin never has two roots for one size.
+    pub fn origin(self) -> Origin {
+        Origin {
+            ledger: self.ledger.0,
+            incarnation: self.incarnation,
+        }
     }
 
     /// How many recoveries the ledger has been through.

@@ -186,6 +186,8 @@ pub(crate) struct Generation(pub u64);
 pub(crate) enum Finished {
     Nothing,
     FreeSpace(io::Result<u64>),
+    /// The seed of the key that signs receipts was loaded.
+    KeyLoaded(io::Result<[u8; 32]>),
     Recovered(Payload),
     SuperblockWritten(Writer, io::Result<()>),
     SuperblockChecked(Writer, Reading),

@@ -15,6 +15,7 @@
 //! | `repair`, `scrub` | Fetching any block by address and hash; looking for damage |
 //! | `cluster` | Gossip, the failure detector, fitness to lead, the clock, and founding a cluster |
 //! | `archive` | Uploading history to object storage, and deleting it locally |
+//! | `notary` | Signing the receipt tree, and collecting the peers' signatures |
 //! | `message`, `job`, `effect`, `api`, `status` | The types that cross the replica's boundary |
 //! | `offline`, [`recovery`], [`restore`] | Tools for disks on which no replica is running |
 //!
@@ -58,10 +59,13 @@ mod founding;
 mod golden_tests;
 mod histogram;
 mod job;
+mod key_source;
 mod levels;
 mod log;
 mod message;
+mod notary;
 mod offline;
+
 pub mod recovery;
 mod release;
 mod repair;
@@ -82,6 +86,7 @@ pub use effect::Effect;
 pub use founding::Founding;
 pub use histogram::DurationHistogram;
 pub use job::{Done, Job, Lane, Write};
+pub use key_source::{FixedKey, KeySource};
 pub use mendlog_vsr::{Reason, ReasonCounts};
 pub use message::{Malformed, Message};
 pub use offline::{Finding, Place, Verification, format, inspect, verify};
@@ -90,6 +95,7 @@ pub use replica::Replica;
 pub use request::PeakDelay;
 pub use status::{
     ArchiveStatus, BucketCounters, BucketHealth, BucketStatus, ClockBounds, Counters, FlowStatus,
-    MemoryStatus, PeerClockStatus, PeerStatus, QueueStatus, Role, StateTransferProgress, Status,
+    MemoryStatus, PeerClockStatus, PeerStatus, QueueStatus, ReceiptStatus, Role,
+    StateTransferProgress, Status,
 };
 pub use superblock::{OpenError, RecordedLog};

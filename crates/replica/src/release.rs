@@ -13,6 +13,8 @@ impl WireVersion {
     /// The version of the first stable release. Lower numbers were used by development builds,
     /// which no release can talk to.
     pub const FIRST: Self = Self(9);
+    /// The version that adds signatures of the receipt tree.
+    pub const RECEIPTS: Self = Self(10);
 
     /// The oldest version that a release also speaks, if its newest version is `self`.
     pub fn oldest_compatible(self) -> Self {
@@ -45,10 +47,16 @@ pub struct Release {
 impl Release {
     /// Every release that has added a wire version or a level, oldest first. This build can act as
     /// any of them, which lets tests run mixed clusters with one binary.
-    pub const ALL: &[Self] = &[Self {
-        wire: WireVersion::FIRST,
-        level: Level::FIRST,
-    }];
+    pub const ALL: &[Self] = &[
+        Self {
+            wire: WireVersion::FIRST,
+            level: Level::FIRST,
+        },
+        Self {
+            wire: WireVersion::RECEIPTS,
+            level: Level::RECEIPTS,
+        },
+    ];
     /// This build's own release.
     pub const NEWEST: Self = Self::ALL[Self::ALL.len() - 1];
 

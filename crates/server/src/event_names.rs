@@ -37,6 +37,9 @@ replica_events! {
     Unreadable => "Unreadable", "The disk cannot be read at the start; the replica retries and changes nothing";
     Empty => "Empty", "The disk is empty or lost its superblock; it counts in no quorum until it has caught up";
     Checkpointed => "Checkpointed", "A checkpoint was written (at the debug level)";
+    ReceiptKeyLoaded => "ReceiptKeyLoaded", "The key that signs receipts was loaded, or has changed; the line has the public key";
+    ReceiptKeyUnusable => "ReceiptKeyUnusable", "The file of the key that signs receipts cannot be read or written; payments continue";
+    ReceiptRootDiffers => "ReceiptRootDiffers", "A peer has signed a different receipt tree for the same entries";
     HorizonMoved => "HorizonMoved", "Archived history has left the ID window";
     IdWindowDiffers => "IdWindowDiffers", "The ledger's ID window is not the one that this replica was formatted with";
     LevelRaised => "LevelRaised", "The ledger has moved to a higher level, which older releases cannot run";
@@ -97,6 +100,14 @@ pub const SERVER_EVENTS: &[(&str, &str)] = &[
     (
         "IoUringFailed",
         "io_uring has failed, and the log is now written on a thread",
+    ),
+    (
+        "ReceiptKeyRepaired",
+        "Damaged copies in the file `receipt-key` were rewritten",
+    ),
+    (
+        "ReceiptKeyReplaced",
+        "The file `receipt-key` had no intact copy at the start, so the replica made a new key",
     ),
     ("FeedCutOff", "A `ReadLog` call was ended with an error"),
     ("CertificatesChanged", "New TLS files were loaded"),

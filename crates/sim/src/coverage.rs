@@ -254,6 +254,10 @@ pub enum Mark {
     WriteAcknowledged,
     /// A read was answered.
     ReadAnswered,
+    /// A receipt was verified.
+    ReceiptVerified,
+    /// A consistency proof was verified.
+    ConsistencyVerified,
     /// A feed subscriber read entries from the in-memory tail.
     FeedReadTail,
     /// A feed subscriber fell behind the in-memory tail, and read history instead.

@@ -31,7 +31,7 @@ mod world;
 
 use std::time::Duration;
 
-pub use check::{GroundTruth, Guarantee, History, Loss, Response};
+pub use check::{GroundTruth, Guarantee, History, Loss, Response, public_keys};
 pub use clock::Clock;
 pub use cluster::{Cluster, Corruption, Paid, SubscriberSpec};
 pub use coverage::{Coverage, Fault, Mark};

@@ -162,7 +162,7 @@ impl Catalog {
     }
 
     /// Returns the segment that is being appended to.
-    pub fn open(&self) -> &OpenSegment {
+    pub fn open(&self) -> &Arc<OpenSegment> {
         self.open_segments
             .last()
             .expect("one segment is always open")

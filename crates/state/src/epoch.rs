@@ -107,7 +107,8 @@ impl Epoch {
 pub(crate) struct SegmentRow {
     end: Head,
     table: Table,
-    annotation_leaves: u32,
+    annotation_leaves: u16,
+    tree_leaves: u16,
     cycles: CycleSpan,
 }
 
@@ -122,6 +123,7 @@ impl SegmentRow {
             end: segment.end,
             table: segment.table,
             annotation_leaves: segment.annotation_leaves,
+            tree_leaves: segment.tree_leaves,
             cycles: segment.cycles,
         }
     }
@@ -141,6 +143,7 @@ impl SegmentRow {
                 end,
                 table,
                 annotation_leaves: row.annotation_leaves,
+                tree_leaves: row.tree_leaves,
                 cycles: row.cycles,
             })
         };

@@ -150,7 +150,7 @@ impl Message<'_> {
                 m.number(2, original.position.0);
                 m.number(3, original.time.0);
                 m.number(4, original.amount);
-                m.fixed(5, original.seal);
+                m.fixed(5, original.mac);
             });
         }
         if let TransferKind::Void { reason, .. } | TransferKind::Return { reason, .. } =
@@ -212,6 +212,7 @@ impl Message<'_> {
                 m.optional(3, cap);
             }),
             Control::CloseCycle { cycle } => self.nested(15, |m| m.number(1, cycle)),
+            Control::RaiseLevel(level) => self.nested(16, |m| m.number(1, level.0)),
         }
     }
 

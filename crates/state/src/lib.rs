@@ -32,6 +32,7 @@ mod outcome;
 mod payload;
 mod query;
 mod reader;
+mod receipt_tree;
 mod segment_index;
 mod state_machine;
 mod statement;
@@ -47,8 +48,11 @@ pub use payload::{
     MAX_BATCH_WEIGHT, MAX_EXPIRIES, raised_level, seal, seal_control, seal_prefix, seal_with_seed,
     weight,
 };
-pub use query::{Answer, BankLimits, Found, HoldStatus, LimitValue, Query, Returnable};
+pub use query::{
+    Answer, BankLimits, Found, HoldStatus, LimitValue, NoProof, Query, ReceiptOf, Returnable,
+};
 pub use reader::Entry;
+pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;
 pub use state_machine::{
     HoldCounts, MaintenanceKind, MaintenanceTask, Receipt, RequestResult, Resolved, RetryLookup,

@@ -11,6 +11,7 @@ use mendlog_store::{
 };
 
 use crate::epoch::{SegmentRow, advances};
+use crate::receipt_tree::TreeState;
 use crate::work::{self, BoxedWork, STEP_BLOCKS, malformed};
 use crate::{ArchiveMarks, Checkpoint, Epoch, SegmentIndex};
 
@@ -36,6 +37,8 @@ pub struct Manifest {
     pub snapshot: Table,
     /// What the log had recorded about the archive, as of this checkpoint.
     pub archive: ArchiveMarks,
+    /// The receipt tree, if it had begun by this checkpoint.
+    pub(crate) tree: Option<Box<TreeState>>,
 }
 
 /// A manifest in its serialized form.
@@ -53,6 +56,10 @@ pub(crate) struct Listing {
     pub snapshot: Table,
     /// What the log had recorded about the archive, as of this checkpoint.
     pub archive: ArchiveMarks,
+    /// The receipt tree, if it had begun by this checkpoint. [`Self::encode`] appends this field
+    /// only from [`Level::RECEIPTS`] on.
+    #[borsh(skip)]
+    pub tree: Option<TreeState>,
 }
 
 /// How a manifest lists an [`Epoch`].
@@ -97,7 +104,7 @@ impl Manifest {
                 ..malformed(table)
             });
         }
-        let listing = Listing::try_from_slice(&bytes).ok();
+        let listing = Listing::decode(&bytes);
         let manifest = listing.and_then(|listing| listing.into_manifest(table, store.geometry()));
         manifest
             .filter(|it| it.checkpoint == checkpoint && it.is_whole(store.geometry()))
@@ -121,7 +128,7 @@ impl Manifest {
             .flat_map(|leaf| leaf.body())
             .copied()
             .collect();
-        let listing = Listing::try_from_slice(&bytes).ok()?;
+        let listing = Listing::decode(&bytes)?;
         let checkpoint = listing.into_manifest(table, store.geometry())?.checkpoint;
         Self::read_listing(store, checkpoint)
             .ok()
@@ -187,6 +194,10 @@ impl Manifest {
             && end_of(&self.client_tables, 0).is_some_and(|end| end <= segments)
             && covered == Some(segments)
             && self
+                .tree
+                .as_ref()
+                .is_none_or(|tree| tree.last() == self.checkpoint.head.position)
+            && self
                 .account_tables
                 .iter()
                 .zip(0..)
@@ -195,6 +206,23 @@ impl Manifest {
 }
 
 impl Listing {
+    fn encode(&self) -> Vec<u8> {
+        let bytes = if self.level >= Level::RECEIPTS {
+            borsh::to_vec(&(self, &self.tree))
+        } else {
+            borsh::to_vec(self)
+        };
+        bytes.expect("a Vec takes any write")
+    }
+
+    fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let mut listing = Self::deserialize(&mut bytes).ok()?;
+        if listing.level >= Level::RECEIPTS {
+            listing.tree = BorshDeserialize::deserialize(&mut bytes).ok()?;
+        }
+        bytes.is_empty().then_some(listing)
+    }
+
     /// Writes the manifest of the checkpoint that covers the first `segments` segments.
     pub fn write(self, store: &Store, segments: u32) -> BoxedWork<Manifest> {
         let name = TableName {
@@ -202,7 +230,7 @@ impl Listing {
             first: 0,
             end: segments,
         };
-        let bytes = borsh::to_vec(&self).expect("a Vec takes any write");
+        let bytes = self.encode();
         let writing = work::write_leaves(
             store,
             name,
@@ -270,6 +298,7 @@ impl Listing {
             client_tables: self.client_tables,
             snapshot: self.snapshot,
             archive: self.archive,
+            tree: self.tree.map(Box::new),
         })
     }
 }

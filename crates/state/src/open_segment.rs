@@ -9,7 +9,8 @@ use std::sync::{Arc, OnceLock};
 
 use mendlog_base::{Head, Position};
 use mendlog_ledger::{BankId, Cycle, Link, Outcome};
-use mendlog_store::{Batch, BlockRef, Store, TableWriter};
+use mendlog_receipt::TreeHash;
+use mendlog_store::{BODY_SIZE, Batch, BlockRef, Store, TableWriter};
 use parking_lot::RwLock;
 
 use crate::annotations::Annotations;
@@ -36,6 +37,9 @@ pub(crate) struct OpenSegment {
     /// be inserted through it. Once the segment is finished, the task that writes the segment's
     /// index run shares it.
     keys: RwLock<Arc<Memtable>>,
+    /// The segment's nodes of the [receipt tree](crate::receipt_tree). They have a lock of their
+    /// own, so that `apply` never waits for the task that appends them.
+    tree_nodes: RwLock<Vec<TreeHash>>,
 }
 
 struct Contents {
@@ -48,6 +52,13 @@ struct Contents {
     recipients: Vec<Vec<Recipients>>,
     annotations: Annotations,
     cycles: ClosedCycles,
+}
+
+/// The encoded leaves that follow the outcomes in a segment's table.
+struct LastLeaves {
+    leaves: Vec<Vec<u8>>,
+    annotation_leaves: u16,
+    tree_leaves: u16,
 }
 
 impl OpenSegment {
@@ -67,6 +78,7 @@ impl OpenSegment {
             start,
             contents,
             keys: RwLock::new(Arc::new(Memtable::new(seed))),
+            tree_nodes: RwLock::default(),
         }
     }
 
@@ -86,6 +98,16 @@ impl OpenSegment {
     /// Appends the annotations of an applied batch.
     pub fn annotate(&self, annotations: &Annotations) {
         self.contents.write().annotations.extend(annotations);
+    }
+
+    /// Appends nodes of the receipt tree.
+    pub fn append_tree_nodes(&self, nodes: &[TreeHash]) {
+        self.tree_nodes.write().extend_from_slice(nodes);
+    }
+
+    /// As [`SegmentIndex::tree_node`].
+    pub fn tree_node(&self, offset: u64) -> TreeHash {
+        self.tree_nodes.read()[offset as usize]
     }
 
     /// Returns the balance after a transfer, if it is annotated.
@@ -237,7 +259,7 @@ impl OpenSegment {
         keys
     }
 
-    /// Writes the segment's table. The segment must be finished.
+    /// Writes the segment's table. The segment must be finished, and have all its tree nodes.
     pub fn write_table(self: Arc<Self>, store: &Store) -> BoxedWork<SegmentIndex> {
         let start = self.start;
         let end = self.end();
@@ -249,28 +271,39 @@ impl OpenSegment {
         let table = work::write_table(store, name, {
             let encoded = encoded.clone();
             move |writer| {
-                let (last_leaves, _) = encoded.get_or_init(|| self.encode_last_leaves());
-                self.contents.read().fill(writer, last_leaves)
+                let last = encoded.get_or_init(|| self.encode_last_leaves());
+                self.contents.read().fill(writer, &last.leaves)
             }
         });
-        work::map(table, move |table| SegmentIndex {
-            start,
-            end,
-            table,
-            annotation_leaves: encoded.get().expect("the table has been filled").1,
-            cycles,
+        work::map(table, move |table| {
+            let last = encoded.get().expect("the table has been filled");
+            SegmentIndex {
+                start,
+                end,
+                table,
+                annotation_leaves: last.annotation_leaves,
+                tree_leaves: last.tree_leaves,
+                cycles,
+            }
         })
     }
 
-    /// Encodes the leaves that follow the outcome records in the segment's table. Also returns how
-    /// many of those leaves hold annotations.
-    fn encode_last_leaves(&self) -> (Vec<Vec<u8>>, u32) {
+    /// Encodes the leaves that follow the outcome records in the segment's table.
+    fn encode_last_leaves(&self) -> LastLeaves {
+        let count = |leaves: usize| u16::try_from(leaves).expect("a segment is not that long");
         let mut leaves = self.contents.read().annotations.encode();
-        let annotation_leaves = leaves.len() as u32;
+        let annotation_leaves = count(leaves.len());
+        let nodes = self.tree_nodes.read();
+        leaves.extend(nodes.as_flattened().chunks(BODY_SIZE).map(<[u8]>::to_vec));
+        let tree_leaves = count(leaves.len()) - annotation_leaves;
         let positions = self.start.position + 1..self.end().position + 1;
         leaves.extend(bank_index::encode(self.bank_keys(positions)));
         leaves.extend(self.contents.read().cycles.leaves());
-        (leaves, annotation_leaves)
+        LastLeaves {
+            leaves,
+            annotation_leaves,
+            tree_leaves,
+        }
     }
 
     /// Writes the segment's index run. The segment must be finished.

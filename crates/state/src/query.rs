@@ -9,8 +9,12 @@ use mendlog_ledger::{
     AccountId, AccountState, BankId, BankState, Caller, Cycle, CycleStart, Horizon, Limit,
     Original, PlacedHold, Restores, TransferId,
 };
+use mendlog_receipt::{Consistency, Receipt};
 
 use crate::Entry;
+
+/// How many entries a proof reads at most, in order to recompute the tree's lowest levels.
+const PROOF_ITEMS: usize = 64;
 
 /// A read request. Its sizes must already have been checked against the API's limits.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,6 +109,50 @@ pub enum Query {
     /// The history of restores from the archive. It is used to check that a feed's cursor is still
     /// valid.
     Restores,
+    /// An entry, with the proof that it is in a tree that a majority of the replicas has signed.
+    Receipt {
+        /// The entry.
+        of: ReceiptOf,
+        /// Whether the receipt should also reveal the entry's request. This is ignored unless the
+        /// caller sent the entry or is the operator.
+        with_request: bool,
+    },
+    /// A signed tree, with the proof that it extends an earlier tree.
+    Consistency {
+        /// The number of leaves in the earlier tree, or 0 to get no proof.
+        old_size: u64,
+        /// The position that the signed tree must cover. With `None` it is the applied position.
+        /// The replica sets this when it waits for signatures, since the applied position of a busy
+        /// ledger would always stay ahead of them.
+        through: Option<Position>,
+    },
+}
+
+/// Names the entry that a [`Query::Receipt`] is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReceiptOf {
+    /// The entry at this position.
+    Position(Position),
+    /// The entry in the ID window that has this sender and this transfer ID.
+    Transfer(Caller, TransferId),
+}
+
+/// Why there is no receipt or consistency proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoProof {
+    /// The ledger has not been raised to the level of receipts.
+    LevelTooLow,
+    /// The ledger is new, and the tree will begin with the operator's first request.
+    NoTree,
+    /// There is no such entry, or the caller may not see it.
+    NoEntry,
+    /// The entry was logged before the tree's first entry, which is at this position.
+    BeforeTree(Position),
+    /// The earlier tree is larger than the log's tree, which has this many leaves.
+    BeyondTree(u64),
+    /// A majority has not yet signed a tree that covers this position. The replica holds the call
+    /// until one has, so no client gets this reason.
+    Unsigned(Position),
 }
 
 impl Query {
@@ -123,6 +171,7 @@ impl Query {
             | Self::AccountList { limit, .. }
             | Self::Log { limit, .. } => *limit,
             Self::PositionAt(_) => 1,
+            Self::Receipt { .. } | Self::Consistency { .. } => PROOF_ITEMS,
             Self::Limits(_) | Self::Restores => 1,
             Self::Positions(_) | Self::Cycle { .. } | Self::Returnable(_) => 1,
         }
@@ -179,6 +228,12 @@ pub enum Found {
     Returnable(Option<Returnable>),
     /// The answer to [`Query::Restores`].
     Restores(Arc<Restores>),
+    /// The answer to [`Query::Receipt`]: the entry as the caller may see it, and its receipt.
+    Receipt(Box<(Entry, Receipt)>),
+    /// The answer to [`Query::Consistency`].
+    Consistency(Box<Consistency>),
+    /// A [`Query::Receipt`] or [`Query::Consistency`] has no answer.
+    NoProof(NoProof),
 }
 
 /// A hold, and what has become of it.

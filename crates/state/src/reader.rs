@@ -8,6 +8,7 @@ use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
     BankId, Caller, CertificateSerial, ClientId, Cycle, Link, Operation, Outcome, RequestId,
 };
+use mendlog_receipt::TreeHash;
 use mendlog_store::{BlockRef, Damage, Flaw, LogBlock, Store};
 
 use crate::catalog::Catalog;
@@ -341,6 +342,23 @@ impl<'a> LogReader<'a> {
             };
         }
         Ok(None)
+    }
+
+    /// The last position before the segment that holds `position`.
+    pub fn segment_start(&self, position: Position) -> Result<Position, Damage> {
+        Ok(match self.source(position)? {
+            Source::Disk(segment) => segment.start.position,
+            Source::Memory(open_segment) => open_segment.start.position,
+        })
+    }
+
+    /// Returns the hash at `offset` among the receipt tree's nodes in the segment that holds
+    /// `position`. The node must have been hashed already.
+    pub fn tree_node(&self, position: Position, offset: u64) -> Result<TreeHash, Damage> {
+        match self.source(position)? {
+            Source::Disk(segment) => segment.tree_node(self.store, offset),
+            Source::Memory(open_segment) => Ok(open_segment.tree_node(offset)),
+        }
     }
 
     /// The segment that holds a position, if it is still in memory.

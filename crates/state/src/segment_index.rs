@@ -3,14 +3,15 @@
 //! The table has these parts. First comes a [`Row`] for each log block, with its hash and its first
 //! position, so that an old block can be found and verified without following the hash chain back
 //! to it. Next comes an [`OutcomeRecord`] for each entry. Then come the
-//! [annotations](crate::annotations), the [bank index](crate::bank_index), and the [settlement
-//! cycles](crate::cycles) that were closed.
+//! [annotations](crate::annotations), the nodes of the [receipt tree](crate::receipt_tree), the
+//! [bank index](crate::bank_index), and the [settlement cycles](crate::cycles) that were closed.
 
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_ledger::{BankId, Cycle};
+use mendlog_receipt::TreeHash;
 use mendlog_store::{
     Address, BODY_SIZE, Block, BlockRef, Damage, Store, Table, TableKind, TableName,
 };
@@ -94,7 +95,10 @@ pub struct SegmentIndex {
     /// The table that holds the segment's block hashes and outcomes.
     pub table: Table,
     /// How many of the table's leaves hold annotations.
-    pub annotation_leaves: u32,
+    pub annotation_leaves: u16,
+    /// How many of the table's leaves hold nodes of the receipt tree. It is 0 before that tree has
+    /// begun.
+    pub tree_leaves: u16,
     /// The settlement cycles that were closed in the segment.
     pub cycles: CycleSpan,
 }
@@ -251,7 +255,7 @@ impl SegmentIndex {
         }
         let first = self.start.position + 1;
         let bound = |position: Position| BankKey::lower_bound(bank, position - first);
-        let first_leaf = self.annotations().leaves.end;
+        let first_leaf = self.annotations().leaves.end + u64::from(self.tree_leaves);
         bank_index::scan(
             store,
             self.table,
@@ -270,6 +274,12 @@ impl SegmentIndex {
             leaves: first_leaf..first_leaf + u64::from(self.annotation_leaves),
             positions: self.start.position + 1..self.end.position + 1,
         }
+    }
+
+    /// Reads the hash at `offset` among the segment's nodes of the receipt tree.
+    pub(crate) fn tree_node(&self, store: &Store, offset: u64) -> Result<TreeHash, Damage> {
+        let hashes = self.items(store, self.annotations().leaves.end, offset..offset + 1)?;
+        Ok(hashes[0])
     }
 
     /// Reads a settlement cycle that was closed in this segment.

@@ -2,11 +2,12 @@
 
 use std::io::ErrorKind;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::Level;
 use mendlog_replica::{ArchiveConfig, Cluster, Config, Release};
-use mendlog_server::{IfAbsent, Options, Security, Server, StartError, TlsFiles};
+use mendlog_server::{IfAbsent, Options, ReceiptKeyFile, Security, Server, StartError, TlsFiles};
 
 use crate::archive::{ArchiveFlags, find_foreign_store};
 use crate::data::{self, Member};
@@ -58,6 +59,10 @@ pub struct Args {
     #[arg(long, value_name = "TIME", env = "MENDLOG_KEEP", default_value = "24h")]
     #[arg(value_parser = humantime::parse_duration)]
     keep: Duration,
+    /// Sign receipts with this Ed25519 key, as made by `openssl genpkey -algorithm ed25519`. Each
+    /// replica needs its own [default: a key that the replica makes, and keeps in --data]
+    #[arg(long, value_name = "FILE", env = "MENDLOG_RECEIPT_KEY")]
+    receipt_key: Option<PathBuf>,
     /// Act as the release that offered only this level, so that the ledger stays at it or is
     /// founded at it [default: the newest level]
     #[arg(long, value_name = "LEVEL", env = "MENDLOG_MAX_LEVEL", value_parser = release)]
@@ -143,6 +148,18 @@ impl Args {
         })
     }
 
+    fn receipt_key(&self) -> Result<ReceiptKeyFile> {
+        let Some(path) = &self.receipt_key else {
+            return Ok(ReceiptKeyFile::in_data_directory(&self.member.data));
+        };
+        ReceiptKeyFile::supplied(path).map_err(|error| {
+            Error::new(format!("cannot use {}: {error}", path.display()))
+                .help("make a key with `openssl genpkey -algorithm ed25519 -out FILE`")
+                .help("or drop --receipt-key, and the replica makes a key of its own")
+                .exit(Exit::Usage)
+        })
+    }
+
     fn options(&self) -> Result<Options> {
         let cluster = self.member.cluster(self.peers.len(), "--peers")?;
         let me = self.member.id();
@@ -165,6 +182,7 @@ impl Args {
                 tuning: self.tuning.tuning()?,
                 archive: self.archive()?,
                 key_seed: mendlog_ledger::KeySeed(rand::random()),
+                receipt_key: Arc::new(self.receipt_key()?),
                 release: self.max_level.unwrap_or(Release::NEWEST),
             },
             data: self.member.data.clone(),

@@ -198,6 +198,7 @@ fn describe(reports: &[Report]) -> String {
         .chain(disk_forecast(reports))
         .chain(versions(reports))
         .chain(level(reports))
+        .chain(receipts(reports))
         .chain(mismatches(reports))
         .collect::<Vec<_>>()
         .join("\n")
@@ -245,6 +246,14 @@ fn level(reports: &[Report]) -> Option<String> {
     } else {
         format!("level: {level}")
     })
+}
+
+/// A line with the range of entries that have receipts, if any have.
+fn receipts(reports: &[Report]) -> Option<String> {
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let newest = statuses.max_by_key(|status| status.signed_position)?;
+    let (first, last) = (newest.first_receipt_position, newest.signed_position);
+    (last > 0).then(|| format!("receipts: signed from position {first} to {last}"))
 }
 
 /// One line for each store of the archive, and one for each distinct error that replicas report
@@ -408,9 +417,12 @@ fn remarks(status: &GetStatusResponse) -> Vec<String> {
         )
     });
     let trouble = Some(status.trouble.clone()).filter(|trouble| !trouble.is_empty());
+    let key_error = (!status.receipt_key_error.is_empty())
+        .then(|| format!("cannot use its receipt key: {}", status.receipt_key_error));
     catch_up
         .into_iter()
         .chain(trouble)
+        .chain(key_error)
         .map(|remark| format!("replica {}: {remark}", status.replica))
         .collect()
 }

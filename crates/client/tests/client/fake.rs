@@ -302,6 +302,8 @@ impl LedgerService for Replica {
         list_open_holds(ListOpenHoldsRequest) -> ListOpenHoldsResponse;
         list_accounts(ListAccountsRequest) -> ListAccountsResponse;
         get_log_position(GetLogPositionRequest) -> GetLogPositionResponse;
+        get_receipt(GetReceiptRequest) -> GetReceiptResponse;
+        get_consistency(GetConsistencyRequest) -> GetConsistencyResponse;
     }
 
     async fn get_transfers(

@@ -44,9 +44,9 @@ impl Ledger {
         }
     }
 
-    /// Whether [`Self::note_request`] has derived the secret key yet.
-    pub fn has_key(&self) -> bool {
-        self.returns.key.is_some()
+    /// The secret key, once [`Self::note_request`] has derived it.
+    pub fn key(&self) -> Option<MacKey> {
+        self.returns.key
     }
 
     /// Returns the [`Original`], with its MAC, that a return of `payment` must carry. The caller

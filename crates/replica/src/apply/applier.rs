@@ -281,6 +281,15 @@ impl Applier {
         }
     }
 
+    /// Advances the hashing of the receipt tree. It writes nothing, so it continues when the disk is
+    /// full.
+    pub fn poll_receipt_tree(&mut self, cx: &mut Context, repairer: &Repairer) {
+        if let Stage::Open(open) = &mut self.stage {
+            open.maintenance
+                .poll_receipt_tree(cx, &open.state_machine, self.generation, repairer);
+        }
+    }
+
     /// Deletes obsolete tables and pruned history. `recorded` is the superblock on the disk, and no
     /// file that it refers to is deleted. `removable` is the boundary below which history may be
     /// deleted.

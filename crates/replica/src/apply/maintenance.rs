@@ -80,6 +80,7 @@ impl MaintenanceRunner {
                 | MaintenanceKind::AccountTable
                 | MaintenanceKind::ClientTable => (&mut budget.segments, step_bytes),
                 MaintenanceKind::Compaction => (&mut budget.compactions, step_bytes / compactions),
+                MaintenanceKind::ReceiptTree => continue,
                 MaintenanceKind::Checkpoint => (&mut budget.snapshots, step_bytes),
             };
             let backlog = state_machine.backlog();
@@ -89,15 +90,31 @@ impl MaintenanceRunner {
             let blocks_apply =
                 *kind == MaintenanceKind::SegmentIndex && backlog >= MAX_UNFLUSHED_SEGMENTS;
             if stepper.is_ready(cx, repairer) && (blocks_apply || pacer.spend(cx, cost)) {
-                let name = match kind {
-                    MaintenanceKind::SegmentIndex => "write segment index",
-                    MaintenanceKind::Compaction => "compaction",
-                    MaintenanceKind::AccountTable => "write account table",
-                    MaintenanceKind::ClientTable => "write client table",
-                    MaintenanceKind::Checkpoint => "checkpoint",
-                };
+                let name = job_name(*kind);
+
                 self.last = number;
                 stepper.step(cx, name, generation, move |stepped| {
+                    StateMachineFinished::MaintenanceTask(number, stepped)
+                });
+            }
+        }
+    }
+
+    /// Starts the task that hashes the receipt tree, if there is one. It makes no I/O request, so
+    /// the budget does not apply to it.
+    pub fn poll_receipt_tree(
+        &mut self,
+        cx: &mut Context,
+        state_machine: &StateMachine,
+        generation: Generation,
+        repairer: &Repairer,
+    ) {
+        if let Some(task) = state_machine.next_tree_task() {
+            self.add(task);
+        }
+        for (&number, (kind, stepper)) in &mut self.running {
+            if *kind == MaintenanceKind::ReceiptTree && stepper.is_ready(cx, repairer) {
+                stepper.step(cx, job_name(*kind), generation, move |stepped| {
                     StateMachineFinished::MaintenanceTask(number, stepped)
                 });
             }
@@ -122,5 +139,17 @@ impl MaintenanceRunner {
         self.running.remove(&number);
         self.collect(checkpoints.state_machine()?);
         output
+    }
+}
+
+/// The name of the jobs that run a kind of task, for traces.
+fn job_name(kind: MaintenanceKind) -> &'static str {
+    match kind {
+        MaintenanceKind::SegmentIndex => "write segment index",
+        MaintenanceKind::Compaction => "compaction",
+        MaintenanceKind::AccountTable => "write account table",
+        MaintenanceKind::ClientTable => "write client table",
+        MaintenanceKind::Checkpoint => "checkpoint",
+        MaintenanceKind::ReceiptTree => "hash receipt tree",
     }
 }

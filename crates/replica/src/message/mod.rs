@@ -15,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use mendlog_base::{Hash, Head, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::Request;
+use mendlog_receipt::{Signature, TreeHash};
 use mendlog_state::Receipt;
 use mendlog_store::{Batch, Block, BlockRef, ClusterId};
 use mendlog_vsr::BootId;
@@ -112,6 +113,9 @@ pub(crate) enum Body {
     Announce(Announcement) = 12,
     /// A hash from the sender's committed log, for detecting forks.
     CommitHash(CommitHash) = 13,
+
+    /// The sender's signature of the receipt tree at one size.
+    TreeSignature(Box<TreeSignature>) = 14,
 }
 
 impl Body {
@@ -132,6 +136,7 @@ impl Body {
             | Self::BatchSlots { .. }
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
+            Self::TreeSignature(_) => WireVersion::RECEIPTS,
         }
     }
 
@@ -208,6 +213,18 @@ pub(crate) struct CommitHash {
     pub hash: Option<Hash>,
 }
 
+/// One replica's signature of the receipt tree. The signed text also names the founding, which the
+/// [`Message`] carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct TreeSignature {
+    /// How many leaves the tree has.
+    pub size: u64,
+    pub root: TreeHash,
+    /// The sender's Ed25519 key. A signed note identifies each signature by a hash of its key.
+    pub public_key: [u8; 32],
+    pub signature: Signature,
+}
+
 /// A call's sequence number at the frontend that received it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct CallId(pub u64);
@@ -254,6 +271,14 @@ impl Message {
         self.founding
     }
 
+    /// The size and the root of the receipt tree that the message signs, if it is a signature.
+    pub fn signed_tree(&self) -> Option<(u64, TreeHash)> {
+        match &self.body {
+            Body::TreeSignature(signature) => Some((signature.size, signature.root)),
+            _ => None,
+        }
+    }
+
     /// Whether the message carries blocks for catching up or repair. Such messages should use a
     /// separate connection, so that they do not delay commits.
     pub fn is_bulk(&self) -> bool {
@@ -277,6 +302,7 @@ impl Message {
             Body::Blocks(_) => "blocks",
             Body::Announce(_) => "announce",
             Body::CommitHash(_) => "commit-hash",
+            Body::TreeSignature(_) => "tree-signature",
         }
     }
 }

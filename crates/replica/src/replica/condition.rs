@@ -66,6 +66,7 @@ impl Replica {
                 block_caches: self.cx.store.cached_bytes(),
             },
             archive: self.archiver.status(&self.cx, checkpoints),
+            receipts: self.notary.status(self.cx.now, checkpoints.state_machine()),
             clock: self.clocks.bounds(
                 &self.cx,
                 self.peers.detector.reachable(&self.cx),

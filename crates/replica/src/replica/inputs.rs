@@ -81,6 +81,7 @@ impl Replica {
         let repairer = &mut self.repairer;
         match done.0 {
             Finished::Nothing => {}
+            Finished::KeyLoaded(loaded) => self.notary.on_key_loaded(cx, loaded),
             Finished::FreeSpace(free) => self.health.on_measured(cx, free),
             Finished::Recovered(attempt) => self.on_recovered(now, attempt.unpack()),
             Finished::SuperblockWritten(writer, result) => {
@@ -297,6 +298,11 @@ impl Replica {
             } if followed == Some(view) => {
                 self.puller
                     .on_pulled(cx, from, start, batches, &mut self.log);
+            }
+            Body::TreeSignature(signature) => {
+                let state_machine = self.applier.checkpoints.state_machine();
+                self.notary
+                    .on_signature(cx, from, *signature, state_machine);
             }
             Body::RequestBlocks(request) => self.on_request_blocks(from, request),
             Body::Blocks(response) if response.asker == cx.boot => {

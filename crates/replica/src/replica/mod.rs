@@ -36,6 +36,7 @@ use crate::context::Context;
 use crate::levels::Levels;
 use crate::log::{Audience, BlockServer, Fetch, Log, LogPuller, RelayPicker};
 use crate::message::{Alarms, Body, Gossip};
+use crate::notary::Notary;
 use crate::repair::{BucketSource, Cause, Repairer};
 use crate::request::{
     Capacity, DiskActivity, Frontend, PrimaryState, QueryScheduler, Sequencer, TailReader,
@@ -80,6 +81,7 @@ pub struct Replica {
     scrubber: Scrubber,
     archiver: Archiver,
     pruner: Pruner,
+    notary: Notary,
     budget: Budget,
     frontend: Frontend,
     /// Present only while this replica is the primary.
@@ -149,6 +151,7 @@ impl Replica {
             tuning,
             archive,
             key_seed,
+            receipt_key,
             release,
         } = config;
         let archiver = Archiver::new(archive, cluster.clone());
@@ -213,6 +216,7 @@ impl Replica {
             superblock_writer,
             Founder::new(membership, logged),
             archiver,
+            Notary::new(receipt_key),
             debris_end,
             now.wall,
         )
@@ -223,6 +227,7 @@ impl Replica {
         superblock_writer: SuperblockWriter,
         founder: Founder,
         archiver: Archiver,
+        notary: Notary,
         debris_end: u64,
         wall: Timestamp,
     ) -> Self {
@@ -268,6 +273,7 @@ impl Replica {
             scrubber,
             pruner: Pruner::new(archiver.keep()),
             archiver,
+            notary,
             budget: Budget::new(),
             frontend: Frontend::default(),
             sequencer: None,
@@ -307,7 +313,7 @@ impl Replica {
     /// 2. Alarms and gossip.
     /// 3. The log takes new batches, and the protocol then acks and commits them.
     /// 4. Clients' calls are forwarded, sealed, applied and answered.
-    /// 5. Background work.
+    /// 5. Receipts, and other background work.
     /// 6. Disk writes come last, so that they include all of the above.
     fn poll_parts(&mut self) {
         self.poll_archive();
@@ -318,6 +324,7 @@ impl Replica {
         self.poll_log();
         self.poll_protocol();
         self.poll_requests();
+        self.poll_receipts();
         self.poll_background();
         self.poll_disk();
     }
@@ -447,6 +454,7 @@ impl Replica {
             &mut self.repairer,
         );
         self.queries.abandon(&mut self.cx, &mut self.frontend);
+        self.notary.forget_heads();
         self.scrubber.restart(&self.cx);
         self.cx.wake = self.cx.now;
     }
@@ -791,6 +799,24 @@ impl Replica {
             );
         }
         sequencer.shed(cx, true);
+    }
+
+    /// Hashes applied batches into the receipt tree, and signs the tree.
+    fn poll_receipts(&mut self) {
+        if self.cx.levels.in_force() < Level::RECEIPTS {
+            return;
+        }
+        // Sign only while this replica may answer reads. Until then its disk may be a fork of the
+        // ledger that no peer has yet contradicted (rule 17).
+        let is_trusted = self.node.is_caught_up() && self.log.is_anchored();
+        let state_machine = self.applier.checkpoints.state_machine();
+        if let Some((state_machine, applied)) = state_machine.zip(self.applier.applied())
+            && is_trusted
+        {
+            self.notary
+                .poll(&mut self.cx, state_machine, applied.position);
+        }
+        self.applier.poll_receipt_tree(&mut self.cx, &self.repairer);
     }
 
     /// Advances state transfer, maintenance, file deletion and scrubbing.

@@ -10,9 +10,14 @@
 //! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
 //! They write nothing to the disk. One old read can search all of history and run for minutes, so a
 //! bank may not occupy all the jobs for old reads.
+//!
+//! Receipts and consistency proofs count as scans. One that needs a tree that a majority has not
+//! signed yet waits for the next signed tree, and then runs again.
 
-use mendlog_base::Instant;
-use mendlog_state::{Answer, Query, RetryLookup, StateMachine};
+use std::collections::VecDeque;
+
+use mendlog_base::{Instant, Position};
+use mendlog_state::{Answer, Found, NoProof, Query, RetryLookup, StateMachine};
 use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
 
 use super::fair_queue::{FairQueue, Size, Tenant};
@@ -77,6 +82,10 @@ pub(crate) struct QueryScheduler {
     scans: Queue,
     old: Queue,
     blocked: Vec<(BlockRef, Waiting)>,
+    /// The look-ups that wait for a majority to sign a newer receipt tree, oldest first.
+    unsigned: VecDeque<Waiting>,
+    /// The end of the newest signed tree as of the last poll.
+    signed: Position,
 }
 
 #[derive(Default)]
@@ -114,7 +123,11 @@ impl Lookup {
             Self::Query(
                 _,
                 _,
-                Query::Statement { .. } | Query::StatementDuring { .. } | Query::PositionAt(_)
+                Query::Statement { .. }
+                    | Query::StatementDuring { .. }
+                    | Query::PositionAt(_)
+                    | Query::Receipt { .. }
+                    | Query::Consistency { .. }
             )
         );
         if is_serial || self.items() > MAX_POINT_READ_ITEMS {
@@ -211,6 +224,7 @@ impl QueryScheduler {
     /// checkpoint. Until its replay catches up, it would give stale answers.
     pub fn abandon(&mut self, cx: &mut Context, frontend: &mut Frontend) {
         let blocked = self.blocked.drain(..).map(|(_, waiting)| waiting);
+        let blocked = blocked.chain(self.unsigned.drain(..));
         let queued = self
             .points
             .waiting
@@ -249,6 +263,7 @@ impl QueryScheduler {
                 self.enqueue(now, waiting);
             }
         }
+        self.release_unsigned(now, state_machine.signed_position());
         if capacity.archive.is_none() {
             self.old
                 .waiting
@@ -347,6 +362,13 @@ impl QueryScheduler {
                     frontend,
                     &mut answers,
                 ),
+                (
+                    Ok(Finding::Answer(Answer {
+                        found: Found::NoProof(NoProof::Unsigned(position)),
+                        ..
+                    })),
+                    _,
+                ) => self.await_signatures(cx.now, waiting, position),
                 (Ok(finding), _) => {
                     cx.counters.old_reads += u64::from(waiting.is_old);
                     waiting
@@ -392,6 +414,30 @@ impl QueryScheduler {
         }
         answers.send(cx);
         missing
+    }
+
+    /// Holds a look-up until a majority has signed a tree that covers `position`.
+    fn await_signatures(&mut self, now: Instant, mut waiting: Waiting, position: Position) {
+        if let Lookup::Query(_, _, Query::Consistency { through, .. }) = &mut waiting.lookup {
+            *through = Some(position);
+        }
+        // The signatures may have arrived while the look-up's job was running.
+        if position <= self.signed {
+            self.enqueue(now, waiting);
+        } else {
+            self.unsigned.push_back(waiting);
+        }
+    }
+
+    /// Queues the look-ups that wait for signatures again, if a newer tree has been signed. Drops
+    /// those that the frontend has rejected by now.
+    fn release_unsigned(&mut self, now: Instant, signed: Position) {
+        while self.unsigned.pop_front_if(|it| now >= it.until).is_some() {}
+        if std::mem::replace(&mut self.signed, signed) != signed {
+            for waiting in std::mem::take(&mut self.unsigned) {
+                self.enqueue(now, waiting);
+            }
+        }
     }
 
     fn enqueue(&mut self, now: Instant, waiting: Waiting) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Level, Position, ReplicaId, ReplicaSet, View};
 use mendlog_ledger::WindowState;
+use mendlog_receipt::PublicKey;
 use mendlog_state::HoldCounts;
 
 pub use archive::{ArchiveStatus, BucketCounters, BucketHealth, BucketStatus};
@@ -85,6 +86,8 @@ pub struct Status {
     pub memory: MemoryStatus,
     /// The state of the archive, or `None` if none is configured.
     pub archive: Option<ArchiveStatus>,
+    /// The state of signing receipts.
+    pub receipts: ReceiptStatus,
     /// The cluster's bounds on the time, or `None` until the clocks of a majority are known.
     pub clock: Option<ClockBounds>,
     /// The clock of each peer that has answered this replica's gossip.
@@ -109,6 +112,23 @@ pub struct Status {
     pub diverged_peers: ReplicaSet,
     /// Why the replica has stopped permanently, if it has.
     pub stopped: Option<StopReason>,
+}
+
+/// The state of signing receipts. See `docs/design/receipts.md`.
+#[derive(Clone, Debug, Default)]
+pub struct ReceiptStatus {
+    /// The key that verifies this replica's signatures. It is `None` below the level of receipts,
+    /// and until the key has been loaded.
+    pub key: Option<PublicKey>,
+    /// Why the key's file cannot be used at present, if it cannot. A key that was loaded earlier
+    /// stays in use.
+    pub key_error: Option<String>,
+    /// The first entry that has a receipt, or `None` if the tree has not begun.
+    pub first: Option<Position>,
+    /// The last entry in a tree that this replica knows a majority to have signed.
+    pub signed: Position,
+    /// How long `signed` has stood still while there were applied entries beyond it.
+    pub unsigned_for: Duration,
 }
 
 /// The state of flow control. See `docs/design/flow-control.md`.
@@ -223,6 +243,8 @@ pub struct Counters {
     pub early_answers: u64,
     /// Checkpoints completed.
     pub checkpoints: u64,
+    /// Peers' signatures of a receipt tree whose root differed from this replica's.
+    pub receipt_root_mismatches: u64,
     /// How long each append to the log took to be flushed, or to fail.
     pub log_appends: DurationHistogram,
     /// How long each superblock write took to be flushed. A replica acks a batch after one log

@@ -33,6 +33,7 @@ use recycled_files::RecycledFiles;
 use unflushed::Unflushed;
 
 use crate::config::{MAX_OPEN_DATA_FILES, SPACE_CHECK_PERIOD};
+use crate::receipt_key::RECEIPT_KEY_FILE;
 pub(crate) use writer::Writer;
 pub use writer::{IoInUse, IoMode};
 
@@ -69,7 +70,7 @@ impl FileDisk {
                 .directory
                 .names()?
                 .into_iter()
-                .find(|name| RecycledFiles::table(name).is_none())
+                .find(|name| RecycledFiles::table(name).is_none() && name != RECEIPT_KEY_FILE)
         {
             return Err(DirectoryError::Foreign(unrelated));
         }

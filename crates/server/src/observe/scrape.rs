@@ -149,6 +149,7 @@ pub fn scrape(monitor: &Monitor, status: &Status, banks: BankLabels) -> String {
     replication(&mut page, monitor, status);
     disk(&mut page, monitor, status);
     archive(&mut page, status);
+    receipts(&mut page, status);
     flow_control(&mut page, status);
     queues(&mut page, monitor, status);
     clocks(&mut page, status);
@@ -494,6 +495,35 @@ fn archive(page: &mut Page, status: &Status) {
         "archive_failures",
         "Jobs that a store's outage ended",
         |it| it.failures,
+    );
+}
+
+fn receipts(page: &mut Page, status: &Status) {
+    let receipts = &status.receipts;
+    page.level(
+        "receipts_signed_position",
+        "The last entry that this replica knows a majority of the replicas to have signed",
+        receipts.signed.0,
+    );
+    page.gauge(
+        "receipts_unsigned_seconds",
+        "How long that position has stood still while there were applied entries beyond it",
+        receipts.unsigned_for.as_secs_f64(),
+    );
+    page.level(
+        "receipts_key_failing",
+        "1 if the file of the key that signs receipts cannot be read or written",
+        receipts.key_error.is_some(),
+    );
+    page.gauges(
+        "receipts_key_info",
+        "Always 1. The label has the public key with which this replica signs receipts",
+        receipts.key.map(|key| ([("key", key.to_string())], 1.0)),
+    );
+    page.counter(
+        "receipts_root_mismatches",
+        "Peers' signatures of a receipt tree that differed from this replica's",
+        status.counters.receipt_root_mismatches,
     );
 }
 

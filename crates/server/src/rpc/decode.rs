@@ -72,8 +72,7 @@ pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> R
     let sender = match (request.own_only, request.sender_bank) {
         (false, None) => None,
         (true, None) => Some(caller),
-        (false, Some(0)) => Some(Caller::Operator),
-        (false, Some(bank)) => Some(Caller::Bank(BankId(bank))),
+        (false, Some(bank)) => Some(sender(bank)),
         (true, Some(_)) => {
             return Err(ConnectError::invalid_argument(
                 "sender_bank must not be set with own_only",
@@ -87,6 +86,14 @@ pub fn transfer_ids(caller: Caller, request: &api::GetTransfersRequestView) -> R
         None => Query::Transfers(ids),
         Some(sender) => Query::TransfersFrom(sender, ids),
     })
+}
+
+/// Decodes a `sender_bank` field, in which 0 stands for the operator.
+pub fn sender(bank: u32) -> Caller {
+    match bank {
+        0 => Caller::Operator,
+        bank => Caller::Bank(BankId(bank)),
+    }
 }
 
 /// Decodes a `GetStatement` request.

@@ -27,6 +27,9 @@ use crate::quota::Reservation;
 /// estimate.
 const OVERHEAD: usize = 512;
 
+/// The memory that a receipt or a consistency proof takes, with its signatures. This is an estimate.
+const PROOF_SIZE: usize = 4096;
+
 /// How many calls or replies the buffers between threads keep capacity for. After a burst, the
 /// buffers shrink back to this capacity.
 pub const BUFFERED_CALLS: usize = 4096;
@@ -254,6 +257,9 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
         Call::Read(_, Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_)) => {
             (CallKind::Read, entries(1))
+        }
+        Call::Read(_, Query::Receipt { .. } | Query::Consistency { .. }) => {
+            (CallKind::Read, PROOF_SIZE)
         }
         Call::Tail(_) | Call::Read(_, Query::Restores) => (CallKind::Feed, 0),
         Call::StateHash | Call::Scrub => (CallKind::Admin, 0),

@@ -24,7 +24,7 @@ use super::feed::Feed;
 use super::pipeline::TransferStream;
 use super::request_body::BodyAccount;
 use super::subscribers::Subscribers;
-use super::{CallerContext, controls, decode, encode, enquiries, settlement};
+use super::{CallerContext, controls, decode, encode, enquiries, receipts, settlement};
 use crate::config::OFFLOAD_ITEMS;
 
 /// One client thread's instance of `LedgerService`.
@@ -192,6 +192,28 @@ impl api::LedgerService for Ledger {
             .read(&context, Query::Returnable(Position(asked)))
             .await?;
         Response::ok(settlement::returnable(asked, answer)?)
+    }
+
+    async fn get_receipt(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetReceiptRequest>,
+    ) -> ServiceResult<api::GetReceiptResponse> {
+        let caller = CallerContext::of(&context)?.caller;
+        let query = receipts::decode_receipt(caller, request.view())?;
+        Response::ok(receipts::receipt(self.read(&context, query).await?)?)
+    }
+
+    async fn get_consistency(
+        &self,
+        context: RequestContext,
+        request: ServiceRequest<'_, api::GetConsistencyRequest>,
+    ) -> ServiceResult<api::GetConsistencyResponse> {
+        let query = Query::Consistency {
+            old_size: request.view().old_size,
+            through: None,
+        };
+        Response::ok(receipts::consistency(self.read(&context, query).await?)?)
     }
 
     async fn get_accounts(

@@ -29,6 +29,7 @@ mod response_body;
 mod shared_scan;
 mod subscribers;
 
+mod receipts;
 mod replica;
 mod request_body;
 mod session;

@@ -113,6 +113,14 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         archive: status.archive.map(archive).into(),
         disk_seconds_left,
         version: shared.version.to_owned(),
+        receipt_key: status
+            .receipts
+            .key
+            .map(|key| key.to_string())
+            .unwrap_or_default(),
+        receipt_key_error: status.receipts.key_error.unwrap_or_default(),
+        first_receipt_position: status.receipts.first.unwrap_or_default().0,
+        signed_position: status.receipts.signed.0,
         oldest_wire_version: config.release.wire.oldest_compatible().0.into(),
         newest_wire_version: config.release.wire.0.into(),
         offered_level: config.release.level.0.into(),

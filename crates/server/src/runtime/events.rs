@@ -44,6 +44,7 @@ impl EventLog {
             | Event::ArchivedEntriesLost(_)
             | Event::Diverged(_)
             | Event::DivergedPeer { .. }
+            | Event::ReceiptRootDiffers { .. }
             | Event::Stopped(_) => {
                 tracing::error!(event, skipped, "{replica_event}")
             }

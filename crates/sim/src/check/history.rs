@@ -14,6 +14,7 @@ use mendlog_state::feed::Page;
 use mendlog_state::{Answer, Entry, Query, Receipt};
 
 use super::model::Model;
+use super::receipts::SignedTrees;
 use super::{Brief, Guarantee, ensure, reads};
 use crate::{Coverage, Mark, Response};
 
@@ -32,6 +33,7 @@ pub struct History {
     /// The positions of the `Restored` entries. The restore tool logs them, so no client's request
     /// accounts for them.
     restores: BTreeSet<Position>,
+    pub(crate) signed_trees: SignedTrees,
 }
 
 /// A call in progress, with the highest log position that any client had seen when it began. The
@@ -196,6 +198,7 @@ impl History {
         self.reads.retain(|(_, answer)| answer.position <= last);
         self.hashes.split_off(&lost);
         self.restores.split_off(&lost);
+        self.signed_trees.forget_from(lost);
         for write in self.writes.values_mut() {
             write
                 .acknowledged
@@ -206,6 +209,19 @@ impl History {
                 .for_each(|(_, seen)| *seen = last.min(*seen));
             if write.acknowledged.is_none() {
                 write.told_number_used.clear();
+            }
+        }
+    }
+
+    /// Checks every signature, receipt and consistency proof against the tree of the whole log.
+    fn check_proofs(&self, log: &[Entry], model: &Model, coverage: &mut Coverage) {
+        let Some(mut tree) = self.signed_trees.check(log, model.mac_key) else {
+            return;
+        };
+        for (token, answer) in &self.reads {
+            let begun = &self.calls[token.0 as usize];
+            if let Call::Read(caller, query) = &begun.call {
+                tree.check_answer((*caller, query), answer, begun.seen, coverage);
             }
         }
     }
@@ -237,6 +253,7 @@ impl History {
             replay.check_read(*token, (*caller, query), answer);
         }
         replay.run_to(end, coverage);
+        self.check_proofs(log, &replay.model, coverage);
         for (feed, Page { entries, through }) in &self.feeds {
             let due = reads::feed(&replay.model, &log[..through.0 as usize], *feed);
             let same = due

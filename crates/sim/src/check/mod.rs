@@ -14,6 +14,7 @@ mod id_window;
 mod model;
 mod reads;
 mod real_time;
+mod receipts;
 mod scheme;
 mod truth;
 
@@ -24,6 +25,8 @@ use mendlog_replica::{Rejection, Reply};
 pub(crate) use brief::Brief;
 pub use history::History;
 pub(crate) use real_time::RealTimeChecker;
+pub(crate) use receipts::key_of;
+pub use receipts::public_keys;
 pub use truth::{GroundTruth, Loss};
 pub(crate) use truth::{is_copy, parse};
 
@@ -47,6 +50,8 @@ pub enum Guarantee {
     Wary,
     /// Outcomes and times follow the ledger's rules.
     Ledger,
+    /// Replicas sign only the tree of the committed log, and every proof that they give verifies.
+    Provable,
     /// Any four connected replicas that hold every entry between them keep serving.
     Live,
     /// Every call gets exactly one reply, within the time limit.

@@ -36,7 +36,7 @@ pub(crate) struct Model {
     payments: BTreeMap<Position, (Transfer, Timestamp, u64)>,
     /// The key for the message authentication codes (MACs) by which a return proves its original
     /// payment. These codes are the only thing that the model computes with the product's own code.
-    mac_key: Option<MacKey>,
+    pub(super) mac_key: Option<MacKey>,
 }
 
 /// What identifies a hold to a post, void or expiry: its ID, debit account and credit account.

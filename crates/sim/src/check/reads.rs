@@ -8,7 +8,7 @@ use mendlog_ledger::{
     AccountId, BankId, Caller, ClientId, Operation, Outcome, PlacedHold, RequestId, Transfer,
     TransferId, TransferKind,
 };
-use mendlog_state::{Entry, Found, HoldStatus, Query};
+use mendlog_state::{Entry, Found, HoldStatus, NoProof, Query, ReceiptOf};
 
 use super::model::{Model, moves_money};
 use crate::seconds;
@@ -108,9 +108,48 @@ pub(crate) fn is_right(
             let now = log.last().map_or(Timestamp(0), |entry| entry.time);
             model.returnable(caller, payment, now) == *found
         }
+        (&Query::Receipt { of, .. }, _) => {
+            let due = entry_for_receipt(model, log, caller, of);
+            match found {
+                Found::Receipt(found) => due.as_ref() == Some(&found.0),
+                Found::NoProof(NoProof::NoEntry) => due.is_none(),
+                &Found::NoProof(NoProof::BeforeTree(first)) => {
+                    due.is_none_or(|it| it.position < first)
+                }
+                _ => matches!(
+                    found,
+                    Found::NoProof(NoProof::LevelTooLow | NoProof::NoTree)
+                ),
+            }
+        }
+        // `receipts.rs` checks the proof, which may reach beyond the answer's position.
+        (Query::Consistency { .. }, Found::Consistency(_)) => true,
+        (Query::Consistency { .. }, Found::NoProof(reason)) => {
+            matches!(
+                reason,
+                NoProof::LevelTooLow | NoProof::NoTree | NoProof::BeyondTree(_)
+            )
+        }
         (Query::Restores, Found::Restores(restores)) => restores.is_closed() == model.is_closed(),
         _ => false,
     }
+}
+
+/// The entry that `GetReceipt` must show, if any. A bank may have a receipt for what it sent, and
+/// for what is in its feed.
+fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf) -> Option<Entry> {
+    let position = match of {
+        ReceiptOf::Position(position) => position,
+        ReceiptOf::Transfer(sender, id) => {
+            let found = look_up(model, log, caller, (Some(sender), None), &[id]);
+            found.first()?.position
+        }
+    };
+    let entry = log.get((position.0 as usize).checked_sub(1)?)?;
+    if entry.sender() == Some(caller) {
+        return Some(entry.clone());
+    }
+    feed(model, std::slice::from_ref(entry), caller).pop()
 }
 
 /// The expected answer to `GetStatement`. Balances are summed from the account's opening.

@@ -2,9 +2,9 @@
 //! time of an entry, or the end of a page.
 
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{AccountId, BankId, Request, TransferKind};
+use mendlog_ledger::{AccountId, BankId, Caller, Request, TransferId, TransferKind};
 use mendlog_replica::Reply;
-use mendlog_state::{Found, Query, Receipt};
+use mendlog_state::{Found, Query, Receipt, ReceiptOf};
 
 use crate::Rng;
 
@@ -19,6 +19,8 @@ pub(super) struct Enquiries {
     times: Vec<Timestamp>,
     /// The deadlines and positions of holds that have been listed.
     listed: Vec<(Timestamp, Position)>,
+    /// The senders and IDs of some transfers.
+    transfers: Vec<(Caller, TransferId)>,
 }
 
 impl Enquiries {
@@ -29,11 +31,17 @@ impl Enquiries {
             holds: Vec::new(),
             times: Vec::new(),
             listed: Vec::new(),
+            transfers: Vec::new(),
         }
     }
 
-    /// Remembers the log positions of a request's holds, for later queries.
+    /// Remembers a request's first transfer and the log positions of its holds, for later queries.
     pub(super) fn note_write(&mut self, request: &Request, receipt: &Receipt) {
+        let first = request
+            .operations()
+            .find_map(|it| Some(it.as_transfer()?.id));
+        self.transfers
+            .extend(first.map(|id| (request.id().caller, id)));
         for (operation, nth) in request.operations().zip(0..) {
             let kind = operation.as_transfer().map(|transfer| transfer.kind);
             if matches!(kind, Some(TransferKind::Hold { .. })) {
@@ -63,7 +71,7 @@ impl Enquiries {
         }
     }
 
-    /// With probability 1/3, returns a random query, and otherwise `None`. The query may use
+    /// With probability 1/2, returns a random query, and otherwise `None`. The query may use
     /// `account` and `somewhere`, which are a random account and a random log position.
     pub(super) fn read(&mut self, account: AccountId, somewhere: Position) -> Option<Query> {
         let limit = self.rng.scale(1..=20) as usize;
@@ -93,6 +101,19 @@ impl Enquiries {
                     times: bounds[0].min(bounds[1])..=bounds[0].max(bounds[1]),
                 }
             }
+            6 | 7 => {
+                let transfer = self.rng.pick(self.transfers.iter().copied());
+                let of = match transfer.filter(|_| self.rng.one_in(3)) {
+                    Some((sender, id)) => ReceiptOf::Transfer(sender, id),
+                    None => ReceiptOf::Position(somewhere),
+                };
+                let with_request = self.rng.one_in(2);
+                Query::Receipt { of, with_request }
+            }
+            8 => Query::Consistency {
+                old_size: somewhere.0,
+                through: None,
+            },
             _ => return None,
         })
     }

@@ -243,6 +243,7 @@ impl World {
             archive,
             key_seed: KEY_SEED,
             release,
+            receipt_key: Arc::new(crate::check::key_of(me)),
         };
         let seed = self.rng.any();
         let origin = Instant(self.rng.scale(0..=1 << 50));

@@ -441,6 +441,34 @@ impl World {
         }
     }
 
+    /// If `message` signs a receipt tree, checks that the tree is committed and has one root.
+    fn check_signature(&mut self, me: ReplicaId, message: &mendlog_replica::Message) {
+        let machine = &self.machines[me.index()];
+        let (Some((size, root)), Some(founding), Some(process)) =
+            (message.signed_tree(), message.founding(), &machine.process)
+        else {
+            return;
+        };
+        ensure!(
+            !machine.foreign,
+            Guarantee::Wary,
+            "replica {me} signs, with another ledger on its disk"
+        );
+        let origin = founding.origin();
+        let checkpoint = mendlog_receipt::Checkpoint { origin, size, root };
+        let signed_trees = &mut self.history.signed_trees;
+        if signed_trees.observe(me, checkpoint) {
+            let first = process.replica.status().receipts.first;
+            let last = first.expect("a replica that signs has a tree") + (size - 1);
+            ensure!(
+                last <= self.truth.commit_position(),
+                Guarantee::Provable,
+                "replica {me} has signed position {last}, which is not committed"
+            );
+            signed_trees.keep(last, checkpoint, self.setup.replicas);
+        }
+    }
+
     fn reply(&mut self, token: CallToken, response: Response) {
         self.trace(format_args!("call {} gets {}", token.0, Brief(&response)));
         self.tracer.absorb(token.0);

@@ -146,6 +146,7 @@ impl Network {
 
 impl World {
     pub(super) fn send(&mut self, from: ReplicaId, receivers: ReplicaSet, mut message: Message) {
+        self.check_signature(from, &message);
         if self.rng.chance(self.setup.encoded) {
             let bytes = self.encode(&message);
             self.tracer.absorb(xxhash_rust::xxh3::xxh3_64(&bytes));

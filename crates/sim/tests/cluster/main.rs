@@ -26,6 +26,7 @@ mod lost_entries;
 mod offline_tools;
 mod old_reads;
 mod pruning;
+mod receipts;
 mod recompute;
 mod recovery;
 mod relays;

@@ -60,6 +60,8 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
         Mark::RepairedFromArchive,
         Mark::HistoryPruned,
         Mark::OldReadAnswered,
+        Mark::ReceiptVerified,
+        Mark::ConsistencyVerified,
         Mark::RestoreProven,
         Mark::RestoredToPoint,
         Mark::RestoredFromCheckpoint,

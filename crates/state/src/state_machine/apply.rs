@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Few, Head, Position};
+use mendlog_base::{Few, Head, Level, Position};
 use mendlog_ledger::{
     Caller, Clients, Control, Link, Operation, Outcome, Posting, Side, TrackedBy,
 };
@@ -126,12 +126,12 @@ impl StateMachine {
         locks: Option<(RwLockWriteGuard<State>, RwLockWriteGuard<Clients>)>,
     ) -> Vec<RequestResult> {
         let open = catalog.open();
+        let parent = open.end();
         let head = decoded.batch.head();
         assert!(
-            decoded.batch.follows(open.end()),
-            "{:?} does not follow {:?}",
-            decoded.batch,
-            open.end()
+            decoded.batch.follows(parent),
+            "{:?} does not follow {parent:?}",
+            decoded.batch
         );
         let held = match &locks {
             _ if catalog.horizon_epochs == 0 => Vec::new(),
@@ -159,6 +159,12 @@ impl StateMachine {
         open.annotate(&results.annotations);
         open.append(&decoded.batch, &results.records, &results.recipients);
         open.append_cycles(&state.ledger.take_closed_cycles());
+        if state.level >= Level::RECEIPTS
+            && let Some(key) = state.ledger.key()
+        {
+            let tree = &mut self.0.maintenance.lock().tree;
+            tree.push(parent, &decoded.batch, results.records, open, key);
+        }
         self.0.change_trackers.note_changes(&decoded.operations);
         state.position = head.position;
         let horizon = state.ledger.window().horizon.epochs;

@@ -23,6 +23,7 @@ use crate::index::Run;
 use crate::index::schedule::{self, Span};
 use crate::manifest::{EpochRow, Listing};
 use crate::open_segment::OpenSegment;
+use crate::receipt_tree::{TreeQueue, TreeState};
 use crate::work::{self, BoxedWork};
 use crate::{ArchiveMarks, Epoch, Manifest, SegmentIndex, StateMachine};
 
@@ -54,6 +55,8 @@ pub enum MaintenanceKind {
     ClientTable,
     /// Writing a checkpoint's snapshot or manifest.
     Checkpoint,
+    /// Adding applied batches to the receipt tree. It neither reads nor writes the disk.
+    ReceiptTree,
 }
 
 /// A piece of background work for the replica to run. It installs its own result in the state
@@ -69,6 +72,8 @@ pub struct MaintenanceTask {
 /// The scheduler's state: what has been written, and what is in progress.
 pub(crate) struct Maintenance {
     pub catalog: Arc<Catalog>,
+    /// The applied batches that have yet to be added to the receipt tree.
+    pub tree: TreeQueue,
     geometry: Geometry,
     /// Index runs that a compaction has replaced, but that a checkpoint which is still being
     /// written may list.
@@ -123,6 +128,9 @@ struct PendingCheckpoint {
     /// The client tables that the manifest will list. `None` until every flush of the client table
     /// up to this checkpoint has been written.
     client_tables: Option<Vec<Table>>,
+    /// The receipt tree at this checkpoint. It is set when the last segment has been hashed, which is
+    /// before that segment is flushed. It stays `None` if the tree has not begun.
+    tree: Option<TreeState>,
     /// The consistent view of the state that the snapshot is written from. `None` once the task
     /// that writes the snapshot has been handed out.
     scan: Option<Scan>,
@@ -140,11 +148,18 @@ impl StateMachine {
     /// this until it returns `None`, after each batch and after each finished task.
     pub fn next_maintenance_task(&self) -> Option<MaintenanceTask> {
         let maintenance = &mut *self.0.maintenance.lock();
-        self.segment_task(maintenance)
+        self.tree_task(maintenance)
+            .or_else(|| self.segment_task(maintenance))
             .or_else(|| self.account_table_task(maintenance))
             .or_else(|| self.client_table_task(maintenance))
             .or_else(|| self.checkpoint_task(maintenance))
             .or_else(|| self.compaction_task(maintenance))
+    }
+
+    /// Like [`next_maintenance_task`](Self::next_maintenance_task), but only for the task that hashes
+    /// the receipt tree. Call this after [`request_tree_head`](Self::request_tree_head).
+    pub fn next_tree_task(&self) -> Option<MaintenanceTask> {
+        self.tree_task(&mut self.0.maintenance.lock())
     }
 
     /// Skips the next checkpoint if it falls due before `position`. This speeds up a replay of the
@@ -236,6 +251,26 @@ impl StateMachine {
         })
     }
 
+    /// Returns the task that hashes the next applied batches into the receipt tree.
+    fn tree_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
+        let mut task = Some(maintenance.tree.next_task()?);
+        let hashing = work::steps(move || Ok(task.take().map(|task| task.run())));
+        Some(self.task(
+            MaintenanceKind::ReceiptTree,
+            hashing,
+            |state_machine, hashed| {
+                let mut maintenance = state_machine.0.maintenance.lock();
+                for pending in &mut maintenance.checkpoints {
+                    if let Some(tree) = hashed.ended.get(&pending.segments) {
+                        pending.tree = Some(tree.clone());
+                    }
+                }
+                maintenance.tree.finish(hashed);
+                None
+            },
+        ))
+    }
+
     /// Returns the next task for flushing a segment. A task waits for the disk at every step, so a
     /// single task at a time could not keep up with peak load. Each segment's table and index run
     /// are therefore separate tasks that run in parallel, and the next segment's tasks may start
@@ -243,6 +278,9 @@ impl StateMachine {
     fn segment_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let number = maintenance.flush_tasks_begun / 2;
         let is_run = maintenance.flush_tasks_begun.is_multiple_of(2);
+        if !is_run && !maintenance.tree.has_hashed(number) {
+            return None;
+        }
         let mut open_segments = maintenance.catalog.finished().iter().take(SEGMENTS_AT_ONCE);
         let open_segment = open_segments
             .find(|open_segment| open_segment.number == number)?
@@ -403,6 +441,7 @@ impl StateMachine {
             client_tables,
             snapshot,
             archive: pending.archive,
+            tree: pending.tree.take(),
         };
         Some(self.manifest_task(segments, listing))
     }
@@ -531,8 +570,14 @@ impl StateMachine {
 impl Maintenance {
     /// Creates the scheduler for a state machine that is at a checkpoint, or at the start of the
     /// log.
-    pub fn new(geometry: Geometry, catalog: Catalog, account_tables: Vec<Table>) -> Self {
+    pub fn new(
+        geometry: Geometry,
+        catalog: Catalog,
+        account_tables: Vec<Table>,
+        tree: Option<TreeState>,
+    ) -> Self {
         Self {
+            tree: TreeQueue::new(tree, catalog.written()),
             checkpointed: catalog.written(),
             checkpointed_horizon_epochs: catalog.horizon_epochs,
             checkpointed_clients: catalog.clients.tables.clone(),
@@ -579,6 +624,7 @@ impl Maintenance {
                 level,
                 horizon_epochs: self.catalog.horizon_epochs,
                 client_tables: None,
+                tree: None,
                 scan,
                 snapshot: None,
 
@@ -586,6 +632,7 @@ impl Maintenance {
                 late: false,
             });
         }
+        self.tree.end_segment(next.number - 1);
         self.note_client_tables();
         self.revise_catalog(|catalog| catalog.open_segments.push(Arc::new(next)));
     }

@@ -19,11 +19,13 @@ mod limits;
 mod lookup;
 mod maintenance;
 mod queries;
+mod receipts;
 mod resolve;
 mod retry_lookup;
 mod settlement;
 mod snapshot;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Level, Position, Timestamp};
@@ -46,7 +48,7 @@ use crate::index::Run;
 use crate::open_segment::OpenSegment;
 use crate::reader::LogReader;
 use crate::work::{self, BoxedWork};
-use crate::{ArchiveMarks, MAX_EXPIRIES, Manifest};
+use crate::{ArchiveMarks, MAX_EXPIRIES, Manifest, SignedHead};
 
 /// A handle to the state machine. Clones share the same state.
 #[derive(Clone)]
@@ -69,6 +71,8 @@ pub(crate) struct Shared {
     pub maintenance: Mutex<Maintenance>,
     pub stats: Mutex<Stats>,
     pub published: Mutex<Published>,
+    /// The newest tree heads that a majority has signed, by position.
+    pub signed_heads: Mutex<BTreeMap<Position, Arc<SignedHead>>>,
 }
 
 /// Statistics about the ledger as of the last batch applied, which can be read without waiting for
@@ -119,7 +123,7 @@ impl Stats {
             closed: ledger.restores().is_closed(),
             archive,
             window: ledger.window(),
-            has_key: ledger.has_key(),
+            has_key: ledger.key().is_some(),
             level,
         }
     }
@@ -253,6 +257,7 @@ impl StateMachine {
         let level = manifest
             .as_ref()
             .map_or(store.ledger().founding_level(), |manifest| manifest.level);
+        let tree = manifest.as_ref().and_then(|it| it.tree.as_deref().cloned());
         let (epochs, segments, account_tables, client_tables) = manifest
             .map(|it| {
                 (
@@ -286,6 +291,7 @@ impl StateMachine {
                     open_segments,
                 },
                 account_tables,
+                tree,
             )),
             stats: Mutex::new(Stats::at(&ledger, archive, level)),
             published: Mutex::new(Published {
@@ -301,6 +307,7 @@ impl StateMachine {
             })),
             clients: RwLock::new(clients),
             change_trackers: ChangeTrackers::default(),
+            signed_heads: Mutex::default(),
             store,
             seed,
         };

@@ -99,6 +99,8 @@ impl StateMachine {
             Query::Positions(bank) => self.positions(caller, bank),
             Query::Cycle { number, bank } => self.cycle(caller, number, bank)?,
             Query::Returnable(payment) => self.returnable(caller, payment)?,
+            Query::Receipt { of, with_request } => self.receipt(caller, of, with_request)?,
+            Query::Consistency { old_size, through } => self.consistency(old_size, through)?,
             Query::Restores => {
                 self.with_ledger(|ledger| Found::Restores(ledger.restores().clone()))
             }

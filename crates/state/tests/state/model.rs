@@ -212,6 +212,9 @@ impl Model {
             Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_) => {
                 unreachable!("the simulator's model checks {query:?}")
             }
+            Query::Receipt { .. } | Query::Consistency { .. } => {
+                unreachable!("the simulator checks proofs, which need signatures")
+            }
             Query::Restores => Found::Restores(Default::default()),
             Query::Accounts(ref ids) => {
                 Found::Accounts(ids.iter().copied().filter_map(account).collect())
