@@ -333,9 +333,9 @@ pub enum Event {
     /// The file of the key that signs receipts cannot be used, because of this error.
     #[error("cannot use the file of the receipt key, and will keep trying; payments continue: {0}")]
     ReceiptKeyUnusable(String),
-    /// A peer has signed a receipt tree that has the same size as this replica's, but another root.
+    /// A peer has computed a receipt tree that has the same size as this replica's, but another root.
     #[error(
-        "replica {peer} has another receipt tree at position {position}; restart whichever of the two differs from the rest"
+        "replica {peer} has another receipt tree at position {position}, so the memory of one of the two has gone wrong"
     )]
     ReceiptRootDiffers {
         /// The peer.

@@ -958,11 +958,11 @@ pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
 /// The receipt tree is signed when nothing has been applied for this long. Otherwise the last
 /// payments before a lull would have no receipts until the next payment.
 pub(crate) const SIGN_IDLE_LOG_AFTER: Duration = Duration::from_millis(200);
-/// A replica that has signed nothing for this long sends its newest signature again.
-pub(crate) const SIGNATURE_RESEND_PERIOD: Duration = Duration::from_secs(1);
-/// How many of each replica's newest signatures are kept. Signatures of one tree can be combined
-/// only if the slowest signer is no more than this many signatures behind the fastest.
-pub(crate) const RECENT_SIGNATURES: usize = 16;
+/// A replica that has sent no root of the receipt tree for this long sends its newest again.
+pub(crate) const ROOT_RESEND_PERIOD: Duration = Duration::from_secs(1);
+/// How many of each replica's newest roots of the receipt tree are kept. A replica that is more than
+/// this many roots behind its peers cannot add its signature to theirs until it has caught up.
+pub(crate) const RECENT_ROOTS: usize = 16;
 /// How often the signing key's file is read again, to repair it or to notice a new key.
 pub(crate) const KEY_CHECK_PERIOD: Duration = Duration::from_secs(5);
 

@@ -1,9 +1,14 @@
 //! Signs the receipt tree, and collects the peers' signatures. See `docs/design/receipts.md`.
 //!
-//! The state machine chooses a tree head to sign about once a second, at positions that depend only
-//! on the log. When the log goes idle, the notary asks it for one more. Each replica signs the root
-//! that it has computed itself, and sends the signature to every peer. A head that a majority has
-//! signed goes back to the state machine, which quotes it in receipts.
+//! The state machine chooses a tree head about once a second, at positions that depend only on the
+//! log. When the log goes idle, the notary asks it for one more. Each head takes two rounds:
+//!
+//! 1. Every replica sends the root that it has computed to every peer.
+//! 2. A replica that hears a majority report its own root signs that root, and sends the signature.
+//!
+//! A signature cannot be taken back. The first round keeps a replica whose memory or disk has gone
+//! wrong from signing a root that the ledger never had. A head with a majority's signatures goes
+//! back to the state machine, which quotes it in receipts.
 //!
 //! No commit and no answer to a write waits for anything in this module.
 
@@ -15,15 +20,13 @@ use mendlog_base::{Instant, Position, ReplicaId};
 use mendlog_receipt::{Checkpoint, KeyName, Origin, PublicKey, SignedCheckpoint, Signer};
 use mendlog_state::{SignedHead, StateMachine, TreeHead};
 
-use crate::config::{
-    KEY_CHECK_PERIOD, RECENT_SIGNATURES, SIGN_IDLE_LOG_AFTER, SIGNATURE_RESEND_PERIOD,
-};
+use crate::config::{KEY_CHECK_PERIOD, RECENT_ROOTS, ROOT_RESEND_PERIOD, SIGN_IDLE_LOG_AFTER};
 use crate::context::Context;
 use crate::job::Finished;
-use crate::message::{Body, TreeSignature};
-use crate::{Event, Founding, KeySource, Lane, ReceiptStatus};
+use crate::message::{Body, TreeRoot};
+use crate::{Event, KeySource, Lane, ReceiptStatus};
 
-/// This replica's signing key, and the recent signatures of all replicas.
+/// This replica's signing key, and the recent roots and signatures of all replicas.
 pub(crate) struct Notary {
     key_source: Arc<dyn KeySource>,
     /// `None` until the key has been loaded.
@@ -32,10 +35,10 @@ pub(crate) struct Notary {
     key_error: Option<String>,
     /// When to load the key next. `None` while a job is loading it.
     load_key_at: Option<Instant>,
-    /// The newest heads that this replica has signed, oldest first.
+    /// The newest heads that this replica has computed, oldest first.
     heads: VecDeque<TreeHead>,
-    /// The newest signatures of each replica, including this one, in order of arrival.
-    signatures: BTreeMap<ReplicaId, VecDeque<TreeSignature>>,
+    /// The newest roots of each replica, including this one, in order of arrival.
+    roots: BTreeMap<ReplicaId, VecDeque<TreeRoot>>,
     resend_at: Instant,
     /// The applied position as of the last poll.
     applied: Position,
@@ -56,7 +59,7 @@ impl Notary {
             key_error: None,
             load_key_at: Some(Instant(0)),
             heads: VecDeque::new(),
-            signatures: BTreeMap::new(),
+            roots: BTreeMap::new(),
             resend_at: Instant(0),
             applied: Position(0),
             sign_idle_at: None,
@@ -64,67 +67,70 @@ impl Notary {
         }
     }
 
-    /// Forgets the signed heads, because the state machine is being reloaded from a checkpoint. The
-    /// new state machine cannot prove anything against a head that its replay has not reached.
-    pub fn forget_heads(&mut self) {
+    /// Forgets this replica's heads, because the state machine is being reloaded from a checkpoint.
+    /// The new state machine cannot prove anything against a head that its replay has not reached.
+    pub fn forget_heads(&mut self, cx: &Context) {
         self.heads.clear();
+        self.roots.remove(&cx.me);
         self.applied = Position(0);
     }
 
-    /// Loads the key when that is due, and signs the tree heads that `state_machine` has produced.
-    /// `applied` is the state machine's position.
+    /// Loads the key when that is due, and announces the tree heads that `state_machine` has
+    /// produced. `applied` is the state machine's position.
     pub fn poll(&mut self, cx: &mut Context, state_machine: &StateMachine, applied: Position) {
         self.poll_key(cx);
         self.watch_progress(cx, state_machine, applied);
-        let Some(signer) = &self.signer else {
-            return;
-        };
-        let signatures: Vec<_> = state_machine
-            .take_tree_heads()
-            .into_iter()
-            .map(|head| (sign(signer, &head), head))
-            .collect();
-        for (signature, head) in signatures {
+        for head in state_machine.take_tree_heads() {
+            let own = TreeRoot {
+                size: head.frontier.size(),
+                root: head.frontier.root(),
+                signature: None,
+            };
             self.heads.retain(|other| other.position != head.position);
             push_recent(&mut self.heads, head);
-            self.on_signature(cx, cx.me, signature, Some(state_machine));
-            self.send(cx, signature);
+            self.send(cx, own);
+            self.on_root(cx, cx.me, own, Some(state_machine));
         }
-        // Repeat the newest signature for peers that have restarted or lost the message. An idle
-        // log produces no newer one.
-        let newest = self.signatures.get(&cx.me).and_then(VecDeque::back);
-        if let Some(&signature) = newest
+        // Repeat the newest root for peers that have restarted or lost the message. An idle log
+        // produces no newer one.
+        let newest = self.heads.back().map(|head| head.frontier.size());
+        if let Some(&own) = newest.and_then(|size| self.root_of(cx.me, size))
             && cx.due(self.resend_at)
         {
-            self.send(cx, signature);
+            self.send(cx, own);
         }
     }
 
-    /// Records a replica's signature, and passes its tree head to `state_machine` if a majority
-    /// has now signed that head.
-    pub fn on_signature(
+    /// Records a replica's root or signature. If this replica has a head of that size, it then
+    /// signs the head or passes the head to `state_machine`, as far as the peers' agreement allows.
+    pub fn on_root(
         &mut self,
         cx: &mut Context,
         from: ReplicaId,
-        signature: TreeSignature,
+        root: TreeRoot,
         state_machine: Option<&StateMachine>,
     ) {
-        let recent = self.signatures.entry(from).or_default();
-        let is_new = !recent.contains(&signature);
-        recent.retain(|other| other.size != signature.size);
-        push_recent(recent, signature);
-        let mut heads = self.heads.iter();
-        let head = heads.find(|head| head.frontier.size() == signature.size);
-        if let (Some(head), Some(state_machine), Some(founding)) =
-            (head, state_machine, cx.founding)
-        {
-            let signed = self.gather(cx, founding, head);
-            if is_new {
-                self.report_other_roots(cx, from, head);
-            }
-            if signed.signatures >= cx.quorums.majority() {
-                state_machine.add_signed_head(signed);
-            }
+        let is_new = self.record(from, root);
+        let head = self.heads.iter().find(|it| it.frontier.size() == root.size);
+        let (Some(head), Some(state_machine), Some(founding)) =
+            (head.cloned(), state_machine, cx.founding)
+        else {
+            return;
+        };
+        let checkpoint = Checkpoint {
+            origin: founding.origin(),
+            size: root.size,
+            root: head.frontier.root(),
+        };
+        if is_new {
+            self.report_other_roots(cx, from, &checkpoint, head.position);
+        }
+        if self.agreeing(&checkpoint).count() >= cx.quorums.majority() {
+            self.sign(cx, &checkpoint);
+        }
+        let signed = self.gather(cx, checkpoint, head);
+        if signed.signatures >= cx.quorums.majority() {
+            state_machine.add_signed_head(signed);
         }
     }
 
@@ -144,7 +150,7 @@ impl Notary {
         let Some(founding) = cx.founding else {
             return;
         };
-        let signer = Signer::new(key_name(cx, founding, cx.me), &seed);
+        let signer = Signer::new(key_name(cx, founding.origin(), cx.me), &seed);
         if self.public_key() != Some(*signer.public_key()) {
             cx.event(Event::ReceiptKeyLoaded(signer.public_key().to_string()));
             self.signer = Some(signer);
@@ -203,91 +209,112 @@ impl Notary {
         }
     }
 
-    fn send(&mut self, cx: &mut Context, signature: TreeSignature) {
-        cx.broadcast(cx.peers(), Body::TreeSignature(Box::new(signature)));
-        self.resend_at = cx.now + SIGNATURE_RESEND_PERIOD;
+    fn send(&mut self, cx: &mut Context, own: TreeRoot) {
+        cx.broadcast(cx.peers(), Body::TreeRoot(Box::new(own)));
+        self.resend_at = cx.now + ROOT_RESEND_PERIOD;
         cx.wake_by(Some(self.resend_at));
     }
 
-    /// Each replica's signature of a tree of `size` leaves, whatever its root.
-    fn signatures_of(&self, size: u64) -> impl Iterator<Item = (ReplicaId, &TreeSignature)> {
-        self.signatures
-            .iter()
-            .filter_map(move |(&replica, recent)| {
-                Some((replica, recent.iter().find(|it| it.size == size)?))
-            })
+    /// Stores a replica's root, and returns whether that replica had not reported it before. A
+    /// message with no signature may arrive late, so it does not replace one that has a signature.
+    fn record(&mut self, from: ReplicaId, root: TreeRoot) -> bool {
+        let earlier = self.root_of(from, root.size);
+        let is_new = earlier.is_none_or(|earlier| earlier.root != root.root);
+        if is_new || root.signature.is_some() {
+            let recent = self.roots.entry(from).or_default();
+            recent.retain(|other| other.size != root.size);
+            push_recent(recent, root);
+        }
+        is_new
     }
 
-    /// Builds the note for `head` from the signatures that have its size and its root. The
-    /// signatures are not verified here: peers are authenticated, and every verifier of a receipt
-    /// checks them against its own list of keys.
-    fn gather(&self, cx: &Context, founding: Founding, head: &TreeHead) -> SignedHead {
-        let checkpoint = checkpoint(founding.origin(), head);
+    /// What a replica has reported about the tree of `size` leaves.
+    fn root_of(&self, replica: ReplicaId, size: u64) -> Option<&TreeRoot> {
+        self.roots.get(&replica)?.iter().find(|it| it.size == size)
+    }
+
+    /// What each replica has reported about the tree of `size` leaves.
+    fn roots_at(&self, size: u64) -> impl Iterator<Item = (ReplicaId, &TreeRoot)> {
+        let replicas = self.roots.keys();
+        replicas.filter_map(move |&replica| Some((replica, self.root_of(replica, size)?)))
+    }
+
+    /// The replicas that have reported the size and the root of `checkpoint`.
+    fn agreeing(&self, checkpoint: &Checkpoint) -> impl Iterator<Item = (ReplicaId, &TreeRoot)> {
+        let roots = self.roots_at(checkpoint.size);
+        roots.filter(|(_, theirs)| theirs.root == checkpoint.root)
+    }
+
+    /// Signs `checkpoint` and sends the signature, unless the present key has signed it already.
+    fn sign(&mut self, cx: &mut Context, checkpoint: &Checkpoint) {
+        let Some(signer) = &self.signer else {
+            return;
+        };
+        let key = signer.public_key().bytes;
+        let earlier = self
+            .root_of(cx.me, checkpoint.size)
+            .and_then(|it| it.signature);
+        if earlier.is_none_or(|(earlier_key, _)| earlier_key != key) {
+            let own = TreeRoot {
+                size: checkpoint.size,
+                root: checkpoint.root,
+                signature: Some((key, signer.sign(checkpoint))),
+            };
+            self.record(cx.me, own);
+            self.send(cx, own);
+        }
+    }
+
+    /// Builds the note for `checkpoint` from the signatures of it that have arrived. They are not
+    /// verified here: peers are authenticated, and whoever verifies a receipt checks each signature
+    /// against their own list of keys.
+    fn gather(&self, cx: &Context, checkpoint: Checkpoint, head: TreeHead) -> SignedHead {
         let signatures: Vec<_> = self
-            .signatures_of(checkpoint.size)
-            .filter(|(_, signature)| signature.root == checkpoint.root)
-            .map(|(replica, signature)| {
-                let key = PublicKey {
-                    name: key_name(cx, founding, replica),
-                    bytes: signature.public_key,
-                };
-                (key, signature.signature)
+            .agreeing(&checkpoint)
+            .filter_map(|(replica, theirs)| {
+                let (bytes, signature) = theirs.signature?;
+                let name = key_name(cx, checkpoint.origin, replica);
+                Some((PublicKey { name, bytes }, signature))
             })
             .collect();
         let lines = signatures.iter().map(|(key, signature)| (key, *signature));
         SignedHead {
-            head: head.clone(),
+            head,
             checkpoint: SignedCheckpoint::new(checkpoint, lines),
             signatures: signatures.len(),
         }
     }
 
-    /// Reports each disagreement about `head` that the new signature from `from` has revealed.
-    fn report_other_roots(&self, cx: &mut Context, from: ReplicaId, head: &TreeHead) {
-        let root = head.frontier.root();
-        for (peer, signature) in self.signatures_of(head.frontier.size()) {
-            if signature.root != root && (from == peer || from == cx.me) {
+    /// Reports each disagreement with `own` that a new root from `from` has revealed. `position` is
+    /// the last entry in that tree.
+    fn report_other_roots(
+        &self,
+        cx: &mut Context,
+        from: ReplicaId,
+        own: &Checkpoint,
+        position: Position,
+    ) {
+        for (peer, theirs) in self.roots_at(own.size) {
+            if theirs.root != own.root && (from == peer || from == cx.me) {
                 cx.counters.receipt_root_mismatches += 1;
-                cx.event(Event::ReceiptRootDiffers {
-                    peer,
-                    position: head.position,
-                });
+                cx.event(Event::ReceiptRootDiffers { peer, position });
             }
         }
     }
 }
 
-fn sign(signer: &Signer, head: &TreeHead) -> TreeSignature {
-    let key = signer.public_key();
-    let checkpoint = checkpoint(key.name.origin, head);
-    TreeSignature {
-        size: checkpoint.size,
-        root: checkpoint.root,
-        public_key: key.bytes,
-        signature: signer.sign(&checkpoint),
-    }
-}
-
-fn checkpoint(origin: Origin, head: &TreeHead) -> Checkpoint {
-    Checkpoint {
-        origin,
-        size: head.frontier.size(),
-        root: head.frontier.root(),
-    }
-}
-
-fn key_name(cx: &Context, founding: Founding, replica: ReplicaId) -> KeyName {
+fn key_name(cx: &Context, origin: Origin, replica: ReplicaId) -> KeyName {
     KeyName {
-        origin: founding.origin(),
+        origin,
         replica: replica.0,
         replicas: cx.quorums.everyone().len() as u8,
     }
 }
 
-/// Appends `item`, and drops the oldest item if there are then more than [`RECENT_SIGNATURES`].
+/// Appends `item`, and drops the oldest item if there are then more than [`RECENT_ROOTS`].
 fn push_recent<T>(recent: &mut VecDeque<T>, item: T) {
     recent.push_back(item);
-    if recent.len() > RECENT_SIGNATURES {
+    if recent.len() > RECENT_ROOTS {
         recent.pop_front();
     }
 }

@@ -39,7 +39,7 @@ replica_events! {
     Checkpointed => "Checkpointed", "A checkpoint was written (at the debug level)";
     ReceiptKeyLoaded => "ReceiptKeyLoaded", "The key that signs receipts was loaded, or has changed; the line has the public key";
     ReceiptKeyUnusable => "ReceiptKeyUnusable", "The file of the key that signs receipts cannot be read or written; payments continue";
-    ReceiptRootDiffers => "ReceiptRootDiffers", "A peer has signed a different receipt tree for the same entries";
+    ReceiptRootDiffers => "ReceiptRootDiffers", "A peer has computed a different receipt tree for the same entries";
     HorizonMoved => "HorizonMoved", "Archived history has left the ID window";
     IdWindowDiffers => "IdWindowDiffers", "The ledger's ID window is not the one that this replica was formatted with";
     LevelRaised => "LevelRaised", "The ledger has moved to a higher level, which older releases cannot run";

@@ -293,11 +293,13 @@ impl OpenSegment {
         let count = |leaves: usize| u16::try_from(leaves).expect("a segment is not that long");
         let mut leaves = self.contents.read().annotations.encode();
         let annotation_leaves = count(leaves.len());
-        let nodes = self.tree_nodes.read();
-        leaves.extend(nodes.as_flattened().chunks(BODY_SIZE).map(<[u8]>::to_vec));
-        let tree_leaves = count(leaves.len()) - annotation_leaves;
+
         let positions = self.start.position + 1..self.end().position + 1;
         leaves.extend(bank_index::encode(self.bank_keys(positions)));
+        let nodes = self.tree_nodes.read();
+        let bodies = nodes.as_flattened().chunks(BODY_SIZE);
+        let tree_leaves = count(bodies.len());
+        leaves.extend(bodies.map(<[u8]>::to_vec));
         leaves.extend(self.contents.read().cycles.leaves());
         LastLeaves {
             leaves,

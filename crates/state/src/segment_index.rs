@@ -3,8 +3,8 @@
 //! The table has these parts. First comes a [`Row`] for each log block, with its hash and its first
 //! position, so that an old block can be found and verified without following the hash chain back
 //! to it. Next comes an [`OutcomeRecord`] for each entry. Then come the
-//! [annotations](crate::annotations), the nodes of the [receipt tree](crate::receipt_tree), the
-//! [bank index](crate::bank_index), and the [settlement cycles](crate::cycles) that were closed.
+//! [annotations](crate::annotations), the [bank index](crate::bank_index), the nodes of the
+//! [receipt tree](crate::receipt_tree), and the [settlement cycles](crate::cycles) that were closed.
 
 use std::cell::Cell;
 use std::ops::{ControlFlow, Range};
@@ -255,11 +255,11 @@ impl SegmentIndex {
         }
         let first = self.start.position + 1;
         let bound = |position: Position| BankKey::lower_bound(bank, position - first);
-        let first_leaf = self.annotations().leaves.end + u64::from(self.tree_leaves);
+        let first_leaf = self.annotations().leaves.end;
         bank_index::scan(
             store,
             self.table,
-            first_leaf..self.table.leaves.saturating_sub(self.cycles.leaves).into(),
+            first_leaf..self.first_tree_leaf(),
             bound(positions.start)..bound(positions.end),
             |key| visit(first + key.offset(), key.is_accepted()),
         )
@@ -278,13 +278,19 @@ impl SegmentIndex {
 
     /// Reads the hash at `offset` among the segment's nodes of the receipt tree.
     pub(crate) fn tree_node(&self, store: &Store, offset: u64) -> Result<TreeHash, Damage> {
-        let hashes = self.items(store, self.annotations().leaves.end, offset..offset + 1)?;
+        let hashes = self.items(store, self.first_tree_leaf(), offset..offset + 1)?;
         Ok(hashes[0])
     }
 
     /// Reads a settlement cycle that was closed in this segment.
     pub(crate) fn cycle(&self, store: &Store, number: u64) -> Result<Cycle, Damage> {
         self.cycles.read(store, self.table, number)
+    }
+
+    /// The first leaf of the receipt tree's nodes, which is also where the bank index ends.
+    fn first_tree_leaf(&self) -> u64 {
+        let after_nodes = self.table.leaves.saturating_sub(self.cycles.leaves);
+        after_nodes.saturating_sub(self.tree_leaves.into()).into()
     }
 
     fn table_leaves(&self) -> u64 {

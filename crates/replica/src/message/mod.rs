@@ -114,8 +114,8 @@ pub(crate) enum Body {
     /// A hash from the sender's committed log, for detecting forks.
     CommitHash(CommitHash) = 13,
 
-    /// The sender's signature of the receipt tree at one size.
-    TreeSignature(Box<TreeSignature>) = 14,
+    /// The root of the sender's receipt tree at one size, and perhaps its signature of that root.
+    TreeRoot(Box<TreeRoot>) = 14,
 }
 
 impl Body {
@@ -136,7 +136,7 @@ impl Body {
             | Self::BatchSlots { .. }
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
-            Self::TreeSignature(_) => WireVersion::RECEIPTS,
+            Self::TreeRoot(_) => WireVersion::RECEIPTS,
         }
     }
 
@@ -213,16 +213,15 @@ pub(crate) struct CommitHash {
     pub hash: Option<Hash>,
 }
 
-/// One replica's signature of the receipt tree. The signed text also names the founding, which the
-/// [`Message`] carries.
+/// The root that one replica has computed for the receipt tree at one size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct TreeSignature {
+pub(crate) struct TreeRoot {
     /// How many leaves the tree has.
     pub size: u64,
     pub root: TreeHash,
-    /// The sender's Ed25519 key. A signed note identifies each signature by a hash of its key.
-    pub public_key: [u8; 32],
-    pub signature: Signature,
+    /// The replica's Ed25519 public key, and its signature of the size, the root and the founding.
+    /// This is `None` until the replica has heard that a majority has computed the same root.
+    pub signature: Option<([u8; 32], Signature)>,
 }
 
 /// A call's sequence number at the frontend that received it.
@@ -271,10 +270,10 @@ impl Message {
         self.founding
     }
 
-    /// The size and the root of the receipt tree that the message signs, if it is a signature.
+    /// The size and the root of the receipt tree that the message signs, if it has a signature.
     pub fn signed_tree(&self) -> Option<(u64, TreeHash)> {
         match &self.body {
-            Body::TreeSignature(signature) => Some((signature.size, signature.root)),
+            Body::TreeRoot(tree) => tree.signature.map(|_| (tree.size, tree.root)),
             _ => None,
         }
     }
@@ -302,7 +301,7 @@ impl Message {
             Body::Blocks(_) => "blocks",
             Body::Announce(_) => "announce",
             Body::CommitHash(_) => "commit-hash",
-            Body::TreeSignature(_) => "tree-signature",
+            Body::TreeRoot(_) => "tree-root",
         }
     }
 }

@@ -299,10 +299,9 @@ impl Replica {
                 self.puller
                     .on_pulled(cx, from, start, batches, &mut self.log);
             }
-            Body::TreeSignature(signature) => {
+            Body::TreeRoot(root) => {
                 let state_machine = self.applier.checkpoints.state_machine();
-                self.notary
-                    .on_signature(cx, from, *signature, state_machine);
+                self.notary.on_root(cx, from, *root, state_machine);
             }
             Body::RequestBlocks(request) => self.on_request_blocks(from, request),
             Body::Blocks(response) if response.asker == cx.boot => {

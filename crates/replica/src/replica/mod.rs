@@ -454,7 +454,7 @@ impl Replica {
             &mut self.repairer,
         );
         self.queries.abandon(&mut self.cx, &mut self.frontend);
-        self.notary.forget_heads();
+        self.notary.forget_heads(&self.cx);
         self.scrubber.restart(&self.cx);
         self.cx.wake = self.cx.now;
     }

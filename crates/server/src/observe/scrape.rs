@@ -522,7 +522,7 @@ fn receipts(page: &mut Page, status: &Status) {
     );
     page.counter(
         "receipts_root_mismatches",
-        "Peers' signatures of a receipt tree that differed from this replica's",
+        "Roots of the receipt tree, reported by peers, that differed from this replica's",
         status.counters.receipt_root_mismatches,
     );
 }

@@ -10,11 +10,12 @@ use mendlog_ledger::{
 };
 use mendlog_receipt::{Checkpoint, Keys, Origin, Receipt};
 use mendlog_replica::restore::{Settings, Target};
-use mendlog_replica::{Call, Lane, Rejection, Reply, Unavailability};
+use mendlog_replica::{Call, Event, Lane, Rejection, Reply, Unavailability};
 use mendlog_sim::{Cluster, Messages, Setup, account, millis, public_keys, seconds, transfer};
 use mendlog_state::{Found, NoProof, Query, ReceiptOf};
 use mendlog_store::TableKind;
 
+use crate::checkpoints::forge_checkpoint;
 use crate::fixtures::*;
 use crate::pruning::{archived, cut_off_from_archive, prune};
 
@@ -135,9 +136,9 @@ fn a_log_that_is_never_idle_is_signed_once_a_second() {
 }
 
 #[test]
-fn three_signatures_of_six_make_no_receipt_and_payments_do_not_wait_for_more() {
+fn three_replicas_of_six_make_no_receipt_and_payments_do_not_wait_for_more() {
     let mut cluster = six();
-    let signatures = Messages::of("tree-signature").from([D, E, F]);
+    let signatures = Messages::of("tree-root").from([D, E, F]);
     let paid = cluster.lose(signatures.clone()).commit(transfer(1, 2, 1));
 
     let call = Call::Read(Caller::Operator, receipt_query(paid.position));
@@ -309,4 +310,37 @@ fn an_offline_recovery_keeps_the_tree_and_changes_the_origin() {
     assert_ne!(after.origin, before.origin);
     assert!(extends(&mut cluster, before));
     cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn a_replica_whose_memory_has_gone_wrong_signs_nothing_and_is_reported() {
+    let (mut cluster, _) = six_with_history();
+    // An account's currency changes on F alone, so F gives the next payment another outcome.
+    forge_checkpoint(cluster.run_for(millis(100)).crash([F]), F);
+    cluster.lose(Messages::of("gossip").to([F])).start([F]);
+    let request = cluster.request(transfer(1, 2, 1));
+    let Ok(Reply::Written(paid)) = cluster.ask(A, Call::Write(request)) else {
+        panic!("the payment was not acknowledged")
+    };
+
+    let differs =
+        |event: &Event| matches!(event, Event::ReceiptRootDiffers { peer, .. } if peer.0 == F);
+    cluster.run_until_event(A, "notices", differs);
+    let signed = receipt(&mut cluster, A, paid.first).signed;
+    let verified = keys(&cluster, signed.checkpoint.origin).verify_checkpoint(signed);
+    assert!(!verified.unwrap().signers.contains(&F));
+}
+
+#[test]
+fn signatures_that_arrive_after_the_majoritys_are_added_to_receipts() {
+    let mut cluster = six();
+    let late = Messages::of("tree-root").from([E, F]);
+    let paid = cluster.hold(late.clone()).commit(transfer(1, 2, 1));
+    let signers = |cluster: &mut Cluster| {
+        let signed = receipt(cluster, A, paid.position).signed;
+        let verified = keys(cluster, signed.checkpoint.origin).verify_checkpoint(signed);
+        verified.unwrap().signers.len()
+    };
+    assert_eq!(signers(&mut cluster), 4);
+    assert_eq!(signers(cluster.release(late).run_for(millis(10))), 6);
 }
