@@ -78,6 +78,13 @@ pub fn table<const N: usize>(
     table.trim_fmt()
 }
 
+/// Formats named values, one to a line. Empty values are left out.
+pub fn card<'a>(values: impl IntoIterator<Item = (&'a str, String)>) -> String {
+    let values = values.into_iter().filter(|(_, value)| !value.is_empty());
+    let lines = values.map(|(name, value)| format!("{name:11}{value}"));
+    lines.collect::<Vec<_>>().join("\n")
+}
+
 /// A progress bar on standard error. It is drawn only on a terminal, and is erased when dropped.
 pub fn progress(doing: &'static str, total: u64) -> ProgressBar {
     let style = ProgressStyle::with_template(

@@ -92,7 +92,8 @@ impl SenderFilter {
     }
 }
 
-fn parse_sender(text: &str) -> Result<Sender, &'static str> {
+/// Parses the value of `--sender`.
+pub fn parse_sender(text: &str) -> Result<Sender, &'static str> {
     match (text, text.parse()) {
         ("own", _) => Ok(Sender::Own),
         ("operator", _) => Ok(Sender::Operator),

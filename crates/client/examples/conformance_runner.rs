@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures::future::join_all;
 use mendlog_client::{
     Account, AccountId, BankStatus, Client, Control, Entry, Error, Feed, Limit, Options, Period,
-    Receipts, Result, Search, Sender, Tls, Transfer, TransferKind, Unresolved, Uuid,
+    ReceiptKeys, ReceiptQuery, Receipts, Result, Search, Sender, Tls, Transfer, TransferKind,
+    Unresolved, Uuid, VerifyError,
 };
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -50,6 +51,11 @@ impl Runner {
             "follow" => {
                 let feed = feed(&self.clients[name], with).follow();
                 self.followed = Some((feed, VecDeque::new()));
+            }
+            "verify" => {
+                let refusal =
+                    |error| json!({"error": "not_verified", "message": format!("{error}")});
+                return Ok(encode(verify(with).unwrap_or_else(refusal)));
             }
             "take" => return self.take(number(with) as usize).await.map(encode),
             "resolve" => {
@@ -152,6 +158,8 @@ async fn call_ledger(client: &Client, call: &str, with: &Value) -> Result<Value>
             banks
         }
         "returnable" => json!(client.returnable(number(with)).await?),
+        "signed_receipt" => json!(client.signed_receipt(&receipt_query(with)).await?),
+        "consistency_proof" => json!(client.consistency_proof(with.as_str()).await?),
         "feed" => {
             let mut feed = feed(client, with);
             let mut entries = Vec::new();
@@ -275,14 +283,37 @@ fn control(with: &Value) -> Control {
     }
 }
 
-fn search(with: &Value) -> Search {
-    let sender = with.get("sender").map(|sender| match sender.as_str() {
+fn verify(with: &Value) -> Result<Value, VerifyError> {
+    let keys: ReceiptKeys = text(&with["keys"]).parse()?;
+    Ok(match with["receipt"].as_str() {
+        Some(receipt) => json!(keys.verify_receipt(receipt)?),
+        None => json!(keys.verify_consistency(with["trusted"].as_str(), text(&with["proof"]))?),
+    })
+}
+
+fn receipt_query(with: &Value) -> ReceiptQuery {
+    let query = match with.get("id") {
+        Some(id) => ReceiptQuery::transfer(sender(with).unwrap_or(Sender::Own), uuid(id)),
+        None => ReceiptQuery::position(number(&with["position"])),
+    };
+    if with["with_request"] == true {
+        query.with_request()
+    } else {
+        query
+    }
+}
+
+fn sender(with: &Value) -> Option<Sender> {
+    with.get("sender").map(|sender| match sender.as_str() {
         Some("own") => Sender::Own,
         Some("operator") => Sender::Operator,
         _ => Sender::Bank(number(sender) as u32),
-    });
+    })
+}
+
+fn search(with: &Value) -> Search {
     Search {
-        sender,
+        sender: sender(with),
         since: time(&with["since"]),
         until: time(&with["until"]),
     }

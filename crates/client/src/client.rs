@@ -58,6 +58,17 @@ pub enum Sender {
     Bank(u32),
 }
 
+impl Sender {
+    /// The value of a request's `sender_bank` field.
+    pub(crate) fn to_wire(self) -> Option<u32> {
+        match self {
+            Self::Own => None,
+            Self::Operator => Some(0),
+            Self::Bank(bank) => Some(bank),
+        }
+    }
+}
+
 /// Where [`Client::search_transfers`] looks. The default is every sender's IDs in the ID window.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Search {
@@ -490,11 +501,7 @@ impl Client {
         ids: &[Uuid],
     ) -> Result<Found> {
         let own_only = sender == Some(Sender::Own);
-        let sender_bank = match sender {
-            None | Some(Sender::Own) => None,
-            Some(Sender::Operator) => Some(0),
-            Some(Sender::Bank(bank)) => Some(bank),
-        };
+        let sender_bank = sender.and_then(Sender::to_wire);
         self.read(ids.len(), |services| async move {
             let ids = ids.iter().copied().map(id_to_wire).collect();
             let request = api::GetTransfersRequest {
@@ -540,8 +547,21 @@ impl Client {
         F: Future<Output = Result<T, Failure>>,
     {
         check_count(items)?;
+        self.call(CallKind::Read, items, attempt).await
+    }
+
+    /// Makes a call that changes nothing, with retries and fail-over.
+    pub(crate) async fn call<T, F>(
+        &self,
+        kind: CallKind,
+        items: usize,
+        attempt: impl Fn(Arc<Services>) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T, Failure>>,
+    {
         self.route
-            .call(CallKind::Read, items, self.due(), attempt)
+            .call(kind, items, self.due(), attempt)
             .await
             .map_err(|gave_up| gave_up.error)
     }

@@ -85,7 +85,7 @@ impl fmt::Display for Outcome {
 }
 
 impl Outcome {
-    fn from_wire(wire: api::Outcome) -> Option<Self> {
+    pub(crate) fn from_wire(wire: api::Outcome) -> Option<Self> {
         Some(match wire {
             api::Outcome::Unspecified => return None,
             api::Outcome::Accepted => Self::Accepted,

@@ -54,6 +54,7 @@ mod replica;
 mod request;
 mod route;
 mod settlement;
+mod signed_receipt;
 mod transfer;
 mod validation;
 
@@ -67,9 +68,12 @@ pub use feed::{Feed, Period};
 /// The API's generated message types. Some methods of [`Replica`] return them.
 pub use mendlog_api as api;
 pub use mendlog_api::MAX_ITEMS;
+/// Why a signed receipt, a consistency proof or a list of keys was refused.
+pub use mendlog_receipt::Error as VerifyError;
 pub use options::{Options, Tls};
 pub use replica::Replica;
 pub use route::Stats;
 pub use settlement::{BankPosition, BankState, Cycle, Positions, Returnable, Totals};
+pub use signed_receipt::{Checkpoint, ReceiptKeys, ReceiptQuery, VerifiedReceipt};
 pub use transfer::{Original, Transfer, TransferKind};
 pub use uuid::Uuid;

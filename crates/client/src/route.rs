@@ -112,7 +112,13 @@ impl RouteState {
 pub(crate) enum CallKind {
     Read,
     Write,
+    /// A read that may wait for the replicas to sign a checkpoint.
+    Proof,
 }
+
+/// The extra time that an attempt at a [`CallKind::Proof`] is given. Replicas sign about once a
+/// second, and a client that left a healthy replica meanwhile would delay its own payments.
+const SIGNING_WAIT: Duration = Duration::from_secs(2);
 
 /// A call that ended without an answer.
 pub(crate) struct GaveUp {
@@ -371,7 +377,11 @@ impl Route {
         loop {
             let link = self.link();
             let began = Instant::now();
-            let limit = deadline.min(began + retries.attempt_timeout(self, &self.latency, items));
+            let mut timeout = retries.attempt_timeout(self, &self.latency, items);
+            if kind == CallKind::Proof {
+                timeout += SIGNING_WAIT;
+            }
+            let limit = deadline.min(began + timeout);
             let silence = Failure::Silent(limit.saturating_duration_since(began));
             let failure = match wait(self.open(&link), limit, &mut overdue).await {
                 Waited::LateAnswer(answer) => return Ok(answer),
@@ -389,7 +399,10 @@ impl Route {
                     let failure = match wait(answer, deadline, &mut overdue).await {
                         Waited::LateAnswer(answer) => return Ok(answer),
                         Waited::Done(Some(Ok(answer))) => {
-                            self.latency.record(began.elapsed());
+                            // The wait for signatures must not lengthen other calls' timeouts.
+                            if kind != CallKind::Proof {
+                                self.latency.record(began.elapsed());
+                            }
                             return Ok(answer);
                         }
                         Waited::Done(Some(Err(failure))) => failure,

@@ -29,6 +29,9 @@ pub enum Error {
     /// The leaf, its opening and the inclusion proof do not lead to the signed root hash.
     #[error("the entry is not in the log that the replicas signed")]
     NotIncluded,
+    /// The receipt is authentic, but its entry is of a kind that was added after this version.
+    #[error("the entry is of a kind that this version does not know")]
+    UnknownEntry,
     /// The proof does not show that the new checkpoint extends the trusted one.
     #[error("the signed log does not extend the trusted checkpoint")]
     Inconsistent,

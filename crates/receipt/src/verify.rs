@@ -55,8 +55,7 @@ impl Keys {
     /// Verifies the text of a receipt.
     pub fn verify_receipt(&self, receipt: &str) -> Result<VerifiedLeaf, Error> {
         let receipt: Receipt = receipt.parse()?;
-        let checkpoint = self.verify_checkpoint(receipt.signed)?;
-        let Checkpoint { size, root, .. } = checkpoint.signed.checkpoint;
+        let Checkpoint { size, root, .. } = receipt.signed.checkpoint;
         let hash = leaf_hash(&receipt.leaf);
         if !is_included(hash, receipt.index, &receipt.proof, size, &root) {
             return Err(Error::NotIncluded);
@@ -70,7 +69,7 @@ impl Keys {
         Ok(VerifiedLeaf {
             entry: entry.to_vec(),
             opening: receipt.opening,
-            checkpoint,
+            checkpoint: self.verify_checkpoint(receipt.signed)?,
         })
     }
 

@@ -132,7 +132,7 @@ pub async fn run(args: Args) -> Result {
 
 /// Formats an entry as one line. A table is not used, because a stream's column widths are not
 /// known in advance.
-fn line(entry: &Entry) -> String {
+pub fn line(entry: &Entry) -> String {
     let what = match &entry.operation {
         None => "(a placeholder for a retry)".to_owned(),
         Some(Operation::Account(Account {

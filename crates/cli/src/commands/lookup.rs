@@ -57,7 +57,8 @@ pub async fn run(args: Args) -> Result {
     } = client.search_transfers(search, &args.ids).await?;
     args.format
         .print(&with_holds(&client, &entries).await?, |all| {
-            all.iter().filter_map(card).collect::<Vec<_>>().join("\n\n")
+            let cards = all.iter().filter_map(|it| card(it.entry, it.hold.as_ref()));
+            cards.collect::<Vec<_>>().join("\n\n")
         })?;
     if !not_in_window.is_empty() {
         let ids: Vec<String> = not_in_window.iter().map(Uuid::to_string).collect();
@@ -131,7 +132,8 @@ fn describe_state(hold: &Hold) -> String {
     )
 }
 
-fn card(Shown { entry, hold }: &Shown) -> Option<String> {
+/// Formats a transfer with one line for each field. Returns `None` if the entry is not a transfer.
+pub fn card(entry: &Entry, hold: Option<&Hold>) -> Option<String> {
     let transfer = entry.transfer()?;
     let name = output::kind(transfer.kind);
     let mut kind = match transfer.kind {
@@ -174,16 +176,9 @@ fn card(Shown { entry, hold }: &Shown) -> Option<String> {
                 .unwrap_or_default(),
         ),
         ("outcome", outcome),
-        (
-            "state",
-            hold.as_ref().map(describe_state).unwrap_or_default(),
-        ),
+        ("state", hold.map(describe_state).unwrap_or_default()),
         ("position", entry.position.to_string()),
         ("time", output::time(entry.time)),
     ];
-    let lines = lines
-        .iter()
-        .filter(|line| !line.1.is_empty())
-        .map(|(name, value)| format!("{name:11}{value}"));
-    Some(lines.collect::<Vec<_>>().join("\n"))
+    Some(output::card(lines))
 }

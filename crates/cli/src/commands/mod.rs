@@ -24,6 +24,7 @@ mod open;
 mod pay;
 mod position_at;
 mod post;
+mod receipt;
 mod recover;
 mod restore;
 mod return_payment;
@@ -48,6 +49,7 @@ pub enum Command {
     Void(void::Args),
     Return(return_payment::Args),
     Lookup(lookup::Args),
+    Receipt(receipt::Args),
     Holds(holds::Args),
     Statement(statement::Args),
     Log(log::Args),
@@ -86,6 +88,7 @@ impl Command {
             Self::Void(args) => block_on(void::run(args)),
             Self::Return(args) => block_on(return_payment::run(args)),
             Self::Lookup(args) => block_on(lookup::run(args)),
+            Self::Receipt(args) => block_on(receipt::run(args)),
             Self::Holds(args) => block_on(holds::run(args)),
             Self::Statement(args) => block_on(statement::run(args)),
             Self::Log(args) => block_on(log::run(args)),

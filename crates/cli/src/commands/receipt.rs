@@ -1,0 +1,350 @@
+//! `mendlog receipt`: fetches and verifies signed receipts and checkpoints, and prints the keys
+//! that verify them.
+
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+
+use futures::future::join_all;
+use mendlog_client::{
+    Checkpoint, Entry, ReceiptKeys, ReceiptQuery, Replica, Sender, Uuid, VerifiedReceipt,
+    VerifyError,
+};
+use mendlog_receipt::{Consistency, MAX_TEXT_SIZE, Receipt};
+
+use crate::connect::Cluster;
+use crate::error::{Context, Error, Exit, Result};
+use crate::output::{self, Format};
+use crate::payment::{parse_id, parse_sender};
+
+/// Get and verify signed receipts, which prove to anyone that a payment is in the log
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    Get(Get),
+    Verify(Verify),
+    Checkpoint(GetCheckpoint),
+    Keys(GetKeys),
+}
+
+/// Save the receipt of a transfer, or of the entry at a position
+#[derive(clap::Args)]
+#[command(after_help = "\
+A receipt shows only what the payee may see, unless you give --with-request.
+
+Examples:
+  mendlog receipt get 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --keys keys.txt --output invoice-88.tlog-proof
+  mendlog receipt get 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --sender 17
+  mendlog receipt get --position 4021")]
+struct Get {
+    /// The ID of a transfer in the ID window
+    #[arg(value_name = "UUID", value_parser = parse_id, required_unless_present = "position")]
+    id: Option<Uuid>,
+    /// Whose ID it is: a bank's number, `operator` or `own`
+    #[arg(long, value_name = "BANK", value_parser = parse_sender, default_value = "own")]
+    sender: Sender,
+    /// The entry's position, which may be of any age
+    #[arg(long, conflicts_with_all = ["id", "sender"], value_parser = clap::value_parser!(u64).range(1..))]
+    position: Option<u64>,
+    /// Also prove your own entry's client ID, request number and exact reason for refusal
+    #[arg(long)]
+    with_request: bool,
+    /// The replicas' public keys. With them, the receipt is verified before it is saved
+    #[arg(long, value_name = "FILE", env = "MENDLOG_KEYS")]
+    keys: Option<PathBuf>,
+    /// Where to save the receipt [default: standard output]
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Verify a receipt or a consistency proof, with no cluster, and show what it proves
+#[derive(clap::Args)]
+#[command(after_help = "\
+Refused payments have receipts too, so read the outcome.
+
+Examples:
+  mendlog receipt verify invoice-88.tlog-proof --keys keys.txt
+  mendlog receipt verify invoice-88.tlog-proof --keys keys.txt --json | jq -r .entry.outcome
+  mendlog receipt verify tuesday.txt --trusted monday.txt --keys keys.txt")]
+struct Verify {
+    /// A file that `mendlog receipt get` or `mendlog receipt checkpoint` saved
+    file: PathBuf,
+    #[command(flatten)]
+    trust: Trust,
+    #[command(flatten)]
+    format: Format,
+}
+
+/// Save the log's latest signed checkpoint, and check that it extends one that you trust
+#[derive(clap::Args)]
+#[command(after_help = "\
+This detects a log whose history has been changed. --output is written only if
+the check passes, so it may be the same file as --trusted.
+
+Examples:
+  mendlog receipt checkpoint --keys keys.txt --output monday.txt
+  mendlog receipt checkpoint --keys keys.txt --trusted monday.txt --output tuesday.txt
+  mendlog receipt checkpoint --keys keys.txt --trusted invoice-88.tlog-proof")]
+struct GetCheckpoint {
+    #[command(flatten)]
+    trust: Trust,
+    /// Where to save the checkpoint, with its consistency proof
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// Print the public key of each replica in --addresses
+#[derive(clap::Args)]
+#[command(after_help = "\
+A receipt is only as trustworthy as these keys. Keep the old keys in the file
+when a replica is replaced or the ledger is restored, for the old receipts.
+
+Examples:
+  mendlog receipt keys >> keys.txt")]
+struct GetKeys {
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+/// The flags that say what a verifier trusts.
+#[derive(clap::Args)]
+struct Trust {
+    /// The replicas' public keys, as `mendlog receipt keys` prints them
+    #[arg(long, value_name = "FILE", env = "MENDLOG_KEYS")]
+    keys: PathBuf,
+    /// An earlier checkpoint, or a receipt, that you have verified
+    #[arg(long, value_name = "FILE")]
+    trusted: Option<PathBuf>,
+}
+
+impl Trust {
+    /// Reads the text of the trusted checkpoint, which may be part of a receipt or of a
+    /// consistency proof.
+    fn checkpoint(&self) -> Result<Option<String>> {
+        let Some(path) = &self.trusted else {
+            return Ok(None);
+        };
+        let text = read(path)?;
+        let signed = (text.parse().map(|receipt: Receipt| receipt.signed))
+            .or_else(|_| text.parse().map(|proof: Consistency| proof.signed))
+            .or_else(|_| text.parse())
+            .context(format!("--trusted {}", path.display()))?;
+        Ok(Some(signed.to_string()))
+    }
+}
+
+/// Runs `mendlog receipt`.
+pub async fn run(args: Args) -> Result {
+    match args.action {
+        Action::Get(args) => get(args).await,
+        Action::Verify(args) => verify(args),
+        Action::Checkpoint(args) => checkpoint(args).await,
+        Action::Keys(args) => keys(args).await,
+    }
+}
+
+async fn get(args: Get) -> Result {
+    let keys = args.keys.as_deref().map(read_keys).transpose()?;
+    let mut query = match args.id {
+        Some(id) => ReceiptQuery::transfer(args.sender, id),
+        None => ReceiptQuery::position(args.position.expect("clap requires one of the two")),
+    };
+    if args.with_request {
+        query = query.with_request();
+    }
+    let receipt = args.cluster.client()?.signed_receipt(&query).await?;
+    if let Some(keys) = keys {
+        let verified = keys.verify_receipt(&receipt).map_err(not_verified)?;
+        if !args.names(&verified.entry) {
+            return Err(Error::new("the replica sent the receipt of another entry")
+                .help("tell the operator; another replica in --addresses may send the right one"));
+        }
+    }
+    match &args.output {
+        Some(path) => {
+            save(path, &receipt)?;
+            output::print(format!("saved the receipt in {}", path.display()))
+        }
+        None => output::print(receipt.trim_end_matches('\n')),
+    }
+}
+
+impl Get {
+    /// Whether `entry` has the position, or the ID and sender, that the command line gives.
+    fn names(&self, entry: &Entry) -> bool {
+        let Some(id) = self.id else {
+            return self.position == Some(entry.position);
+        };
+        let is_from_sender = match self.sender {
+            Sender::Own => true,
+            Sender::Operator => entry.sender_bank.is_none(),
+            Sender::Bank(bank) => entry.sender_bank == Some(bank),
+        };
+        is_from_sender && entry.transfer().is_some_and(|transfer| transfer.id == id)
+    }
+}
+
+fn verify(args: Verify) -> Result {
+    let keys = read_keys(&args.trust.keys)?;
+    let trusted = args.trust.checkpoint()?;
+    let text = read(&args.file)?;
+    let old_size = text.parse().ok().map(|proof: Consistency| proof.old_size);
+    match (old_size, trusted) {
+        (None, None) => {
+            let verified = keys.verify_receipt(&text).map_err(not_verified)?;
+            args.format.print_one(&verified, || describe(&verified))
+        }
+        (Some(size @ 1..), None) => Err(Error::new(format!(
+            "{} is a consistency proof from a checkpoint of size {size}",
+            args.file.display()
+        ))
+        .help("give that checkpoint with --trusted")
+        .exit(Exit::Usage)),
+        (_, trusted) => {
+            let verified = keys.verify_consistency(trusted.as_deref(), &text);
+            show_checkpoint(&verified.map_err(not_verified)?, &args.trust, args.format)
+        }
+    }
+}
+
+async fn checkpoint(args: GetCheckpoint) -> Result {
+    let keys = read_keys(&args.trust.keys)?;
+    let trusted = args.trust.checkpoint()?;
+    let client = args.cluster.client()?;
+    let proof = client.consistency_proof(trusted.as_deref()).await?;
+    let verified = match keys.verify_consistency(trusted.as_deref(), &proof) {
+        Err(error @ VerifyError::Inconsistent) => {
+            // The signed checkpoint is the evidence that the log has forked.
+            eprint!("the cluster sent:\n{proof}");
+            return Err(not_verified(error));
+        }
+        verified => verified.map_err(not_verified)?,
+    };
+    if let Some(path) = &args.output {
+        save(path, &proof)?;
+    }
+    show_checkpoint(&verified, &args.trust, args.format)
+}
+
+async fn keys(args: GetKeys) -> Result {
+    let replicas = args.cluster.replicas()?;
+    let mut first_error = None;
+    for key in join_all(replicas.iter().map(key_of)).await {
+        match key {
+            Ok(key) => output::print(key)?,
+            Err(error) => _ = first_error.get_or_insert(error),
+        }
+    }
+    first_error.map_or(Ok(()), |error| Err(error.during("the list is incomplete")))
+}
+
+async fn key_of(replica: &Replica) -> Result<mendlog_receipt::PublicKey> {
+    let key = replica.status().await?.receipt_key;
+    if key.is_empty() {
+        return Err(
+            Error::new(format!("{} has no key for receipts", replica.address())).help(
+                "a replica makes its key once it has joined a cluster of level 2; see `mendlog status`",
+            ),
+        );
+    }
+    key.parse().context(replica.address())
+}
+
+fn describe(
+    VerifiedReceipt {
+        entry, checkpoint, ..
+    }: &VerifiedReceipt,
+) -> String {
+    let mut text = super::lookup::card(entry, None).unwrap_or_else(|| super::log::line(entry));
+    if !entry.client_id.is_nil() {
+        let request = format!("{} of client {}", entry.request_number, entry.client_id);
+        text += &format!("\n{}", output::card([("request", request)]));
+    }
+    format!("{text}\n{}", output::card(signature_lines(checkpoint)))
+}
+
+fn show_checkpoint(checkpoint: &Checkpoint, trust: &Trust, format: Format) -> Result {
+    format.print_one(checkpoint, || {
+        let trusted = trust.trusted.as_ref();
+        let extends = trusted.map(|path| path.display().to_string());
+        let lines = [
+            ("size", checkpoint.size.to_string()),
+            ("extends", extends.unwrap_or_default()),
+        ];
+        output::card(lines.into_iter().chain(signature_lines(checkpoint)))
+    })
+}
+
+fn signature_lines(checkpoint: &Checkpoint) -> [(&'static str, String); 2] {
+    let signers: Vec<_> = checkpoint.signers.iter().map(u8::to_string).collect();
+    [
+        ("log", checkpoint.origin.clone()),
+        ("signed by", format!("replicas {}", signers.join(", "))),
+    ]
+}
+
+fn not_verified(error: VerifyError) -> Error {
+    let help = match error {
+        VerifyError::UnknownOrigin(_) => {
+            "if the ledger has been restored, add the operator's new keys to --keys; otherwise this is from another ledger, or from a drill"
+        }
+        VerifyError::TooFewSigners { .. } => {
+            "if a replica has been replaced, --keys must have both its old key and its new key"
+        }
+        VerifyError::Inconsistent => {
+            "check that the proof was made for --trusted; if it was, a restore has lost entries or history has been changed, so keep both and tell the operator"
+        }
+        VerifyError::UnknownEntry => "verify it with a newer version of mendlog",
+        _ => "the file is damaged or forged; even a change to its line endings makes it invalid",
+    };
+    Error::new(format!("not verified: {error}")).help(help)
+}
+
+fn read_keys(path: &Path) -> Result<ReceiptKeys> {
+    let text = std::fs::read_to_string(path).context(format!("cannot read {}", path.display()))?;
+    let keys = text.parse().context(format!("--keys {}", path.display()));
+    keys.map_err(|error| error.exit(Exit::Usage))
+}
+
+/// Reads a receipt, a proof or a checkpoint. The file may be from anyone, so this stops at the
+/// first byte beyond the size that verifiers accept.
+fn read(path: &Path) -> Result<String> {
+    let mut text = String::new();
+    File::open(path)
+        .and_then(|file| {
+            file.take(MAX_TEXT_SIZE as u64 + 1)
+                .read_to_string(&mut text)
+        })
+        .context(format!("cannot read {}", path.display()))?;
+    Ok(text)
+}
+
+/// Replaces the file at `path` atomically and durably, so that a crash cannot lose a trusted
+/// checkpoint.
+fn save(path: &Path, text: &str) -> Result {
+    let write = || -> std::io::Result<()> {
+        if path.metadata().is_ok_and(|found| !found.is_file()) {
+            // A device such as /dev/stdout must be written to, and not replaced.
+            return std::fs::write(path, text);
+        }
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().unwrap_or(&path);
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        File::open(directory)?.sync_all()
+    };
+    write().context(format!("cannot write {}", path.display()))
+}

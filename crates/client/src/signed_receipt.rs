@@ -1,0 +1,164 @@
+//! Signed receipts and consistency proofs: the [`Client`]'s calls that fetch them, and
+//! [`ReceiptKeys`], which verifies them without a cluster. `docs/receipts.md` says what they prove.
+
+use std::str::FromStr;
+
+use buffa::MessageView;
+use mendlog_api as api;
+use mendlog_receipt::{Keys, SignedCheckpoint, VerifiedCheckpoint, VerifiedLeaf};
+use serde::Serialize;
+use uuid::Uuid;
+
+use crate::route::CallKind;
+use crate::transfer::id_to_wire;
+use crate::{Client, Entry, Error, Outcome, Result, Sender, VerifyError};
+
+/// Names the entry for which [`Client::signed_receipt`] fetches a receipt.
+#[derive(Clone, Debug)]
+pub struct ReceiptQuery(api::GetReceiptRequest);
+
+impl ReceiptQuery {
+    /// The entry at a log position, which may be of any age.
+    pub fn position(position: u64) -> Self {
+        Self(api::GetReceiptRequest {
+            position,
+            ..Default::default()
+        })
+    }
+
+    /// The transfer in the ID window that `sender` sent with this ID.
+    pub fn transfer(sender: Sender, id: Uuid) -> Self {
+        Self(api::GetReceiptRequest {
+            transfer_id: id_to_wire(id),
+            sender_bank: sender.to_wire(),
+            ..Default::default()
+        })
+    }
+
+    /// Makes the receipt also prove the entry's client ID, its request number and the exact reason
+    /// for a refusal. A payee is not shown these, so do not give such a receipt to another bank.
+    /// This has no effect unless the caller sent the entry or is the operator.
+    pub fn with_request(mut self) -> Self {
+        self.0.with_request = true;
+        self
+    }
+}
+
+/// A size and root hash of the log's Merkle tree, which a majority of the replicas have signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct Checkpoint {
+    /// The log's name, which changes when the ledger is restored.
+    pub origin: String,
+    /// How many entries the tree has.
+    pub size: u64,
+    /// The numbers of the replicas whose signatures were verified, in order.
+    pub signers: Vec<u8>,
+    /// The checkpoint with its signatures. Store this, and pass it as `trusted` the next time.
+    pub text: String,
+}
+
+impl From<VerifiedCheckpoint> for Checkpoint {
+    fn from(VerifiedCheckpoint { signed, signers }: VerifiedCheckpoint) -> Self {
+        Self {
+            origin: signed.checkpoint.origin.to_string(),
+            size: signed.checkpoint.size,
+            signers: signers.into_iter().collect(),
+            text: signed.to_string(),
+        }
+    }
+}
+
+/// What a receipt proves.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct VerifiedReceipt {
+    /// The entry, decoded from the signed bytes. Refusals have receipts too, so check the outcome,
+    /// and check that this is the payment that you expect.
+    pub entry: Entry,
+    /// The checkpoint whose tree includes the entry.
+    pub checkpoint: Checkpoint,
+}
+
+/// The replicas' public keys. Parse them from the text that `mendlog receipt keys` prints.
+#[derive(Clone, Debug)]
+pub struct ReceiptKeys(Keys);
+
+impl FromStr for ReceiptKeys {
+    type Err = VerifyError;
+
+    fn from_str(text: &str) -> Result<Self, VerifyError> {
+        text.parse().map(Self)
+    }
+}
+
+impl ReceiptKeys {
+    /// Verifies a receipt, and returns what it proves.
+    pub fn verify_receipt(&self, receipt: &str) -> Result<VerifiedReceipt, VerifyError> {
+        let leaf = self.0.verify_receipt(receipt)?;
+        Ok(VerifiedReceipt {
+            entry: decode_entry(&leaf).ok_or(VerifyError::UnknownEntry)?,
+            checkpoint: leaf.checkpoint.into(),
+        })
+    }
+
+    /// Verifies that the checkpoint in `proof` is signed and extends `trusted`, and returns that
+    /// checkpoint. `trusted` is the [text](Checkpoint::text) of a checkpoint that you verified
+    /// earlier, or `None` for your first. Its own signatures are not checked again.
+    pub fn verify_consistency(
+        &self,
+        trusted: Option<&str>,
+        proof: &str,
+    ) -> Result<Checkpoint, VerifyError> {
+        let trusted = parse_trusted(trusted)?;
+        Ok(self.0.verify_consistency(trusted.as_ref(), proof)?.into())
+    }
+}
+
+fn decode_entry(leaf: &VerifiedLeaf) -> Option<Entry> {
+    let mut entry = Entry::from_wire(&api::EntryView::decode_view(&leaf.entry).ok()?)?;
+    if let Some(opening) = leaf.opening {
+        let outcome = buffa::EnumValue::from(i32::from(opening.outcome));
+        entry.outcome = Outcome::from_wire(outcome.as_known()?);
+        entry.client_id = Uuid::from_u128(opening.client_id);
+        entry.request_number = opening.request_number;
+    }
+    // An outcome with no operation means that the operation is of a kind that was added later.
+    (entry.outcome.is_some() == entry.operation.is_some()).then_some(entry)
+}
+
+fn parse_trusted(text: Option<&str>) -> Result<Option<mendlog_receipt::Checkpoint>, VerifyError> {
+    let signed = text.map(SignedCheckpoint::from_str).transpose()?;
+    Ok(signed.map(|signed| signed.checkpoint))
+}
+
+impl Client {
+    /// Fetches an entry's receipt, as text. Pass it to [`ReceiptKeys::verify_receipt`] before you
+    /// rely on it. For a new entry, this waits about a second for the replicas to sign.
+    ///
+    /// An entry from before the cluster began to sign its log gives [`Error::Precondition`].
+    pub async fn signed_receipt(&self, query: &ReceiptQuery) -> Result<String> {
+        self.call(CallKind::Proof, 1, |services| async move {
+            let answer = services.ledger.get_receipt(query.0.clone()).await?;
+            Ok(answer.view().receipt.to_owned())
+        })
+        .await
+    }
+
+    /// Fetches a recent checkpoint, with the proof that it extends `trusted`, as text. Pass both to
+    /// [`ReceiptKeys::verify_consistency`].
+    ///
+    /// A log that is shorter than `trusted` gives [`Error::Precondition`].
+    pub async fn consistency_proof(&self, trusted: Option<&str>) -> Result<String> {
+        let trusted = parse_trusted(trusted).map_err(|error| Error::Invalid(error.to_string()))?;
+        self.call(CallKind::Proof, 1, |services| async move {
+            let request = api::GetConsistencyRequest {
+                old_size: trusted.map_or(0, |checkpoint| checkpoint.size),
+                ..Default::default()
+            };
+            let answer = services.ledger.get_consistency(request).await?;
+            Ok(answer.view().proof.to_owned())
+        })
+        .await
+    }
+}
