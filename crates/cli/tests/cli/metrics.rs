@@ -11,7 +11,7 @@ use crate::cluster::{Cluster, Ran, eventually};
 use crate::curl;
 use crate::operating::sample;
 
-fn scrape(cluster: &Cluster, replica: usize) -> String {
+pub fn scrape(cluster: &Cluster, replica: usize) -> String {
     curl::get(&format!("http://{}/metrics", cluster.http_address(replica)))
         .unwrap()
         .1

@@ -1,0 +1,181 @@
+//! Receipts on real replicas, through the events of a ledger's life: an upgrade, archiving, damage
+//! to the key's file, and a replaced disk.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use mendlog_client::{AccountId, Transfer};
+
+use crate::cluster::{Cluster, Ran, eventually};
+use crate::metrics::scrape;
+use crate::operating::sample;
+
+/// Opens accounts 1 and 2.
+fn open_accounts(cluster: &Cluster) {
+    for account in [1, 2] {
+        let open = format!("account create {account} --bank 1 --currency GBP");
+        cluster
+            .run(&format!("{open} --overdraft-limit 99999999"))
+            .assert_ok();
+    }
+}
+
+/// Makes a payment, and returns its position.
+async fn pay(cluster: &Cluster) -> u64 {
+    let payment = Transfer::new(AccountId(1), AccountId(2), 1);
+    cluster.client().pay(payment).await.unwrap()
+}
+
+/// Waits until every replica has a key, and returns the list of keys.
+async fn keys(cluster: &Cluster) -> String {
+    eventually(async || match cluster.run("receipt keys") {
+        ran if ran.code == Some(0) => Ok(ran.stdout),
+        ran => Err(ran.stderr),
+    })
+    .await
+}
+
+/// Gets the receipt for a position, and verifies it with these keys.
+fn get(cluster: &Cluster, position: u64, keys: &str) -> Ran {
+    fs::write(cluster.root().join("keys.txt"), keys).unwrap();
+    cluster.run(&format!(
+        "receipt get --position {position} --keys keys.txt"
+    ))
+}
+
+#[tokio::test]
+async fn an_archived_entry_has_a_receipt_that_a_replica_with_a_new_disk_signs_with_a_new_key() {
+    let mut cluster = Cluster::formatted_with(3, &["--geometry=tiny"]);
+    let archive = cluster.root().join("archive");
+    fs::create_dir(&archive).unwrap();
+    let archive = format!("--archive=file://{}", archive.display());
+    cluster.add_flags([archive, "--keep=0s".into()]);
+    cluster.start(0..3).settle().await;
+    open_accounts(&cluster);
+    let old = pay(&cluster).await;
+    let old_keys = keys(&cluster).await;
+    let first_receipt = get(&cluster, old, &old_keys).assert_ok();
+    fs::write(cluster.root().join("first.txt"), first_receipt).unwrap();
+
+    let client = cluster.client();
+    eventually(async || {
+        let filling = (0..10_000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1));
+        client
+            .submit(filling.collect())
+            .await
+            .unwrap()
+            .all_accepted()
+            .unwrap();
+        let pruned =
+            |replica| sample(&scrape(&cluster, replica), "pruned_position", "") > old as f64;
+        (0..3)
+            .all(pruned)
+            .then_some(())
+            .ok_or("nothing is pruned".into())
+    })
+    .await;
+
+    cluster.kill([2]);
+    fs::remove_dir_all(cluster.data(2)).unwrap();
+    cluster.start([2]).assert_converges().await;
+    let new_keys = keys(&cluster).await;
+    assert_eq!(
+        new_keys
+            .lines()
+            .filter(|key| old_keys.contains(key))
+            .count(),
+        2
+    );
+
+    // With replica 0 down, a new checkpoint needs the new key's signature.
+    cluster.kill([0]).settle().await;
+    let new = pay(&cluster).await;
+    get(&cluster, new, &old_keys).assert_fails(1, "not verified");
+    let all_keys = old_keys + &new_keys;
+    for position in [old, new] {
+        get(&cluster, position, &all_keys).assert_ok();
+    }
+    cluster
+        .run("receipt verify first.txt --keys keys.txt")
+        .assert_ok();
+    cluster
+        .run("receipt checkpoint --keys keys.txt --trusted first.txt")
+        .assert_ok();
+    let old_reads = |replica| sample(&scrape(&cluster, replica), "old_reads_total", "");
+    assert!(old_reads(1) + old_reads(2) > 0.0);
+}
+
+#[tokio::test]
+async fn receipts_begin_when_the_level_is_raised_and_nothing_of_them_is_written_before() {
+    let mut cluster = Cluster::formatted(3);
+    cluster.flags = Box::new(|_| vec!["--insecure".into(), "--max-level=1".into()]);
+    cluster.start(0..3).settle().await;
+    open_accounts(&cluster);
+    cluster.flags = Box::new(|_| vec!["--insecure".into()]);
+    cluster.stop(0..3).start(0..3).assert_converges().await;
+    let before = pay(&cluster).await;
+    let get_before = format!("receipt get --position {before}");
+    assert!(
+        cluster
+            .run(&get_before)
+            .stderr
+            .contains("mendlog level raise")
+    );
+    assert!(!cluster.data(0).join("receipt-key").exists());
+
+    cluster.run("level raise 2").assert_ok();
+    let keys = keys(&cluster).await;
+    get(&cluster, before + 1, &keys).assert_ok();
+    get(&cluster, pay(&cluster).await, &keys).assert_ok();
+    let said = cluster.run(&get_before).stderr;
+    assert!(said.contains(&format!("receipts began, at position {}", before + 1)));
+    let status = cluster.run("status").assert_ok();
+    assert!(status.contains(&format!("receipts: signed from position {}", before + 1)));
+}
+
+#[tokio::test]
+async fn a_damaged_key_file_is_repaired_and_an_unusable_one_stops_only_receipts() {
+    let mut cluster = Cluster::of(1).await;
+    open_accounts(&cluster);
+    let original = keys(&cluster).await;
+    let path = cluster.data(0).join("receipt-key");
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0);
+
+    let intact = fs::read(&path).unwrap();
+    let mut damaged = intact.clone();
+    damaged[..4096].fill(0xaa);
+    cluster.kill([0]);
+    fs::write(&path, damaged).unwrap();
+    cluster.start([0]).settle().await;
+    assert_eq!(keys(&cluster).await, original);
+    assert!(fs::read(&path).unwrap() == intact);
+
+    cluster.kill([0]);
+    fs::remove_file(&path).unwrap();
+    fs::create_dir(&path).unwrap();
+    cluster.start([0]).settle().await;
+    let position = pay(&cluster).await;
+    eventually(async || {
+        let status = cluster.run("status").stdout;
+        status
+            .contains("cannot use its receipt key")
+            .then_some(())
+            .ok_or(status)
+    })
+    .await;
+
+    // The operator supplies a key instead, which outlives the disk.
+    let label = "PRIVATE KEY";
+    let seed = "MC4CAQAwBQYDK2VwBCIEIAcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcH";
+    let supplied = cluster.root().join("key.pem");
+    fs::write(
+        &supplied,
+        format!("-----BEGIN {label}-----\n{seed}\n-----END {label}-----\n"),
+    )
+    .unwrap();
+    cluster.add_flags([format!("--receipt-key={}", supplied.display())]);
+    cluster.kill([0]).start([0]).settle().await;
+    let supplied_key = keys(&cluster).await;
+    assert_ne!(supplied_key, original);
+    get(&cluster, position, &supplied_key).assert_ok();
+}
