@@ -34,7 +34,7 @@ class Replica:
 
     def start(self):
         peers = ",".join(f"{self.cluster.host}:750{each.number}" for each in self.cluster.replicas)
-        flags = ["--peers", peers, "--listen", self.address]
+        flags = ["--peers", peers, "--listen", self.address, *self.cluster.start_flags]
         flags += as_words(self.cluster.tls(f"replica-{self.number}")) or ["--insecure"]
         with open(self.cluster.root / f"{self.number}.log", "a") as log:
             confine = ["taskset", "--cpu-list", f"0-{self.cluster.cores - 1}"] if self.cluster.cores else []
@@ -86,9 +86,11 @@ class Cluster:
 
     `cores` confines the replicas to that many cores. `in_memory` is how many replicas keep their data on a RAM disk.
     With `banks`, the cluster uses TLS, `certs` has certificates for that many banks, and calls are made as the operator.
+    `start_flags` are given to every replica.
     """
 
-    def __init__(self, replicas=6, accounts=1_000_000, cores=0, in_memory=0, banks=0):
+    def __init__(self, replicas=6, accounts=1_000_000, cores=0, in_memory=0, banks=0, start_flags=()):
+        self.start_flags = start_flags
         self.root = Path(tempfile.mkdtemp(prefix="bench-", dir=DATA))
         self.ram_root = Path(tempfile.mkdtemp(prefix="bench-", dir="/dev/shm")) if in_memory else None
         self.cores, self.on_disk = cores, replicas - in_memory

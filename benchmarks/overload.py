@@ -79,6 +79,7 @@ def floods(seconds=6, connections=48, processes=4, only="", batch_rate=0):
             "look-ups of one ID": ("GetTransfers", [wire.transfer_ids([id]) for id in old_ids[0]]),
             "look-ups of 10,000 IDs": ("GetTransfers", [wire.transfer_ids(ids) for ids in old_ids]),
             "look-ups of 10,000 accounts": ("GetAccounts", [wire.account_ids(range(1, 1_000_000, 100))]),
+            "receipts": ("GetReceipt", [wire.message((1, position)) for position in range(1, 4_000_000, 397)]),
             "retries of 2 transfers": ("CreateTransfers", tiny),
             "retries of 10,000 transfers": ("CreateTransfers", huge),
             "batches of 10,000": None,
