@@ -28,7 +28,7 @@ use crate::founding::Membership;
 use crate::levels::{LevelClaim, RecordedLevels};
 use crate::message::{
     Alarms, Announcement, ArchiveGossip, Blocks, Body, BucketGossip, CallId, Claim, ClockSample,
-    CommitHash, Gossip, LogEnd, Ping, RequestBlocks, WantedTimeouts,
+    CommitHash, Gossip, LogEnd, Ping, RequestBlocks, TreeRoot, WantedTimeouts,
 };
 use crate::restore::Target;
 use crate::superblock::{Critical, Gap, Hints, Loss, State, Superblock};
@@ -714,6 +714,11 @@ fn bodies() -> Vec<Body> {
             index: 2,
             hash: Some(head(1).hash),
         }),
+        Body::TreeRoot(Box::new(TreeRoot {
+            size: 1,
+            root: [2; 32],
+            signature: Some(([3; 32], [4; 64])),
+        })),
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies

@@ -8,8 +8,8 @@ use mendlog_base::{Instant, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, KeySeed, Request};
 use mendlog_replica::restore::{Destination, History, Plan, Sequential, Settings, Sources};
 use mendlog_replica::{
-    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, Now, Rejection, Release, Replica,
-    Reply, Tuning,
+    ArchiveConfig, Call, CallToken, Cluster, Config, Effect, FixedKey, Now, Rejection, Release,
+    Replica, Reply, Tuning,
 };
 use mendlog_state::{Found, Query, Receipt};
 use mendlog_store::{Geometry, MemoryDisk};
@@ -63,6 +63,7 @@ impl Host {
                 keep: Duration::MAX,
             },
             key_seed: KeySeed([7; 32]),
+            receipt_key: Arc::new(FixedKey([8; 32])),
             release,
         };
         let now = Now {

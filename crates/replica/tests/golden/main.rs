@@ -16,7 +16,7 @@ use mendlog_base::{Hash, Level, Position};
 use mendlog_ledger::{AccountId, Operation, Outcome, TransferId, TransferKind};
 use mendlog_replica::Release;
 use mendlog_replica::restore::{ArchiveCheck, Replay, Sequential};
-use mendlog_state::{Entry, Found, Query};
+use mendlog_state::{Entry, Found, Query, ReceiptOf};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
 use host::{FOUNDED_AT, Host};
@@ -85,6 +85,32 @@ impl Golden {
         }
         let end = replay.finish(&Sequential).unwrap();
         format!("{} {}", end.position, end.state_hash)
+    }
+
+    /// A hash of every entry's receipt, and of the consistency proof from every size of the tree.
+    fn proofs(&self) -> String {
+        let mut host = Host::start(&self.disk, &self.bucket, Release::NEWEST, FOUNDED_AT);
+        let status = host.replica.status();
+        let first = status.receipts.first.unwrap();
+        let mut text = String::new();
+        for index in 0..=status.applied - first {
+            let of = ReceiptOf::Position(first + index);
+            let receipt = host.read(Query::Receipt {
+                of,
+                with_request: true,
+            });
+            let consistency = host.read(Query::Consistency {
+                old_size: index + 1,
+                through: None,
+            });
+            match (receipt, consistency) {
+                (Found::Receipt(found), Found::Consistency(proof)) => {
+                    text += &format!("{}{proof}", found.1)
+                }
+                other => panic!("leaf {index} has no proofs: {other:?}"),
+            }
+        }
+        Hash::of(text.as_bytes()).to_string()
     }
 
     /// Restores the archive, and returns a hash of the new disk and of the archive afterwards.
@@ -179,6 +205,13 @@ fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
     }
 }
 
+#[test]
+fn a_golden_ledger_gives_the_same_receipts_and_consistency_proofs() {
+    for golden in Golden::all().filter(|golden| golden.level >= Level::RECEIPTS) {
+        golden.expect("proofs:", &golden.proofs());
+    }
+}
+
 fn table_kinds(disk: &MemoryDisk) -> BTreeSet<u8> {
     let files = disk.list().unwrap().into_iter();
     let kinds = files.filter_map(|file| match file {
@@ -230,10 +263,18 @@ fn write_the_golden_ledger_of_the_newest_level() {
         bucket,
     };
     let state = golden.replay();
+    let copy = Golden {
+        level,
+        disk: dump::to_disk(&dump::of_disk(&golden.disk)),
+        bucket: dump::to_bucket(&dump::of_bucket(&golden.bucket)),
+    };
+    let proofs = copy.proofs();
     let written = golden.restore();
     let restored = Host::start(&golden.disk, &golden.bucket, Release::NEWEST, FOUNDED_AT).state();
     write(
         "facts.txt",
-        format!("state: {state}\nrestore: {written}\nrestored state: {restored}\n"),
+        format!(
+            "state: {state}\nrestore: {written}\nrestored state: {restored}\nproofs: {proofs}\n"
+        ),
     );
 }

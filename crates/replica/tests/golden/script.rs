@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::MemoryBucket;
-use mendlog_base::{ReplicaId, Timestamp};
+use mendlog_base::{Level, ReplicaId, Timestamp};
 use mendlog_ledger::{
     Account, AccountId, BankId, BankStatus, Caller, CertificateSerial, ClientId, Control, Currency,
     IdWindow, Limit, Operation, Outcome, Reason, Reference, Request, RequestId, SetLimit, Transfer,
@@ -70,6 +70,9 @@ pub fn run(release: Release) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     script.open_accounts();
     script.pay();
     script.send_controls(release);
+    if release.level >= Level::RECEIPTS {
+        script.fill_receipt_tree();
+    }
     script.fill(100..104);
 
     let (plan, disk) = host::restore(&bucket);
@@ -211,6 +214,17 @@ impl Script {
             Control::AcceptArchiveLoss { epochs: 0 },
         ]);
         self.control(&[Control::RaiseLevel(release.level)]);
+    }
+
+    /// Logs enough entries for a segment to store nodes of the receipt tree on two levels. All are
+    /// refused, so that the balances are the same at every level.
+    fn fill_receipt_tree(&mut self) {
+        let too_large = |id| Transfer {
+            amount: 1_000_000,
+            ..transfer(id, TransferKind::Immediate)
+        };
+        let transfers: Vec<_> = (1000..1130).map(too_large).collect();
+        self.host.write(from_bank(4, &transfers));
     }
 
     /// Makes one payment for each ID, slowly enough for history to be archived and to leave the ID
