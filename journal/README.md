@@ -34,6 +34,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [id-window.md](id-window.md) | Forgetting old transfer IDs and idle clients, without paying twice |
 | [transfer-id-ownership.md](transfer-id-ownership.md) | Giving each bank its own IDs, and a payment sent again its first outcome |
 | [settlement.md](settlement.md) | Returns that need no history, and cycles that take no memory |
+| [receipt-tree.md](receipt-tree.md) | A Merkle tree for one byte an entry, and why replicas compare roots before they sign |
 | [retries.md](retries.md) | Giving a late retry its first answer, with no sessions |
 | [statements.md](statements.md) | A page of an account's history, for the cost of that page |
 | [enquiries.md](enquiries.md) | What became of a hold, running balances and lists, for under a byte a transfer |

@@ -136,18 +136,20 @@ fn a_log_that_is_never_idle_is_signed_once_a_second() {
 }
 
 #[test]
-fn three_replicas_of_six_make_no_receipt_and_payments_do_not_wait_for_more() {
+fn three_signatures_of_six_make_no_receipt_and_payments_do_not_wait_for_more() {
     let mut cluster = six();
-    let signatures = Messages::of("tree-root").from([D, E, F]);
-    let paid = cluster.lose(signatures.clone()).commit(transfer(1, 2, 1));
+    // A, B and C each hear of four equal roots, and sign. D hears of none, and does not.
+    let roots = Messages::of("tree-root");
+    cluster.crash([E, F]).lose(roots.clone().to([D]));
+    let paid = cluster.commit(transfer(1, 2, 1));
 
     let call = Call::Read(Caller::Operator, receipt_query(paid.position));
     let too_late = Rejection::Unavailable(Unavailability::Deadline);
     assert_eq!(cluster.ask(A, call), Err(too_late));
     assert!(cluster.status(A).receipts.unsigned_for > seconds(3));
 
-    // The log is idle, so the signatures can arrive only by being sent again.
-    cluster.allow(signatures);
+    // The log is idle, so D can hear the roots only if they are sent again.
+    cluster.allow(roots);
     receipt(&mut cluster, A, paid.position);
     assert_eq!(cluster.status(A).receipts.unsigned_for, Duration::ZERO);
     cluster.assert_serves().assert_guarantees_hold();

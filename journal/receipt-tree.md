@@ -1,0 +1,58 @@
+# The receipt tree, and signing it
+
+A bank needed to prove to a third party that a payment had settled. The log's own hashes could not serve: they have 128 bits, they form a
+chain and not a tree, and they do not cover outcomes. The limits were no longer wait, 5% more processor time at the peak, bounded memory, and
+five bytes of disk for each transfer. [The design](../docs/design/receipts.md) says how it works now.
+
+## Where the nodes go
+
+| Option | Disk for an entry | Why not |
+|---|---|---|
+| Every node | 64 bytes | Thirteen times the room that was left |
+| A new kind of table, from height 6 | 1 byte | Repair, state transfer, scrubbing, archiving, pruning and restore each list their tables, and each would need to learn of it |
+| **In the segment index, from height 6** | 1 byte | Chosen. None of those six changed. Measured, a segment index went from 11.3–13.0 to 13.6–14.1 bytes an entry, in runs too short to be exact |
+
+A segment's row in the manifest had no spare field, and level 1 had to keep its bytes. Its count of annotation leaves had 32 bits and
+needs 16, so the other 16 now count the leaves of tree nodes.
+
+Each segment repeats the frontier at its start. Without that, the left siblings of today's payment would be in the archive, and an outage
+of the archive would stop all receipts.
+
+## Which sizes to sign
+
+The primary could announce them, but then a receipt would depend on one more message from one replica. A fixed number of entries would
+sign too often at the peak and never at night. The first batch of each second of the log's time is the same on every replica, and needs no message.
+
+## What went wrong
+
+- **The first version signed at once.** An existing test forges one replica's checkpoint, as faulty memory might. The new checker failed it:
+  that replica signed a wrong root, and would have signed the right one for the same size after rebuilding. Four signatures were never at
+  risk, but a bank holding both would have had proof that the replica had lied. Replicas now compare roots before any of them signs. It costs
+  one more message from each replica for each checkpoint.
+- **The salts were first to come from a secret of their own,** because the ledger's key was derived from a client ID that the README prints.
+  That weakness also affected returns, and was fixed for both, so the tree uses the ledger's key.
+- **Salts first depended only on the position.** A restore uses positions again, so the opening of a lost entry would have given away the salt of its successor.
+
+## Processor time
+
+`benchmarks/receipts.py cost`, with six replicas, 150,000 single transfers a second, and data in memory. Other work kept the 32 cores at a load
+of 32 to 49, so waits were seconds long and say nothing. Times are microseconds for each entry on one replica, in the order of the runs.
+
+| | All threads | Background threads |
+|---|---|---|
+| Level 1 | 6.39, 4.93, 4.70 | 0.26, 0.28, 0.28 |
+| Level 2 | 5.35, 5.45, 5.01 | 0.78, 0.80, 0.76 |
+
+So the tree costs **0.5 µs an entry**, half as much again as the design's estimate of 0.34. That is 10% of these runs, in which overload made batches large and
+transfers cheap. It would be about 4% of the 12 to 14 µs that [a quiet machine](../results/2027-01-01-one-machine.md) took at this rate. In full batches a transfer
+takes under 2 µs, so there the tree adds a quarter or more, and one core can hash about two million entries a second.
+
+In a profile, SHA-256's compression function was about 58% of the tree's time, and no other function was over 11%. An entry takes five or six
+compressions: one for the commitment, two or three for the leaf, and two for its share of the nodes. Two ways to speed them up were tried alone, and neither
+was worth its `unsafe` code:
+
+| One compression | Best of 21, ns | Median |
+|---|---|---|
+| The processor's SHA instructions, as now | 45 | 45 |
+| The same, two inputs interleaved | 36 | 36 |
+| Sixteen inputs at once with AVX-512, as the compiler vectorized it | 38 | 89 |
