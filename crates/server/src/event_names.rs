@@ -37,7 +37,7 @@ replica_events! {
     Unreadable => "Unreadable", "The disk cannot be read at the start; the replica retries and changes nothing";
     Empty => "Empty", "The disk is empty or lost its superblock; it counts in no quorum until it has caught up";
     Checkpointed => "Checkpointed", "A checkpoint was written (at the debug level)";
-    ReceiptKeyLoaded => "ReceiptKeyLoaded", "The key that signs receipts was loaded, or has changed; the line has the public key";
+    ReceiptKeyLoaded => "ReceiptKeyLoaded", "The key that signs receipts was loaded, or has changed (at the debug level)";
     ReceiptKeyUnusable => "ReceiptKeyUnusable", "The file of the key that signs receipts cannot be read or written; payments continue";
     ReceiptRootDiffers => "ReceiptRootDiffers", "A peer has computed a different receipt tree for the same entries";
     HorizonMoved => "HorizonMoved", "Archived history has left the ID window";

@@ -53,6 +53,8 @@ fn request(call: &str) -> Value {
         "ListAccounts" | "ListOpenHolds" => json!({"bank": 1}),
         "GetLimits" | "GetPositions" | "GetCycle" => json!({"bank": 1}),
         "GetReturnable" => json!({"paymentPosition": 4}),
+        "GetReceipt" => json!({"position": 4}),
+        "GetConsistency" => json!({"oldSize": 1}),
         "GetAccounts" => json!({"ids": [1]}),
         "GetTransfers" => json!({"ids": [Uuid::new_v4()]}),
         "GetStatement" => json!({"account": 1}),
@@ -64,7 +66,7 @@ fn request(call: &str) -> Value {
 #[tokio::test]
 async fn each_identity_may_make_its_own_calls_and_no_others() {
     let cluster = Cluster::secure(1).await;
-    assert_eq!(every_call().len(), 19);
+    assert_eq!(every_call().len(), 21);
     let paid = cluster.curl(
         "certs/bank-1",
         "LedgerService/CreateTransfers",
@@ -112,6 +114,10 @@ async fn each_identity_may_make_its_own_calls_and_no_others() {
                 owner["totals"][0]["bank"] == 1
                     && owner["totals"][1].is_null()
                     && other == "permission_denied",
+                "{other}"
+            ),
+            "GetReceipt" => assert!(
+                owner["receipt"].is_string() && other == "not_found",
                 "{other}"
             ),
             "GetReturnable" => assert!(

@@ -37,7 +37,10 @@ impl EventLog {
         self.metrics.events.lock().record(replica_event);
         let event = event_names::name_of(replica_event);
         match replica_event {
-            Event::Checkpointed(_) | Event::EpochUploaded { .. } | Event::EpochReadBack { .. } => {
+            Event::Checkpointed(_)
+            | Event::ReceiptKeyLoaded(_)
+            | Event::EpochUploaded { .. }
+            | Event::EpochReadBack { .. } => {
                 tracing::debug!(event, skipped, "{replica_event}")
             }
             Event::Lost(_)
