@@ -276,7 +276,10 @@ impl FailureDetector {
     /// themselves, and so may be serving clients without it.
     pub fn is_cut_off(&self, cx: &Context) -> bool {
         let heard = self.heard_within(cx, cx.tuning.gossip_overdue() + self.extra_timeout(cx));
-        heard.len() + 1 < cx.quorums.witnesses()
+        // A process that has just resumed from a stall of its own has not read its peers' messages
+        // yet, so their silence says nothing about the network.
+        let has_listened = cx.now - self.resumed_at >= cx.tuning.gossip_overdue();
+        has_listened && heard.len() + 1 < cx.quorums.witnesses()
     }
 
     /// The time since a peer's last message, if it has sent any.
