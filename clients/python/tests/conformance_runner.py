@@ -35,6 +35,8 @@ def outcome_name(outcome: api.Outcome) -> str:
 def to_json(value: Any) -> Json:
     if isinstance(value, mendlog.Receipt):
         return value._asdict() | {"outcome": outcome_name(value.outcome)}
+    if isinstance(value, mendlog.VerifiedReceipt | mendlog.Checkpoint):
+        return {name: to_json(field) for name, field in value._asdict().items()}
     if isinstance(value, api.Control):
         kind = str(value.WhichOneof("kind"))
         return {"kind": kind, **to_json(getattr(value, kind))}
@@ -136,6 +138,11 @@ class Runner:
                     self.followed.close()
                 while self.clients:
                     self.clients.popitem()[1].close()
+            case "verify":
+                keys = mendlog.ReceiptKeys(given["keys"])
+                if "receipt" in given:
+                    return keys.verify_receipt(given["receipt"])
+                return keys.verify_consistency(given.get("trusted"), given["proof"])
             case "follow":
                 self.followed = self.clients[name].read_log(**given, follow=True)
             case "take":

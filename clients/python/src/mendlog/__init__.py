@@ -17,7 +17,9 @@ from mendlog._errors import (
     Error,
     IdConflict,
     Invalid,
+    NoProof,
     NotFound,
+    NotVerified,
     OutcomeUnknown,
     Refused,
     StaleCursor,
@@ -25,6 +27,7 @@ from mendlog._errors import (
     Unavailable,
 )
 from mendlog._idempotency import Receipt
+from mendlog._receipts import Checkpoint, ReceiptKeys, VerifiedReceipt
 from mendlog._tls import Tls
 from mendlog._transfers import hold, pay_back, post, transfer, void
 from mendlog.v1.ledger_pb2 import (
@@ -47,6 +50,7 @@ __all__ = [
     "AccountState",
     "BankLimits",
     "BankStatus",
+    "Checkpoint",
     "Client",
     "Control",
     "Denied",
@@ -57,10 +61,13 @@ __all__ = [
     "IdConflict",
     "Invalid",
     "Limit",
+    "NoProof",
     "NotFound",
+    "NotVerified",
     "Outcome",
     "OutcomeUnknown",
     "Receipt",
+    "ReceiptKeys",
     "Refused",
     "StaleCursor",
     "Tls",
@@ -68,6 +75,7 @@ __all__ = [
     "Transfer",
     "TransferKind",
     "Unavailable",
+    "VerifiedReceipt",
     "accept_archive_loss",
     "close_account",
     "close_cycle",

@@ -11,6 +11,7 @@ from mendlog._errors import (
     Error,
     IdConflict,
     Invalid,
+    NotVerified,
     OutcomeUnknown,
     Refused,
     TooOld,
@@ -19,6 +20,7 @@ from mendlog._errors import (
 )
 from mendlog._feed import read_log
 from mendlog._idempotency import Receipt, duplicate_ids, with_first_outcomes
+from mendlog._receipts import Note
 from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._tls import Tls
 from mendlog._transfers import Id, Time, nanoseconds
@@ -28,6 +30,13 @@ from mendlog.v1 import ledger_pb2 as api
 def _bound(time: Time | None) -> int | None:
     """One end of a range of time, as the API takes it."""
     return None if time is None else nanoseconds(time)
+
+
+def _sender_bank(sender: int | Literal["own", "operator"] | None) -> int | None:
+    """A sender, as the API's `sender_bank` takes it."""
+    if sender == "operator":
+        return 0
+    return None if sender == "own" else sender
 
 
 class Client:
@@ -178,10 +187,12 @@ class Client:
         read from the archive, an epoch at a time, so keep the range short.
         """
         request = api.GetTransfersRequest(
-            ids=map(str, ids), own_only=sender == "own", since=_bound(since), until=_bound(until)
+            ids=map(str, ids),
+            own_only=sender == "own",
+            sender_bank=_sender_bank(sender),
+            since=_bound(since),
+            until=_bound(until),
         )
-        if sender is not None and sender != "own":
-            request.sender_bank = 0 if sender == "operator" else sender
         attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(request.ids))
         return attempts.call("GetTransfers", request, api.GetTransfersResponse)
 
@@ -231,6 +242,38 @@ class Client:
         """What `pay_back` needs in order to return the payment at a position, and how much of it remains."""
         request = api.GetReturnableRequest(payment_position=payment_position)
         return Attempts(self._route, ITEMS_PER_ENTRY).call("GetReturnable", request, api.GetReturnableResponse)
+
+    def signed_receipt(
+        self,
+        id: Id | None = None,
+        *,
+        sender: int | Literal["own", "operator"] = "own",
+        position: int | None = None,
+        with_request: bool = False,
+    ) -> str:
+        """The receipt of a transfer in the ID window, or of the entry at a position of any age, as text.
+
+        Pass it to `ReceiptKeys.verify_receipt` before you rely on it. For a new entry, this waits about a second for
+        the replicas to sign.
+
+        With `with_request`, the receipt of your own entry also proves its client ID, its request number and the exact
+        reason for a refusal. A payee is not shown these, so do not give such a receipt to another bank.
+        """
+        request = api.GetReceiptRequest(
+            position=position,
+            transfer_id=None if id is None else str(id),
+            sender_bank=_sender_bank(sender),
+            with_request=with_request,
+        )
+        return Attempts(self._route).call_for_proof("GetReceipt", request, api.GetReceiptResponse).receipt
+
+    def consistency_proof(self, trusted: str | None = None) -> str:
+        """A recent checkpoint with the proof that it extends `trusted`. Pass both to `ReceiptKeys.verify_consistency`."""
+        try:
+            request = api.GetConsistencyRequest(old_size=0 if trusted is None else Note(trusted).size)
+        except NotVerified as error:
+            raise Invalid(str(error)) from None
+        return Attempts(self._route).call_for_proof("GetConsistency", request, api.GetConsistencyResponse).proof
 
     def read_log(
         self,

@@ -76,3 +76,15 @@ class NotFound(Error):
 
 class StaleCursor(Error):
     """The ledger has been restored to a point before a feed's cursor. The message says from where to resume."""
+
+
+class NoProof(Error):
+    """The log cannot give a signed receipt or a consistency proof. This does not mean that the entry does not exist.
+
+    Either the entry was logged before the cluster began to sign its log, or the log is shorter than the trusted
+    checkpoint.
+    """
+
+
+class NotVerified(Error):
+    """A signed receipt, a consistency proof or a list of keys was refused. The message says why."""

@@ -16,7 +16,7 @@ import grpc
 from google.protobuf.message import Message
 from grpc import StatusCode
 
-from mendlog._errors import Denied, Error, Invalid, NotFound, StaleCursor, Unavailable
+from mendlog._errors import Denied, Error, Invalid, NoProof, NotFound, StaleCursor, Unavailable
 from mendlog._tls import Credentials, Tls
 from mendlog.v1 import ledger_pb2 as api
 
@@ -29,6 +29,9 @@ TIMEOUT_PER_ITEM = 50e-6
 # A looked-up entry counts as this many items in a timeout. Each may need a disk read, and switching replicas
 # would discard that work.
 ITEMS_PER_ENTRY = 10
+# The extra seconds that an attempt to fetch a proof is given. Replicas sign about once a second, and a client
+# that left a healthy replica meanwhile would delay its own payments.
+SIGNING_WAIT = 2.0
 # How long a replica may do nothing but report overload before the client leaves it. Rate limits are the same
 # at every replica, but one replica may have a poor link or be short of memory.
 MAX_OVERLOADED = 3.0
@@ -185,6 +188,7 @@ class Attempts:
         self.route = route
         self.least_timeout = route.attempt_timeout + TIMEOUT_PER_ITEM * items
         self.may_have_run = False
+        self.records_latency = True
         self.restart()
 
     def restart(self) -> None:
@@ -209,7 +213,8 @@ class Attempts:
                     answered = link.write(LEDGER + method, request, answer, self.timeout(), self.due)
                 else:
                     answered = link.call(LEDGER + method, request, answer, self.timeout())
-                self.route.latency += (time.monotonic() - began - self.route.latency) / 8
+                if self.records_latency:
+                    self.route.latency += (time.monotonic() - began - self.route.latency) / 8
                 return answered
             except (grpc.RpcError, Silent, Untrusted) as error:
                 code, details = status_of(error)
@@ -217,6 +222,17 @@ class Attempts:
                 raise Unavailable("the client is closed") from closed
             self.may_have_run |= sent and code not in FINAL and code != StatusCode.UNAUTHENTICATED
             self.failed(link, code, details)
+
+    def call_for_proof(self, method: str, request: Message, answer: type[Answer]) -> Answer:
+        """Like `call`, for a read that may wait for the replicas to sign a checkpoint."""
+        self.least_timeout += SIGNING_WAIT
+        # The wait for signatures must not lengthen other calls' timeouts.
+        self.records_latency = False
+        try:
+            return self.call(method, request, answer)
+        except StaleCursor as error:
+            # The API uses one error code for both of these errors.
+            raise NoProof(str(error)) from None
 
     def failed(self, link: Link, code: StatusCode, details: str | None) -> None:
         """Handles a failure by switching replicas or backing off. Raises if retrying is useless."""

@@ -28,6 +28,7 @@ final class Call<Q, A> {
   private final Retries retries;
   private final Map<String, CompletableFuture<A>> running = new HashMap<>();
   private boolean isWrite;
+  private boolean isProof;
   private Runnable onOverload = () -> {};
 
   /** The attempt that the call is waiting for, or null during a pause. */
@@ -58,6 +59,12 @@ final class Call<Q, A> {
     return this;
   }
 
+  /** Marks the call as a read that may wait for the replicas to sign a checkpoint. */
+  Call<Q, A> asProof() {
+    isProof = true;
+    return this;
+  }
+
   boolean mayHaveRun() {
     return doubtful > 0;
   }
@@ -74,7 +81,8 @@ final class Call<Q, A> {
    * Makes the first attempt. If {@code link} is open, the request has been sent when this returns.
    */
   void start(Link link) {
-    var attempt = new Attempt(link, System.nanoTime(), retries.timeout());
+    long timeout = retries.timeout() + (isProof ? Config.SIGNING_WAIT : 0);
+    var attempt = new Attempt(link, System.nanoTime(), timeout);
     current = attempt;
     timer = route.after(attempt.timeout, () -> timedOut(attempt));
     if (link.isOpen()) {
@@ -106,7 +114,10 @@ final class Call<Q, A> {
     sent.whenCompleteAsync(
         (message, error) -> {
           if (error == null) {
-            route.recordLatency(System.nanoTime() - sentAt);
+            // The wait for signatures must not lengthen other calls' timeouts.
+            if (!isProof) {
+              route.recordLatency(System.nanoTime() - sentAt);
+            }
             answer.complete(message);
             return;
           }
@@ -152,6 +163,10 @@ final class Call<Q, A> {
     }
     try {
       timer = route.after(retries.after(failure, attempt.link), () -> start(route.link()));
+    } catch (MendlogException.StaleCursor error) {
+      // The API uses one error code for both of these errors.
+      answer.completeExceptionally(
+          isProof ? new MendlogException.NoProof(error.getMessage()) : error);
     } catch (MendlogException error) {
       answer.completeExceptionally(error);
     }

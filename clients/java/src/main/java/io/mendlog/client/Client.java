@@ -5,12 +5,15 @@ import io.grpc.ChannelCredentials;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.MethodDescriptor;
 import io.mendlog.v1.GetAccountsRequest;
+import io.mendlog.v1.GetConsistencyRequest;
+import io.mendlog.v1.GetConsistencyResponse;
 import io.mendlog.v1.GetCycleRequest;
 import io.mendlog.v1.GetHoldsRequest;
 import io.mendlog.v1.GetLimitsRequest;
 import io.mendlog.v1.GetLogPositionRequest;
 import io.mendlog.v1.GetLogPositionResponse;
 import io.mendlog.v1.GetPositionsRequest;
+import io.mendlog.v1.GetReceiptResponse;
 import io.mendlog.v1.GetReturnableRequest;
 import io.mendlog.v1.LedgerServiceGrpc;
 import java.time.Duration;
@@ -308,6 +311,30 @@ public final class Client implements AutoCloseable {
         LedgerServiceGrpc.getGetReturnableMethod(), request, Config.ITEMS_PER_ENTRY, Wire::decode);
   }
 
+  /**
+   * Fetches an entry's receipt, as text. Pass it to {@link ReceiptKeys#verifyReceipt} before you
+   * rely on it. For a new entry, this waits about a second for the replicas to sign.
+   */
+  public CompletableFuture<String> signedReceipt(ReceiptQuery query) {
+    var call = new Call<>(route, LedgerServiceGrpc.getGetReceiptMethod(), query.request, 1);
+    return read(call.asProof(), GetReceiptResponse::getReceipt);
+  }
+
+  /**
+   * Fetches a recent checkpoint, with the proof that it extends {@code trusted}, as text. Pass both
+   * to {@link ReceiptKeys#verifyConsistency}.
+   */
+  public CompletableFuture<String> consistencyProof(Optional<String> trusted) {
+    var request = GetConsistencyRequest.newBuilder();
+    try {
+      trusted.ifPresent(text -> request.setOldSize(SignedNote.parse(text).tree().size()));
+    } catch (MendlogException.NotVerified malformed) {
+      return CompletableFuture.failedFuture(new MendlogException.Invalid(malformed.getMessage()));
+    }
+    var call = new Call<>(route, LedgerServiceGrpc.getGetConsistencyMethod(), request.build(), 1);
+    return read(call.asProof(), GetConsistencyResponse::getProof);
+  }
+
   /** Opens a feed of the log's entries. It connects when it is first read. */
   public Feed feed(Feed.Query query) {
     return new Feed(route, deadline, query);
@@ -340,7 +367,10 @@ public final class Client implements AutoCloseable {
 
   private <Q, A, T> CompletableFuture<T> read(
       MethodDescriptor<Q, A> method, Q request, int items, Function<A, T> decode) {
-    var call = new Call<>(route, method, request, items);
+    return read(new Call<>(route, method, request, items), decode);
+  }
+
+  private <A, T> CompletableFuture<T> read(Call<?, A> call, Function<A, T> decode) {
     route.loop.execute(
         () -> {
           ScheduledFuture<?> timer =

@@ -28,6 +28,12 @@ final class Config {
   static final int ITEMS_PER_ENTRY = 10;
 
   /**
+   * The extra time that an attempt to fetch a proof is given. Replicas sign about once a second,
+   * and a client that left a healthy replica meanwhile would delay its own payments.
+   */
+  static final long SIGNING_WAIT = 2_000 * MILLISECOND;
+
+  /**
    * The longest that a write can be queued: 750 ms at its replica and as long again at the primary,
    * with a margin. Sending it again sooner would only add a copy to the same queues.
    */

@@ -141,4 +141,22 @@ public abstract sealed class MendlogException extends RuntimeException {
       super(message);
     }
   }
+
+  /**
+   * The log cannot give a signed receipt or a consistency proof: the entry was logged before the
+   * cluster began to sign its log, or the log is shorter than the trusted checkpoint. This does not
+   * mean that the entry does not exist.
+   */
+  public static final class NoProof extends MendlogException {
+    NoProof(String message) {
+      super(message);
+    }
+  }
+
+  /** A signed receipt, a consistency proof or a list of keys was refused. The message says why. */
+  public static final class NotVerified extends MendlogException {
+    NotVerified(String message) {
+      super(message);
+    }
+  }
 }

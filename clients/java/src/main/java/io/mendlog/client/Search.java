@@ -38,11 +38,7 @@ public final class Search {
   /** Finds only the entries of one sender, accepted or refused. */
   public Search sentBy(Sender sender) {
     var next = request.toBuilder().setOwnOnly(sender instanceof Sender.Own).clearSenderBank();
-    if (sender instanceof Sender.Bank bank) {
-      next.setSenderBank(bank.number());
-    } else if (sender instanceof Sender.Operator) {
-      next.setSenderBank(0);
-    }
+    Wire.senderBank(sender).ifPresent(next::setSenderBank);
     return new Search(next);
   }
 

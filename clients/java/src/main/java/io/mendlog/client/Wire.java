@@ -112,6 +112,13 @@ final class Wire {
     return isPresent ? OptionalLong.of(value) : OptionalLong.empty();
   }
 
+  /** The value of a request's {@code sender_bank} field. */
+  static OptionalInt senderBank(Sender sender) {
+    return sender instanceof Sender.Bank bank
+        ? OptionalInt.of(bank.number())
+        : optional(sender instanceof Sender.Operator, 0);
+  }
+
   static io.mendlog.v1.Account encode(Account account) {
     return io.mendlog.v1.Account.newBuilder()
         .setId(account.id())

@@ -150,6 +150,13 @@ public final class ConformanceRunner {
         }
         return Stream.generate(untaken::remove).limit(with.number()).toList();
       }
+      case "verify" -> {
+        var keys = ReceiptKeys.parse(with.get("keys").text());
+        return with.find("receipt").isPresent()
+            ? keys.verifyReceipt(with.get("receipt").text())
+            : keys.verifyConsistency(
+                with.find("trusted").map(Given::text), with.get("proof").text());
+      }
       case "feed" -> {
         return readFeed(client, with);
       }
@@ -201,6 +208,10 @@ public final class ConformanceRunner {
             : client.cycle(cycle, bank(with).getAsInt());
       }
       case "returnable" -> client.returnable(with.number());
+      case "signed_receipt" -> client.signedReceipt(receiptQuery(with));
+      case "consistency_proof" ->
+          client.consistencyProof(
+              Optional.of(with).filter(it -> !it.json.isJsonNull()).map(Given::text));
       default -> throw new IllegalArgumentException("this runner has no call " + call);
     };
   }
@@ -312,19 +323,26 @@ public final class ConformanceRunner {
     };
   }
 
+  private static Sender sender(Given sender) {
+    return switch (sender.text()) {
+      case "own" -> Sender.OWN;
+      case "operator" -> Sender.OPERATOR;
+      default -> Sender.bank(sender.integer());
+    };
+  }
+
+  private static ReceiptQuery receiptQuery(Given with) {
+    Sender sender = with.find("sender").map(ConformanceRunner::sender).orElse(Sender.OWN);
+    ReceiptQuery query =
+        with.find("id")
+            .map(id -> ReceiptQuery.transfer(sender, id.id()))
+            .orElseGet(() -> ReceiptQuery.position(with.get("position").number()));
+    return with.flag("with_request") ? query.withRequest() : query;
+  }
+
   private static Search search(Given with) {
     Search search = Search.of(with.get("ids").map(Given::id));
-    search =
-        with.apply(
-            search,
-            "sender",
-            (it, sender) ->
-                it.sentBy(
-                    switch (sender.text()) {
-                      case "own" -> Sender.OWN;
-                      case "operator" -> Sender.OPERATOR;
-                      default -> Sender.bank(sender.integer());
-                    }));
+    search = with.apply(search, "sender", (it, sender) -> it.sentBy(sender(sender)));
     search = with.apply(search, "since", (it, time) -> it.since(time.time()));
     return with.apply(search, "until", (it, time) -> it.until(time.time()));
   }

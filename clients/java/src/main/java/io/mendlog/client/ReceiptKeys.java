@@ -1,0 +1,152 @@
+package io.mendlog.client;
+
+import static io.mendlog.client.ProofText.require;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The replicas' public keys, which verify signed receipts and consistency proofs without a cluster.
+ * Every method throws {@link MendlogException.NotVerified} for anything that it refuses.
+ *
+ * <p>The list may also have the keys of replaced replicas, and keys from before a restore, for old
+ * receipts. Each replica counts once.
+ */
+public final class ReceiptKeys {
+  private static final String PROOF_AND_NOTE =
+      "(?<proof>(?:" + ProofText.HASH + "\n)*+)\n(?<note>(?s:.*))";
+  private static final Pattern RECEIPT =
+      Pattern.compile(
+          "c2sp[.]org/tlog-proof@v1\nextra (?<extra>%s)\nindex (?<index>%s)\n%s"
+              .formatted(ProofText.BASE64, ProofText.NUMBER, PROOF_AND_NOTE));
+  private static final Pattern CONSISTENCY =
+      Pattern.compile("old (?<old>%s)\n%s".formatted(ProofText.NUMBER, PROOF_AND_NOTE));
+
+  /** A leaf has a version byte, a commitment of 32 bytes, and then the entry. */
+  private static final int ENTRY_OFFSET = 33;
+
+  private static final byte LEAF_VERSION = 1;
+  private static final byte[] COMMITMENT_PREFIX = {2};
+
+  /** A commitment's opening has a salt, a client ID, a request number and an outcome. */
+  private static final int OPENING_SIZE = 41;
+
+  private static final int SALT_SIZE = 16;
+  private static final String NOT_INCLUDED = "the entry is not in the log that the replicas signed";
+  private static final String UNKNOWN = "the entry is of a kind that this version does not know";
+
+  private final List<ReplicaKey> keys;
+
+  private ReceiptKeys(List<ReplicaKey> keys) {
+    this.keys = keys;
+  }
+
+  /** Parses the text that {@code mendlog receipt keys} prints. */
+  public static ReceiptKeys parse(String text) {
+    List<ReplicaKey> keys =
+        Arrays.stream(text.split("\n"))
+            .map(String::trim)
+            .filter(line -> !line.isEmpty() && !line.startsWith("#"))
+            .map(ReplicaKey::parse)
+            .toList();
+    require(!keys.isEmpty(), "the list of keys is empty");
+    keys.forEach(key -> keys.forEach(key::checkAgreesWith));
+    return new ReceiptKeys(keys);
+  }
+
+  /** Verifies a receipt, and returns what it proves. */
+  public VerifiedReceipt verifyReceipt(String receipt) {
+    Matcher found = ProofText.match(RECEIPT, receipt, "the receipt");
+    byte[] extra = ProofText.base64(found.group("extra"));
+    int openingSize = extra[0];
+    require(
+        (openingSize == 0 || openingSize == OPENING_SIZE) && extra.length > openingSize,
+        "the receipt's `extra` line is malformed");
+    byte[] opening = Arrays.copyOfRange(extra, 1, 1 + openingSize);
+    byte[] leaf = Arrays.copyOfRange(extra, 1 + openingSize, extra.length);
+    long index = ProofText.number(found.group("index"));
+    SignedNote note = SignedNote.parse(found.group("note"));
+
+    require(note.tree().includes(leaf, index, ProofText.hashes(found.group("proof"))), NOT_INCLUDED);
+    require(leaf.length >= ENTRY_OFFSET && leaf[0] == LEAF_VERSION, "the leaf is malformed");
+    if (openingSize > 0) {
+      byte[] commitment = Arrays.copyOfRange(leaf, 1, ENTRY_OFFSET);
+      require(Arrays.equals(commitment, MerkleTree.sha256(COMMITMENT_PREFIX, opening)), NOT_INCLUDED);
+    }
+    Checkpoint checkpoint = verifySignatures(note);
+    return new VerifiedReceipt(decodeEntry(leaf, opening), checkpoint);
+  }
+
+  /**
+   * Verifies that the checkpoint in {@code proof} is signed and extends {@code trusted}, and returns
+   * that checkpoint.
+   *
+   * @param trusted the {@link Checkpoint#text} of a checkpoint that you verified earlier, or empty
+   *     for your first; its own signatures are not checked again
+   */
+  public Checkpoint verifyConsistency(Optional<String> trusted, String proof) {
+    SignedNote old = trusted.map(SignedNote::parse).orElse(null);
+    Matcher found = ProofText.match(CONSISTENCY, proof, "the consistency proof");
+    long oldSize = ProofText.number(found.group("old"));
+    List<byte[]> hashes = ProofText.hashes(found.group("proof"));
+    SignedNote note = SignedNote.parse(found.group("note"));
+    Checkpoint checkpoint = verifySignatures(note);
+    require(
+        old == null
+            ? oldSize == 0 && hashes.isEmpty()
+            : old.ledger().equals(note.ledger())
+                && old.tree().size() == oldSize
+                && note.tree().extendsTree(old.tree(), hashes),
+        "the signed log does not extend the trusted checkpoint");
+    return checkpoint;
+  }
+
+  private Checkpoint verifySignatures(SignedNote note) {
+    List<ReplicaKey> own = keys.stream().filter(key -> key.origin().equals(note.origin())).toList();
+    require(
+        !own.isEmpty(),
+        "the checkpoint is from " + note.origin() + ", and none of the keys is for that log");
+    List<Integer> signers =
+        own.stream()
+            .filter(key -> key.hasSigned(note))
+            .map(ReplicaKey::replica)
+            .distinct()
+            .sorted()
+            .toList();
+    int needed = own.get(0).replicas() / 2 + 1;
+    require(
+        signers.size() >= needed,
+        "the checkpoint needs the signatures of " + needed + " replicas, and has " + signers.size());
+    return new Checkpoint(note.origin(), note.tree().size(), signers, note.text());
+  }
+
+  private static Entry decodeEntry(byte[] leaf, byte[] opening) {
+    var wire = io.mendlog.v1.Entry.newBuilder();
+    try {
+      wire.mergeFrom(leaf, ENTRY_OFFSET, leaf.length - ENTRY_OFFSET);
+    } catch (InvalidProtocolBufferException error) {
+      throw new MendlogException.NotVerified(UNKNOWN);
+    }
+    if (opening.length > 0) {
+      var fields = ByteBuffer.wrap(opening).position(SALT_SIZE);
+      var clientId = new UUID(fields.getLong(), fields.getLong());
+      wire.setClientId(clientId.equals(Wire.NIL) ? "" : clientId.toString())
+          .setRequestNumber(fields.getLong())
+          .setOutcomeValue(Byte.toUnsignedInt(fields.get()));
+    }
+    boolean hasOperation = wire.hasAccount() || wire.hasTransfer() || wire.hasControl();
+    require(
+        wire.getOutcome() != io.mendlog.v1.Outcome.UNRECOGNIZED
+            && wire.getTransfer().getKind() != io.mendlog.v1.TransferKind.UNRECOGNIZED
+            && hasOperation == (wire.getOutcomeValue() != 0)
+            && wire.hasControl() == (wire.getControl().getKindCase().getNumber() != 0),
+        UNKNOWN);
+    return Wire.decode(wire.build());
+  }
+}
