@@ -8,14 +8,14 @@ export CARGO_INCREMENTAL ?= 0
 export CARGO_PROFILE_DEV_DEBUG ?= false
 export CARGO_PROFILE_DEV_CODEGEN_UNITS ?= 1
 
-.PHONY: build test attacks soak evaluation flow-control planted-bugs patches imports docs reference fmt clippy proto rust python java conformance alerts console binary
+.PHONY: build test attacks soak evaluation flow-control planted-bugs patches imports docs reference fmt clippy proto rust python java conformance stock-verifier alerts console binary
 .NOTPARALLEL:
 
 build:
 	cargo build --release --locked
 
 # The quickest checks come first.
-test: fmt patches imports docs proto alerts clippy rust python java conformance console
+test: fmt patches imports docs proto alerts clippy rust python java conformance stock-verifier console
 
 # Runs every case of the PAR paper's experiments. See docs/design/testing.md.
 evaluation:
@@ -81,6 +81,11 @@ java: binary
 # Runs one list of cases with each of the three clients. See clients/conformance/README.md.
 conformance: python java
 	scripts/test-conformance.sh
+
+# Checks receipts from a real cluster with Go's stock packages. See docs/receipts.md.
+stock-verifier: binary
+	scripts/need.sh go=golang-go
+	cd testing/stock-verifier && go test -count 1 .
 
 alerts:
 	scripts/test-alerts.sh

@@ -489,3 +489,62 @@ cases:
           entries:
             - transfer: {kind: void, reason: AM04}
             - transfer: {kind: return, amount: 60, reason: AC04, original: {position: $paid.0.position}}
+
+  - name: the vectors of receipts and consistency proofs are verified or refused
+    vectors: true
+
+  - name: a receipt proves a payment to its payee, and the request only to its sender
+    replicas: 3
+    steps:
+      - {as: bank-1, pay: {id: $id-a, debit: 1, credit: 2, amount: 250, reference: Café 88}, save: paid}
+      - apply_controls: [{kind: freeze_account, account: 1, debits: true}]
+      - {as: bank-1, submit: [{id: $id-b, debit: 1, credit: 2, amount: 5}], expect: [account_frozen], save: refused}
+      - save_keys: keys
+      - {as: bank-1, signed_receipt: {id: $id-a}, save: receipt}
+      - &proves_payment
+        verify: {keys: $keys, receipt: $receipt}
+        expect:
+          entry:
+            position: $paid.position
+            sender_bank: 1
+            request_number: 0
+            outcome: accepted
+            transfer: {id: $id-a, debit: 1, credit: 2, amount: 250, reference: Café 88}
+      - {as: bank-2, signed_receipt: {id: $id-a, sender: 1, with_request: true}, save: receipt}
+      - *proves_payment
+      - {signed_receipt: {position: $paid.position}, save: receipt}
+      - *proves_payment
+      - {as: bank-1, signed_receipt: {id: $id-b, with_request: true}, save: receipt}
+      - {verify: {keys: $keys, receipt: $receipt}, expect: {entry: {outcome: account_frozen, request_number: 2}}}
+      - {as: bank-2, signed_receipt: {position: $refused.0.position, with_request: true}, save: receipt}
+      - {verify: {keys: $keys, receipt: $receipt}, expect: {entry: {outcome: counterparty_unavailable, request_number: 0}}}
+      - {as: bank-2, signed_receipt: {id: $id-a}, expect: {error: not_found}}
+      - {as: bank-3, signed_receipt: {id: $id-a, sender: 1}, expect: {error: not_found}}
+      - {as: bank-3, signed_receipt: {position: $paid.position}, expect: {error: not_found}}
+      - kill: primary
+      - {as: bank-1, signed_receipt: {id: $id-a}, save: receipt}
+      - *proves_payment
+
+  - name: a consistency proof shows whether a restore kept a trusted checkpoint
+    steps:
+      - {pay: {debit: 1, credit: 2, amount: 1}, save: kept}
+      - save_keys: keys
+      - {as: bank-2, consistency_proof: null, save: proof}
+      - {verify: {keys: $keys, proof: $proof}, expect: {signers: [0]}, save: early}
+      - submit: {repeat: 20, item: {debit: 1, credit: 2, amount: 2}}
+      - {as: bank-2, consistency_proof: $early.text, save: proof}
+      - {verify: {keys: $keys, trusted: $early.text, proof: $proof}, save: late}
+      - {as: bank-2, consistency_proof: not a checkpoint, expect: {error: invalid}}
+      - restore: $kept.position
+      - {as: bank-2, consistency_proof: $late.text, expect: {error: precondition}}
+      - {as: bank-2, feed: {after: $kept.position}, save: after}
+      - apply_controls: [{kind: open, incarnation: $after.incarnation}]
+      - submit: {repeat: 40, item: {debit: 1, credit: 2, amount: 3}}
+      - {as: bank-2, consistency_proof: $early.text, save: proof}
+      - verify: {keys: $keys, trusted: $early.text, proof: $proof}
+        expect: {error: not_verified, message: {matching: none of the keys}}
+      - save_keys: keys
+      - verify: {keys: $keys, trusted: $early.text, proof: $proof}
+      - {as: bank-2, consistency_proof: $late.text, save: proof}
+      - verify: {keys: $keys, trusted: $late.text, proof: $proof}
+        expect: {error: not_verified, message: {matching: does not extend}}

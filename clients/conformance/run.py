@@ -31,6 +31,7 @@ from cluster import HOST, Cluster, free_addresses, run
 from mendlog import Outcome
 
 CASES = Path(__file__).with_name("cases.yaml")
+VECTORS = Path(__file__).with_name("receipts.json")
 # Only a failing case waits this long, so both can be generous to a busy machine.
 DEADLINE_SECONDS = 60
 RUNNER_TIMEOUT_SECONDS = 150
@@ -232,6 +233,9 @@ class Scenario:
     def do_sleep(self, _: str, seconds: float) -> None:
         time.sleep(seconds)
 
+    def do_save_keys(self, _: str, name: str) -> None:
+        self._saved[name] = self._saved.get(name, "") + self._cluster.receipt_keys()
+
     def do_restore(self, client: str, position: int) -> None:
         self.do_kill(client, "all")
         old = self._cluster
@@ -239,7 +243,29 @@ class Scenario:
         self._use(Cluster(tls=True, replicas=len(old.addresses), restore=flags))
 
 
+def run_vectors(runner: Runner) -> None:
+    """Has a client verify each vector of receipts.json, and each changed copy of those marked `every_byte`."""
+
+    def verify(name: str, given: dict[str, str], expected: Any) -> None:
+        runner.send({"client": "", "call": "verify", "with": given})
+        check(expected, runner.receive(), f"{name}: the answer")
+
+    listed = json.loads(VECTORS.read_text(encoding="utf-8"))
+    refused = {"error": "not_verified"}
+    for vector in listed["vectors"]:
+        field = "receipt" if "receipt" in vector else "proof"
+        given = {"keys": listed["keys"]} | {key: vector[key] for key in ("keys", "trusted", field) if key in vector}
+        expected = vector.get("expect") or refused | {"message": {"matching": vector["refused"]}}
+        verify(vector["name"], given, expected)
+        for at in range(len(given[field].encode()) if vector.get("every_byte") else 0):
+            changed = bytearray(given[field].encode())
+            changed[at] ^= 1
+            verify(f"{vector['name']}, with byte {at} changed", given | {field: changed.decode()}, refused)
+
+
 def run_case(runner: Runner, setup: list[dict[str, Any]], case: dict[str, Any]) -> None:
+    if case.get("vectors"):
+        return run_vectors(runner)
     printed_before = runner.stderr()
     with ExitStack() as cleanup:
         scenario = Scenario(runner, case.get("replicas", 1), cleanup)
@@ -275,7 +301,8 @@ def run_client(name: str, command: str, setup: list[dict[str, Any]], cases: list
 
 def uncovered_outcomes(listed: dict[str, Any]) -> list[str]:
     """The API's outcomes that no case expects, and for which the list gives no reason."""
-    expected = set(re.findall(r"\w+", json.dumps([step.get("expect") for c in listed["cases"] for step in c["steps"]])))
+    steps = [step for case in listed["cases"] for step in case.get("steps", [])]
+    expected = set(re.findall(r"\w+", json.dumps([step.get("expect") for step in steps])))
     outcomes = [name.removeprefix("OUTCOME_").lower() for name in Outcome.keys()]
     return [name for name in outcomes if name not in expected and name not in listed["outcomes_without_a_case"]]
 

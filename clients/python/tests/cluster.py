@@ -104,6 +104,18 @@ class Cluster:
             time.sleep(0.02)
         raise TimeoutError("no replica became the primary")
 
+    def receipt_keys(self) -> str:
+        """What `mendlog receipt keys` prints, once every replica has made its key."""
+        own = self.tls("bank-1")
+        command = [os.environ["MENDLOG"], "receipt", "keys", "--addresses", ",".join(self.addresses)]
+        command += ["--tls-ca", str(own.ca), "--tls-cert", str(own.cert), "--tls-key", str(own.key)]
+        for _ in range(1000):
+            ran = subprocess.run(command, capture_output=True, text=True)
+            if ran.returncode == 0:
+                return ran.stdout
+            time.sleep(0.05)
+        raise TimeoutError(ran.stderr)
+
     def _channel(self, address: str) -> grpc.Channel:
         options = [("grpc.use_local_subchannel_pool", 1)]
         if not self._has_tls:

@@ -29,6 +29,8 @@ mod response_body;
 mod shared_scan;
 mod subscribers;
 
+#[cfg(test)]
+mod receipt_vectors;
 mod receipts;
 mod replica;
 mod request_body;
