@@ -497,7 +497,7 @@ cases:
     replicas: 3
     steps:
       - {as: bank-1, pay: {id: $id-a, debit: 1, credit: 2, amount: 250, reference: Café 88}, save: paid}
-      - apply_controls: [{kind: freeze_account, account: 1, debits: true}]
+      - apply_controls: [{kind: freeze_account, account: 1, debits: true, credits: false}]
       - {as: bank-1, submit: [{id: $id-b, debit: 1, credit: 2, amount: 5}], expect: [account_frozen], save: refused}
       - save_keys: keys
       - {as: bank-1, signed_receipt: {id: $id-a}, save: receipt}

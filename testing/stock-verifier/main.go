@@ -23,15 +23,15 @@ import (
 
 const (
 	number       = `(0|[1-9][0-9]*)`
-	proofAndNote = `((?:\S+\n)*)\n((?s:.*))$`
+	proofAndNote = `((?:[!-~]+\n)*)\n((?s:.*))$`
 	openingSize  = 41
 )
 
 var (
-	receiptText    = regexp.MustCompile(`^c2sp\.org/tlog-proof@v1\nextra (\S+)\nindex ` + number + `\n` + proofAndNote)
+	receiptText    = regexp.MustCompile(`^c2sp\.org/tlog-proof@v1\nextra ([!-~]+)\nindex ` + number + `\n` + proofAndNote)
 	proofText      = regexp.MustCompile(`^old ` + number + `\n` + proofAndNote)
-	checkpointText = regexp.MustCompile(`^((mendlog/[0-9a-f]{16})\S*)\n([1-9][0-9]*)\n(\S+)\n\n((?:— \S+ \S+\n)+)$`)
-	keyText        = regexp.MustCompile(`^(((mendlog/[0-9a-f]{16})[^/]*)/replica-[0-9]+-of-([0-9]+))\+[0-9a-f]{8}\+(\S+)$`)
+	checkpointText = regexp.MustCompile(`^((mendlog/[0-9a-f]{16})[!-~]*)\n([1-9][0-9]*)\n([!-~]+)\n\n((?:— [!-~]+ [!-~]+\n)+)$`)
+	keyText        = regexp.MustCompile(`^(((mendlog/[0-9a-f]{16})[^/]*)/replica-[0-9]+-of-([0-9]+))\+[0-9a-f]{8}\+([!-~]+)$`)
 )
 
 // key is one replica's public key. Its name gives the log, the replica and the size of the cluster.

@@ -18,6 +18,7 @@ mod cluster;
 mod decoders;
 mod input;
 mod memory;
+mod receipts;
 mod sample;
 mod state_machine;
 
@@ -36,7 +37,7 @@ pub struct Target {
 
 impl Target {
     /// Every target.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self {
             name: "requests",
             run: decoders::requests,
@@ -44,6 +45,10 @@ impl Target {
         Self {
             name: "blocks",
             run: decoders::blocks,
+        },
+        Self {
+            name: "receipts",
+            run: receipts::run,
         },
         Self {
             name: "log",

@@ -78,11 +78,10 @@ class StaleCursor(Error):
     """The ledger has been restored to a point before a feed's cursor. The message says from where to resume."""
 
 
-class NoProof(Error):
-    """The log cannot give a signed receipt or a consistency proof. This does not mean that the entry does not exist.
+class Precondition(Error):
+    """The cluster is not in a state that allows the call. Nothing ran. The message says why.
 
-    Either the entry was logged before the cluster began to sign its log, or the log is shorter than the trusted
-    checkpoint.
+    For example, an entry from before the cluster began to sign its log has no signed receipt.
     """
 
 

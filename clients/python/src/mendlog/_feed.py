@@ -10,6 +10,7 @@ from uuid import uuid4
 
 import grpc
 
+from mendlog._errors import StaleCursor
 from mendlog._route import LEDGER, Attempts, Route, Silent, Untrusted, status_of
 from mendlog.v1 import ledger_pb2 as api
 
@@ -67,4 +68,6 @@ def read_log(
                 code, details = status_of(error)
             finally:
                 stream.cancel()
+            if code == grpc.StatusCode.FAILED_PRECONDITION:
+                raise StaleCursor(details)
             attempts.failed(link, code, details)

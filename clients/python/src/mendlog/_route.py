@@ -16,7 +16,7 @@ import grpc
 from google.protobuf.message import Message
 from grpc import StatusCode
 
-from mendlog._errors import Denied, Error, Invalid, NoProof, NotFound, StaleCursor, Unavailable
+from mendlog._errors import Denied, Error, Invalid, NotFound, Precondition, Unavailable
 from mendlog._tls import Credentials, Tls
 from mendlog.v1 import ledger_pb2 as api
 
@@ -43,7 +43,7 @@ FINAL: dict[StatusCode, type[Error]] = {
     StatusCode.INVALID_ARGUMENT: Invalid,
     StatusCode.ALREADY_EXISTS: Invalid,
     StatusCode.NOT_FOUND: NotFound,
-    StatusCode.FAILED_PRECONDITION: StaleCursor,
+    StatusCode.FAILED_PRECONDITION: Precondition,
     StatusCode.PERMISSION_DENIED: Denied,
 }
 
@@ -228,11 +228,7 @@ class Attempts:
         self.least_timeout += SIGNING_WAIT
         # The wait for signatures must not lengthen other calls' timeouts.
         self.records_latency = False
-        try:
-            return self.call(method, request, answer)
-        except StaleCursor as error:
-            # The API uses one error code for both of these errors.
-            raise NoProof(str(error)) from None
+        return self.call(method, request, answer)
 
     def failed(self, link: Link, code: StatusCode, details: str | None) -> None:
         """Handles a failure by switching replicas or backing off. Raises if retrying is useless."""

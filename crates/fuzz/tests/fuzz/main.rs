@@ -40,6 +40,11 @@ fn corrupted_blocks_splice_into_the_original_or_into_nothing() {
 }
 
 #[test]
+fn an_edited_receipt_or_consistency_proof_is_refused() {
+    fuzz("receipts", 3_000, &["receipt", "consistency"]);
+}
+
+#[test]
 fn any_log_can_be_applied_and_checkpointed() {
     fuzz("log", 500, &["entries"]);
 }

@@ -73,7 +73,7 @@ fn entries() -> Vec<Entry> {
         position: Position(1 << 44),
         time: Timestamp(1_798_000_000_123_456_789),
         amount: i64::MAX as u64,
-        seal: u64::MAX - 1,
+        mac: u64::MAX - 1,
     };
     let transfers = [
         payment,

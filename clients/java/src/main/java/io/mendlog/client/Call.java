@@ -163,10 +163,6 @@ final class Call<Q, A> {
     }
     try {
       timer = route.after(retries.after(failure, attempt.link), () -> start(route.link()));
-    } catch (MendlogException.StaleCursor error) {
-      // The API uses one error code for both of these errors.
-      answer.completeExceptionally(
-          isProof ? new MendlogException.NoProof(error.getMessage()) : error);
     } catch (MendlogException error) {
       answer.completeExceptionally(error);
     }

@@ -62,7 +62,7 @@ record Failure(Kind kind, Status status) {
   MendlogException toException() {
     return switch (status.getCode()) {
       case NOT_FOUND -> new MendlogException.NotFound(describe());
-      case FAILED_PRECONDITION -> new MendlogException.StaleCursor(describe());
+      case FAILED_PRECONDITION -> new MendlogException.Precondition(describe());
       case PERMISSION_DENIED -> new MendlogException.Denied(describe());
       default -> new MendlogException.Invalid(describe());
     };

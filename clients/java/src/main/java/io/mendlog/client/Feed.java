@@ -196,6 +196,9 @@ public final class Feed implements Iterable<Feed.Page>, AutoCloseable {
             event instanceof Failure given
                 ? given
                 : Failure.of(Status.UNAVAILABLE.withDescription("it ended the feed"));
+        if (failure.status().getCode() == Status.Code.FAILED_PRECONDITION) {
+          throw new MendlogException.StaleCursor(failure.describe());
+        }
         TimeUnit.NANOSECONDS.sleep(
             Math.min(retries.after(failure, stream.link), due - System.nanoTime()));
         if (System.nanoTime() - due >= 0) {

@@ -143,12 +143,11 @@ public abstract sealed class MendlogException extends RuntimeException {
   }
 
   /**
-   * The log cannot give a signed receipt or a consistency proof: the entry was logged before the
-   * cluster began to sign its log, or the log is shorter than the trusted checkpoint. This does not
-   * mean that the entry does not exist.
+   * The cluster is not in a state that allows the call. For example, an entry from before the
+   * cluster began to sign its log has no signed receipt. Nothing ran. The message says why.
    */
-  public static final class NoProof extends MendlogException {
-    NoProof(String message) {
+  public static final class Precondition extends MendlogException {
+    Precondition(String message) {
       super(message);
     }
   }
