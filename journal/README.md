@@ -76,6 +76,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [identity.md](identity.md) | Who is calling: certificates, permissions, and shutting out |
 | [console-access.md](console-access.md) | Showing the banks to the operator alone, without giving Prometheus a key that moves money |
 | [hostile-callers.md](hostile-callers.md) | Counting all that a bank can make a replica hold or do, and handshakes from strangers |
+| [receipt-format.md](receipt-format.md) | What a receipt's leaf holds, what it hides, and how a verifier knows how many must sign |
 | [java-client.md](java-client.md) | A Java client, and one list of cases for three clients |
 | [client.md](client.md) | When to leave a replica, how to merge requests, and what an error may claim |
 | [packets.md](packets.md) | Why waits were seconds long on separate machines, and after the loss of a site |

@@ -192,7 +192,7 @@ func TestARealCluster(t *testing.T) {
 	for _, flag := range [][2]string{{"--salvage", "first"}, {"--data", "second"}} {
 		restore = append(restore, flag[0])
 		for replica := range c.addresses {
-			restore = append(restore, filepath.Join(home, flag[1], strconv.Itoa(replica)))
+			restore = append(restore, filepath.Join(home, flag[1], "replica-"+strconv.Itoa(replica)))
 		}
 	}
 	c.run(restore...)

@@ -26,6 +26,7 @@ mod payments;
 mod permissions;
 mod power_cuts;
 mod readme;
+mod receipt_commands;
 mod receipt_keys;
 mod recover;
 mod reference;

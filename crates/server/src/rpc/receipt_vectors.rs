@@ -150,11 +150,13 @@ fn entries() -> Vec<Entry> {
         Control::CloseCycle { cycle: 14 },
         Control::RaiseLevel(Level(2)),
     ];
-    let operations = (transfers.map(Operation::Transfer).into_iter())
-        .chain([Operation::Account(opened)])
-        .chain(controls.map(Operation::Control));
-    let with_placeholder = operations.map(Some).chain([None]);
-    with_placeholder.zip(0..).map(entry).collect()
+    // The controls come last, so that a new kind can be appended without moving any other entry.
+    let operations = (transfers
+        .map(|it| Some(Operation::Transfer(it)))
+        .into_iter())
+    .chain([Some(Operation::Account(opened)), None])
+    .chain(controls.map(|it| Some(Operation::Control(it))));
+    operations.zip(0..).map(entry).collect()
 }
 
 fn entry((operation, index): (Option<Operation>, u64)) -> Entry {
