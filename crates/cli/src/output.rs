@@ -3,7 +3,10 @@
 //! Results go to standard output. Progress, advice and errors go to standard error.
 
 use std::fmt::Display;
+use std::fs::{File, Permissions};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use comfy_table::{CellAlignment, Table, presets};
@@ -180,4 +183,21 @@ pub fn reference(transfer: &Transfer) -> String {
         }
     };
     transfer.reference.chars().map(printable).collect()
+}
+
+/// Replaces a file atomically and durably, so that neither a concurrent reader nor a crash finds
+/// part of it. `mode` gives the new file's permissions, before the umask is applied.
+pub fn replace_file(path: &Path, text: &str, mode: u32) -> Result {
+    let write = || -> Result {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().unwrap_or(&path);
+        let mut file = tempfile::Builder::new()
+            .permissions(Permissions::from_mode(mode))
+            .tempfile_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        Ok(File::open(directory)?.sync_all()?)
+    };
+    write().context(format!("cannot write {}", path.display()))
 }

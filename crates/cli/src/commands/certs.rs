@@ -1,7 +1,6 @@
 //! `mendlog certs`: a small certificate authority, for operators who do not have their own.
 
 use std::fs;
-use std::io::Write;
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -19,7 +18,7 @@ use rustls_pki_types::pem::PemObject;
 
 use crate::data::cluster_name;
 use crate::error::{Context, Error, Exit, Result};
-use crate::output::{print, table};
+use crate::output::{print, replace_file, table};
 
 /// The signature algorithm. The library's default, P-384, makes handshakes so slow that banks time
 /// out when many connect together.
@@ -271,20 +270,6 @@ impl Args {
 }
 
 fn save(path: &Path, certificate: &str, key: &KeyPair) -> Result {
-    replace(&path.with_extension("key"), &key.serialize_pem(), SECRET)?;
-    replace(path, certificate, PUBLIC)
-}
-
-/// Replaces a file atomically, because a running replica may be reading it.
-fn replace(path: &Path, text: &str, mode: u32) -> Result {
-    let write = || -> Result {
-        let permissions = std::os::unix::fs::PermissionsExt::from_mode(mode);
-        let directory = path.parent().expect("it was joined to a directory");
-        let mut file = tempfile::Builder::new()
-            .permissions(permissions)
-            .tempfile_in(directory)?;
-        file.write_all(text.as_bytes())?;
-        Ok(file.persist(path)?.sync_all()?)
-    };
-    write().context(format!("cannot write {}", path.display()))
+    replace_file(&path.with_extension("key"), &key.serialize_pem(), SECRET)?;
+    replace_file(path, certificate, PUBLIC)
 }

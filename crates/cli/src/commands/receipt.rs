@@ -2,7 +2,7 @@
 //! that verify them.
 
 use std::fs::File;
-use std::io::{Read, Write};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
@@ -205,6 +205,11 @@ fn verify(args: Verify) -> Result {
             let verified = keys.verify_receipt(&text).map_err(not_verified)?;
             args.format.print_one(&verified, || describe(&verified))
         }
+        (None, Some(_)) if text.parse::<Receipt>().is_ok() => Err(Error::new(
+            "--trusted is for a consistency proof, but this is a receipt",
+        )
+        .help("verify the receipt without --trusted, and then give it to `mendlog receipt checkpoint --trusted`")
+        .exit(Exit::Usage)),
         (Some(size @ 1..), None) => Err(Error::new(format!(
             "{} is a consistency proof from a checkpoint of size {size}",
             args.file.display()
@@ -330,21 +335,12 @@ fn read(path: &Path) -> Result<String> {
     Ok(text)
 }
 
-/// Replaces the file at `path` atomically and durably, so that a crash cannot lose a trusted
-/// checkpoint.
+/// Writes the file of `--output`. An ordinary file is replaced atomically, so that a crash cannot
+/// lose a trusted checkpoint. A link or a device, such as `/dev/stdout`, is written through.
 fn save(path: &Path, text: &str) -> Result {
-    let write = || -> std::io::Result<()> {
-        if path.metadata().is_ok_and(|found| !found.is_file()) {
-            // A device such as /dev/stdout must be written to, and not replaced.
-            return std::fs::write(path, text);
-        }
-        let path = std::path::absolute(path)?;
-        let directory = path.parent().unwrap_or(&path);
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        File::open(directory)?.sync_all()
-    };
-    write().context(format!("cannot write {}", path.display()))
+    if path.symlink_metadata().is_ok_and(|found| !found.is_file()) {
+        std::fs::write(path, text).context(format!("cannot write {}", path.display()))
+    } else {
+        output::replace_file(path, text, 0o666)
+    }
 }

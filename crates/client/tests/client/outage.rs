@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use connectrpc::ErrorCode::Unavailable;
 use futures::future::join_all;
-use mendlog_client::{AccountId, Error, Options};
+use mendlog_client::{AccountId, Error, Options, ReceiptQuery};
 use tokio::time::{sleep, timeout};
 
 use crate::fake::{Fake, Step};
@@ -43,6 +43,24 @@ async fn a_change_of_primary_is_waited_out_at_a_replica_that_is_up() {
     client.pay(of(5)).await.unwrap();
 
     assert_eq!(fake.received(), [(0, 1)]);
+}
+
+#[tokio::test]
+async fn a_call_that_waits_for_signatures_does_not_go_round_the_replicas() {
+    let fake = Fake::start(&[&[], &[]]).await;
+    let client = fake.client(impatient());
+    client.account(AccountId(1)).await.unwrap();
+    let moves_before = client.stats().moves;
+    fake.set_frozen(0, true);
+    fake.set_frozen(1, true);
+
+    let within_the_wait = client.with_deadline(Duration::from_secs(1));
+    let answer = within_the_wait
+        .signed_receipt(&ReceiptQuery::position(1))
+        .await;
+
+    assert!(matches!(answer, Err(Error::Unavailable(_))));
+    assert!(client.stats().moves <= moves_before + 1);
 }
 
 #[tokio::test]
