@@ -61,5 +61,9 @@ Standard decoders accept several spellings of the same bytes: Go's `note` and Py
 bits. A signature line could then be changed and still verify, so each of our verifiers decodes strictly. The test that changes every byte
 also found that the first Go verifier split a proof at any white space, and so accepted a vertical tab in place of a newline.
 
+We gave 12,000 randomly edited receipts, proofs and key lists to the three clients. They differed in one way: Java's `trim` also removes
+control characters, so Java alone accepted them around a key. That is now a vector. Java 17 also verified an Ed25519 signature with a
+zero byte appended, so the Java client checks the length itself.
+
 A receipt with six signatures still verifies if a spare signature's key name is changed, since `signed-note` requires unknown keys to be
 ignored. The tests therefore change every byte of a receipt with four signatures, and every byte before the signatures of one with more.

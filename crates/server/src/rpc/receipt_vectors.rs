@@ -448,6 +448,12 @@ impl Vectors {
                 by(&[0, 1, 2, 3]),
             ),
             (
+                "a list with a control character",
+                &paid,
+                format!("\0{keys}"),
+                MALFORMED.into(),
+            ),
+            (
                 "an empty list",
                 &paid,
                 "# None.\n".into(),

@@ -27,6 +27,7 @@ public final class ReceiptKeys {
               .formatted(ProofText.BASE64, ProofText.NUMBER, PROOF_AND_NOTE));
   private static final Pattern CONSISTENCY =
       Pattern.compile("old (?<old>%s)\n%s".formatted(ProofText.NUMBER, PROOF_AND_NOTE));
+  private static final Pattern OUTER_SPACE = Pattern.compile("\\A[ \t\r\f]+|[ \t\r\f]+\\z");
 
   /** A leaf has a version byte, a commitment of 32 bytes, and then the entry. */
   private static final int ENTRY_OFFSET = 33;
@@ -51,7 +52,7 @@ public final class ReceiptKeys {
   public static ReceiptKeys parse(String text) {
     List<ReplicaKey> keys =
         Arrays.stream(text.split("\n"))
-            .map(String::trim)
+            .map(line -> OUTER_SPACE.matcher(line).replaceAll(""))
             .filter(line -> !line.isEmpty() && !line.startsWith("#"))
             .map(ReplicaKey::parse)
             .toList();
