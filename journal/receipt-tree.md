@@ -29,6 +29,8 @@ sign too often at the peak and never at night. The first batch of each second of
   that replica signed a wrong root, and would have signed the right one for the same size after rebuilding. Four signatures were never at
   risk, but a bank holding both would have had proof that the replica had lied. Replicas now compare roots before any of them signs. It costs
   one more message from each replica for each checkpoint.
+- **A waiting call was answered at the fourth signature.** Trying `mendlog dev` by hand gave a receipt with five signers of six. A bank that
+  lacked a replaced replica's key could then have failed to verify a new receipt with every replica up. A checkpoint now waits up to 50 ms for the rest.
 - **The salts were first to come from a secret of their own,** because the ledger's key was derived from a client ID that the README prints.
   That weakness also affected returns, and was fixed for both, so the tree uses the ledger's key.
 - **Salts first depended only on the position.** A restore uses positions again, so the opening of a lost entry would have given away the salt of its successor.

@@ -958,6 +958,9 @@ pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
 /// The receipt tree is signed when nothing has been applied for this long. Otherwise the last
 /// payments before a lull would have no receipts until the next payment.
 pub(crate) const SIGN_IDLE_LOG_AFTER: Duration = Duration::from_millis(200);
+/// Once a majority has signed a tree, receipts wait this long for the other replicas' signatures.
+/// With only a bare majority's, a bank that lacked one replica's new key could not verify them.
+pub(crate) const LATE_SIGNATURE_WAIT: Duration = Duration::from_millis(50);
 /// A replica that has sent no root of the receipt tree for this long sends its newest again.
 pub(crate) const ROOT_RESEND_PERIOD: Duration = Duration::from_secs(1);
 /// How many of each replica's newest roots of the receipt tree are kept. A replica that is more than

@@ -20,7 +20,9 @@ use mendlog_base::{Instant, Position, ReplicaId};
 use mendlog_receipt::{Checkpoint, KeyName, Origin, PublicKey, SignedCheckpoint, Signer};
 use mendlog_state::{SignedHead, StateMachine, TreeHead};
 
-use crate::config::{KEY_CHECK_PERIOD, RECENT_ROOTS, ROOT_RESEND_PERIOD, SIGN_IDLE_LOG_AFTER};
+use crate::config::{
+    KEY_CHECK_PERIOD, LATE_SIGNATURE_WAIT, RECENT_ROOTS, ROOT_RESEND_PERIOD, SIGN_IDLE_LOG_AFTER,
+};
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::{Body, TreeRoot};
@@ -39,6 +41,9 @@ pub(crate) struct Notary {
     heads: VecDeque<TreeHead>,
     /// The newest roots of each replica, including this one, in order of arrival.
     roots: BTreeMap<ReplicaId, VecDeque<TreeRoot>>,
+    /// The heads that a majority has signed but some replica has not, by position. Each is passed to the
+    /// state machine at the given time, unless the missing signatures arrive first.
+    incomplete: BTreeMap<Position, (Instant, SignedHead)>,
     resend_at: Instant,
     /// The applied position as of the last poll.
     applied: Position,
@@ -60,6 +65,7 @@ impl Notary {
             load_key_at: Some(Instant(0)),
             heads: VecDeque::new(),
             roots: BTreeMap::new(),
+            incomplete: BTreeMap::new(),
             resend_at: Instant(0),
             applied: Position(0),
             sign_idle_at: None,
@@ -71,6 +77,7 @@ impl Notary {
     /// The new state machine cannot prove anything against a head that its replay has not reached.
     pub fn forget_heads(&mut self, cx: &Context) {
         self.heads.clear();
+        self.incomplete.clear();
         self.roots.remove(&cx.me);
         self.applied = Position(0);
     }
@@ -79,6 +86,9 @@ impl Notary {
     /// produced. `applied` is the state machine's position.
     pub fn poll(&mut self, cx: &mut Context, state_machine: &StateMachine, applied: Position) {
         self.poll_key(cx);
+        for (_, (_, signed)) in self.incomplete.extract_if(.., |_, (at, _)| cx.due(*at)) {
+            state_machine.add_signed_head(signed);
+        }
         self.watch_progress(cx, state_machine, applied);
         for head in state_machine.take_tree_heads() {
             let own = TreeRoot {
@@ -130,7 +140,21 @@ impl Notary {
         }
         let signed = self.gather(cx, checkpoint, head);
         if signed.signatures >= cx.quorums.majority() {
+            self.publish(cx, state_machine, signed);
+        }
+    }
+
+    /// Passes a head that a majority has signed to `state_machine`. If some replica has not signed a new
+    /// head yet, this is put off for a short time.
+    fn publish(&mut self, cx: &Context, state_machine: &StateMachine, signed: SignedHead) {
+        let position = signed.head.position;
+        let earlier = self.incomplete.remove(&position);
+        let is_complete = signed.signatures == cx.quorums.everyone().len();
+        if is_complete || position <= state_machine.signed_position() {
             state_machine.add_signed_head(signed);
+        } else {
+            let at = earlier.map_or(cx.now + LATE_SIGNATURE_WAIT, |(at, _)| at);
+            self.incomplete.insert(position, (at, signed));
         }
     }
 

@@ -346,3 +346,14 @@ fn signatures_that_arrive_after_the_majoritys_are_added_to_receipts() {
     assert_eq!(signers(&mut cluster), 4);
     assert_eq!(signers(cluster.release(late).run_for(millis(10))), 6);
 }
+
+/// A bank may lack the key of one of the first four signers, if that replica's disk was replaced.
+#[test]
+fn a_call_that_is_waiting_gets_the_signatures_of_distant_replicas_too() {
+    let mut cluster = six();
+    cluster.delay([A, B, C, D], [E, F], millis(10));
+    let paid = cluster.commit(transfer(1, 2, 1));
+    let signed = receipt(&mut cluster, A, paid.position).signed;
+    let verified = keys(&cluster, signed.checkpoint.origin).verify_checkpoint(signed);
+    assert_eq!(verified.unwrap().signers.len(), 6);
+}
