@@ -58,3 +58,9 @@ was worth its `unsafe` code:
 | The processor's SHA instructions, as now | 45 | 45 |
 | The same, two inputs interleaved | 36 | 36 |
 | Sixteen inputs at once with AVX-512, as the compiler vectorized it | 38 | 89 |
+
+## A flood of calls
+
+`benchmarks/overload.py floods`, at a load of 180 to 260 from other work, so only the comparison means anything. While 2,600 to 2,800 receipts a second were
+served, a small bank's p99 in a typical second went from 15 to 145 ms in one run, and from 8 to 59 ms in another. A flood of look-ups of one ID, run just after,
+took it from 22 to 58 ms. This has yet to be measured on a quiet machine.
