@@ -52,6 +52,7 @@ case $1 in
 found) "$MENDLOG" format --replicas "$2" >/dev/null && start ;;
 start) start ;;
 kill) halt KILL ;;
+stop) halt TERM ;;
 freeze) signal STOP ;;
 thaw) signal CONT ;;
 wipe) discard ;;

@@ -1,0 +1,122 @@
+#!/usr/bin/env bash
+# upgrade.sh OLD NEW: upgrades six replicas under load from one mendlog binary to another, goes back, goes forward again,
+# and raises the level. It fails if a guarantee breaks or writes pause for too long, and then keeps its files. See README.md.
+set -euo pipefail
+here=$(cd "$(dirname "$0")" && pwd)
+old=$(realpath "${1:?give the binary of the previous release}")
+new=$(realpath "${2:?give the new binary}")
+port=${PORT:-7700} rate=${RATE:-150000} seconds=${DURATION:-75} longest_pause_ms=${LONGEST_PAUSE_MS:-300}
+# The checker makes and records this much of the load. `mendlog bench` makes the rest, and checks its own answers.
+recorded_rate=$((rate / 2 < 10000 ? rate / 2 : 10000))
+home=$(mktemp -d -t blackbox.XXXXXX)
+export BLACKBOX=$home/blackbox MENDLOG_CLUSTER=blackbox
+go build -C "$here" -o "$BLACKBOX" .
+
+all=(0 1 2 3 4 5)
+list() { seq -s, -f 127.0.0.1:%g "$1" $(($1 + 5)); }
+export MENDLOG_ADDRESSES=$(list "$port") MENDLOG_PEERS=$(list $((port + 10)))
+if [ -n "${ARCHIVE:-}" ]; then
+    mkdir "$home/archive"
+    export MENDLOG_ARCHIVE=file://$home/archive MENDLOG_KEEP=0s MENDLOG_GEOMETRY=${GEOMETRY:-small} MENDLOG_ID_WINDOW=10s,1000
+fi
+
+say() { echo "$(date -u +%T.%3N) $*"; }
+fail() { echo "error: $*" >&2 && exit 1; }
+
+# install REPLICA BINARY: the replica runs that binary from its next start.
+install() { ln -sf "$2" "$home/mendlog-$1"; }
+
+# act REPLICA ACTION...: runs that action of replica.sh.
+act() {
+    MENDLOG=$home/mendlog-$1 NOTES=$home/notes-$1 MENDLOG_DATA=$home/data-$1 MENDLOG_REPLICA=$1 \
+        MENDLOG_LISTEN=127.0.0.1:$((port + $1)) "$here/replica.sh" "${@:2}"
+}
+
+# Waits until the cluster can spare a replica, as docs/operations.md tells an operator to.
+await_spare() { "$new" status --wait 60s >"$home/status" || { cat "$home/status" && false; }; }
+
+# Prints the highest value of a numeric field in the replicas' statuses.
+highest() { "$new" status --json | grep -o "\"$1\":[0-9]*" | cut -d: -f2 | sort -n | tail -1; }
+
+primary() { "$new" status --json | awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1; exit }'; }
+
+# Kills the primary, and damages the disk of a replica that keeps running.
+inject_faults() {
+    local victim=$(primary)
+    say "kill $victim, and damage $(((victim + 3) % 6))"
+    act "$victim" kill
+    act $(((victim + 3) % 6)) damage 20
+    sleep 1
+    act "$victim" start
+}
+
+# roll BINARY: restarts every replica with that binary, one at a time.
+roll() {
+    for replica in "${all[@]}"; do
+        await_spare
+        if [ -n "${FAULTS:-}" ] && [ "$replica" = 3 ]; then
+            inject_faults
+            await_spare
+        fi
+        say "replica $replica: $("$1" --version)"
+        install "$replica" "$1"
+        act "$replica" stop
+        act "$replica" start
+    done
+    await_spare
+}
+
+# The old binary must refuse a stopped replica's directory, say why, and change nothing in it.
+expect_refusal() {
+    act 0 stop
+    local listing=(find "$home/data-0" -printf '%p %s %T@\n') before refusal
+    before=$("${listing[@]}")
+    refusal=$(timeout 10 "$old" start --insecure --data "$home/data-0" --replica 0 --listen "127.0.0.1:$port" 2>&1) || true
+    say "the old binary says: $refusal"
+    [[ $refusal == *"needs a mendlog that offers level"* ]] || fail "the old binary did not refuse to start"
+    [ "$before" = "$("${listing[@]}")" ] || fail "the old binary changed the directory"
+    act 0 start
+    await_spare
+}
+
+clean_up() {
+    kill $(jobs -p) 2>/dev/null || true
+    for replica in "${all[@]}"; do act "$replica" kill; done
+    echo "FAILED: see $home"
+}
+
+trap clean_up EXIT
+for replica in "${all[@]}"; do install "$replica" "$old" && act "$replica" found 6; done
+await_spare
+end=$((SECONDS + seconds))
+"$BLACKBOX" record --addresses "$MENDLOG_ADDRESSES" --record "$home/record" --duration "${seconds}s" \
+    --rate "$recorded_rate" --clients 900 --controls=false &
+recorder=$!
+"$new" bench --rate $((rate - recorded_rate)) --clients 900 --holds 0.3 --duration $((seconds - 3))s >"$home/bench" 2>&1 &
+bench=$!
+sleep 4
+
+roll "$new"
+roll "$old"
+roll "$new"
+level=$(highest offeredLevel)
+(($(highest level) < level)) || fail "the new binary offers no higher level"
+say "$("$new" level raise "$level")"
+await_spare
+expect_refusal
+[ "$(highest level)" = "$level" ] || fail "the level was not raised"
+((SECONDS < end - 3)) || fail "the load ended before the upgrade did; give a longer DURATION"
+
+wait $bench || { cat "$home/bench" && fail "mendlog bench failed"; }
+cat "$home/bench"
+wait $recorder
+"$BLACKBOX" check --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict"
+for replica in "${all[@]}"; do act "$replica" finish; done
+
+# The checker reports only pauses of over 100 ms.
+pause_ms=$(awk '/ms in the longest pause in writes/ { print $1 }' "$home/verdict")
+echo "longest pause: ${pause_ms:-at most 100} ms"
+((${pause_ms:-0} <= longest_pause_ms)) || fail "writes paused for more than $longest_pause_ms ms"
+trap - EXIT
+rm -rf "$home"
+echo "all held"
