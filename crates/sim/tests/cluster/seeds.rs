@@ -81,6 +81,23 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
 }
 
 #[test]
+fn clusters_keep_every_guarantee_while_releases_are_changed_and_the_level_is_raised() {
+    let mut coverage = Coverage::default();
+    for run in run(1000..1060, 6) {
+        coverage.add(&run.coverage);
+    }
+    for mark in [
+        Mark::ReleaseRolledBack,
+        Mark::RefusedRaise,
+        Mark::LevelRaised,
+        Mark::OldReleaseTurnedAway,
+        Mark::NewerMessageWithheld,
+    ] {
+        assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
+    }
+}
+
+#[test]
 fn smaller_clusters_keep_every_guarantee() {
     for replicas in [1, 3, 5] {
         run(0..40, replicas);

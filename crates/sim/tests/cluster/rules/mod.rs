@@ -10,6 +10,7 @@ mod committing;
 mod divergence;
 mod durability;
 mod founding;
+mod levels;
 mod rejoining;
 mod view_change;
 

@@ -1,0 +1,321 @@
+//! Rule 18: a level is raised only if every replica offers it, and no release is given data of a
+//! level that it does not offer.
+
+use mendlog_base::{Level, ReplicaId};
+use mendlog_ledger::{Control, Operation, Outcome};
+use mendlog_replica::restore::{Settings, Target};
+use mendlog_replica::{Call, Event, Lane, Rejection, Release, Reply, StopReason};
+use mendlog_sim::{Cluster, Messages, Setup, account, replicas, seconds, transfer};
+use mendlog_store::FileName;
+
+const OLD: Release = Release::ALL[Release::ALL.len() - 2];
+const NEW: Release = Release::NEWEST;
+const OUTDATED: StopReason = StopReason::LevelNotOffered {
+    level: NEW.level,
+    offered: OLD.level,
+};
+
+/// A cluster that was founded with the old release on these replicas, and the new on the rest.
+fn founded_with_old(old: impl IntoIterator<Item = u8>, setup: Setup) -> Cluster {
+    let mut cluster = Cluster::formatted(setup);
+    cluster.install(old, OLD).start(0..6);
+    cluster.commit_all((1..=4).map(|id| Operation::Account(account(id))));
+    cluster.assert_converges();
+    cluster
+}
+
+/// Restarts replicas with a release, one at a time, and makes a payment after each.
+fn roll(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>, release: Release) {
+    for replica in whom {
+        cluster
+            .stop([replica])
+            .install([replica], release)
+            .start([replica]);
+        cluster
+            .run_until_caught_up(replica)
+            .commit(transfer(1, 2, 1));
+    }
+    cluster.assert_converges();
+}
+
+/// A cluster at the old level, whose replicas all run the new release.
+fn ready_to_raise(setup: Setup) -> Cluster {
+    let mut cluster = founded_with_old(0..6, setup);
+    roll(&mut cluster, 0..6, NEW);
+    cluster
+}
+
+fn raise_call(cluster: &mut Cluster) -> Call {
+    Call::Write(cluster.request_all([Operation::Control(Control::RaiseLevel(NEW.level))]))
+}
+
+/// Asks the primary, once, to raise the level.
+fn raise(cluster: &mut Cluster) -> Result<(), Rejection> {
+    let call = raise_call(cluster);
+    let primary = cluster.primary();
+    let Reply::Written(receipt) = cluster.ask(primary, call)? else {
+        unreachable!()
+    };
+    assert_eq!(*receipt.outcomes, [Outcome::Accepted]);
+    cluster.settle();
+    Ok(())
+}
+
+fn levels(cluster: &mut Cluster) -> Vec<Level> {
+    cluster.assert_converges();
+    (0..6)
+        .map(|replica| cluster.status(replica).level)
+        .collect()
+}
+
+/// Every byte on a replica's disk.
+fn contents(cluster: &Cluster, replica: u8) -> Vec<(FileName, Vec<u8>)> {
+    let medium = cluster.disk_image(replica).medium;
+    let read = |file| (file, medium.read(file, 0, 1 << 16).unwrap().to_vec());
+    medium.list().into_iter().map(read).collect()
+}
+
+/// Asserts that the old release refuses to start on a stopped replica's disk.
+#[track_caller]
+fn assert_old_is_refused(cluster: &mut Cluster, replica: u8) {
+    let before = contents(cluster, replica);
+    cluster.install([replica], OLD).start([replica]);
+    assert!(!cluster.world.machine(ReplicaId(replica)).is_up());
+    assert!(contents(cluster, replica) == before, "the disk was changed");
+    cluster.install([replica], NEW);
+}
+
+#[track_caller]
+fn run_until_outdated(cluster: &mut Cluster, replica: u8) {
+    cluster.run_until("the old release stops", |it| {
+        it.status(replica).stopped == Some(OUTDATED)
+    });
+}
+
+#[test]
+fn rule_18_replicas_roll_forward_and_back_until_the_level_is_raised() {
+    let mut cluster = founded_with_old(0..6, Setup::of(6).tiny());
+    for release in [NEW, OLD, NEW] {
+        roll(&mut cluster, 0..6, release);
+        assert_eq!(levels(&mut cluster), [OLD.level; 6]);
+    }
+    raise(&mut cluster).unwrap();
+    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    for replica in 0..6 {
+        assert_old_is_refused(cluster.commit_blocks(5).crash([replica]), replica);
+        cluster.start([replica]).run_until_caught_up(replica);
+    }
+    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn rule_18_a_cluster_is_founded_at_the_highest_level_that_all_its_replicas_offer() {
+    for (old, level) in [
+        (None, NEW.level),
+        (Some(0), OLD.level),
+        (Some(4), OLD.level),
+    ] {
+        let mut cluster = founded_with_old(old, Setup::of(6));
+        assert_eq!(levels(&mut cluster), [level; 6]);
+        assert_eq!(cluster.read_log().len(), 4, "the level takes no position");
+    }
+}
+
+#[test]
+fn rule_18_a_replica_that_is_rolled_back_during_the_founding_stops() {
+    let mut cluster = Cluster::formatted(Setup::of(6));
+    cluster
+        .stall([0], Lane::Superblock)
+        .start(0..6)
+        .run_for(seconds(1));
+    cluster
+        .stop([3])
+        .install([3], OLD)
+        .start([3])
+        .unstall([0], Lane::Superblock);
+    run_until_outdated(&mut cluster, 3);
+    cluster.stop([3]).install([3], NEW).start([3]);
+    cluster.commit_all([Operation::Account(account(1))]);
+    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+}
+
+#[test]
+fn rule_18_a_raise_is_refused_while_a_replica_is_old_or_out_of_reach() {
+    let mut cluster = founded_with_old([2], Setup::of(6));
+    assert_eq!(
+        raise(&mut cluster),
+        Err(Rejection::LevelNotOffered(replicas([2])))
+    );
+
+    roll(&mut cluster, [2], NEW);
+    let backup = (cluster.primary() + 1) % 6;
+    cluster.stop([backup]).run_for(seconds(1));
+    assert_eq!(
+        raise(&mut cluster),
+        Err(Rejection::LevelNotOffered(replicas([backup])))
+    );
+
+    // A replica that is down for good is replaced, and the level can then be raised.
+    cluster
+        .wipe([backup])
+        .start([backup])
+        .run_until_caught_up(backup);
+    assert_eq!(levels(&mut cluster), [OLD.level; 6]);
+    raise(&mut cluster).unwrap();
+    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+}
+
+#[test]
+fn rule_18_replicas_that_are_rolled_back_after_their_offer_stop_and_never_ack_the_raise() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let primary = cluster.primary();
+    let rolled_back = cluster.all_but([primary])[..3].to_vec();
+    for kind in ["prepare", "pulled"] {
+        cluster.lose(Messages::of(kind).to(rolled_back.clone()));
+    }
+    let call = raise_call(&mut cluster);
+    let token = cluster.call(primary, call);
+    cluster.settle().stop(rolled_back.clone()).heal();
+    cluster
+        .install(rolled_back.clone(), OLD)
+        .start(rolled_back.clone());
+    run_until_outdated(&mut cluster, rolled_back[0]);
+    assert!(cluster.response(token).is_err());
+    assert_eq!(cluster.status(primary).level, OLD.level);
+
+    // The primary has the raise in its log, so it cannot go back although the raise is uncommitted.
+    assert_old_is_refused(cluster.crash([primary]), primary);
+    cluster
+        .stop(0..6)
+        .install(0..6, NEW)
+        .start(0..6)
+        .assert_serves();
+    raise(&mut cluster).unwrap();
+    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+}
+
+#[test]
+fn rule_18_a_raise_that_is_truncated_stops_nobody_and_its_primary_can_go_back() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let primary = cluster.primary();
+    let call = raise_call(&mut cluster);
+    cluster.partition([primary]).call(primary, call);
+    assert_eq!(cluster.settle().status(primary).required_level, NEW.level);
+
+    let others = cluster.all_but([primary]);
+    cluster
+        .stop(others.clone())
+        .install(others.clone(), OLD)
+        .start(others.clone());
+    cluster.assert_served_by(others).heal();
+    assert_eq!(levels(&mut cluster), [OLD.level; 6]);
+    cluster.run_for(seconds(1));
+    roll(&mut cluster, [primary], OLD);
+    assert!(!cluster.has_event(|event| matches!(event, Event::Stopped(_))));
+}
+
+#[test]
+fn rule_18_a_raise_reaches_the_log_only_after_the_superblock_requires_its_level() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let backup = (cluster.primary() + 1) % 6;
+    let before = contents(cluster.run_for(seconds(1)), backup);
+    raise(cluster.stall([backup], Lane::Superblock)).unwrap();
+    assert!(
+        contents(&cluster, backup) == before,
+        "the raise was written first"
+    );
+}
+
+#[test]
+fn rule_18_an_old_release_on_an_empty_or_old_disk_stops_without_writing() {
+    let mut cluster = ready_to_raise(Setup::of(6).tiny());
+    let backup = (cluster.primary() + 1) % 6;
+    let image = cluster.disk_image(backup);
+    raise(&mut cluster).unwrap();
+    cluster.commit_blocks(40);
+    for is_empty in [false, true] {
+        match is_empty {
+            true => cluster.stop([backup]).wipe([backup]),
+            false => cluster.stop([backup]).roll_back(backup, &image),
+        };
+        let before = contents(&cluster, backup);
+        run_until_outdated(cluster.install([backup], OLD).start([backup]), backup);
+        assert!(contents(&cluster, backup) == before, "the disk was changed");
+        roll(&mut cluster, [backup], NEW);
+    }
+    assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+}
+
+#[test]
+fn rule_18_a_running_old_release_takes_no_checkpoint_from_newer_peers() {
+    let mut cluster = ready_to_raise(Setup::of(6).tiny());
+    let primary = cluster.primary();
+    let backup = (primary + 1) % 6;
+    raise(cluster.cut(cluster.all_but([backup]), [backup])).unwrap();
+    cluster
+        .stop([backup])
+        .install([backup], OLD)
+        .start([backup]);
+    cluster.commit_blocks(60).run_for(seconds(10));
+
+    // Two newer peers are too few to stop the replica, which must still take nothing from them.
+    let durable = cluster.status(backup).durable;
+    let unheard = cluster.all_but([primary, backup])[1..].to_vec();
+    cluster.heal().cut(unheard, [backup]).run_for(seconds(10));
+    let status = cluster.status(backup);
+    assert_eq!((status.durable, status.stopped), (durable, None));
+    assert!(
+        status.trouble.contains("does not offer"),
+        "{}",
+        status.trouble
+    );
+    run_until_outdated(cluster.heal(), backup);
+}
+
+#[test]
+fn rule_18_a_disk_that_takes_a_peers_checkpoint_requires_its_level_at_once() {
+    let mut cluster = ready_to_raise(Setup::of(6).tiny());
+    let backup = (cluster.primary() + 1) % 6;
+    raise(&mut cluster).unwrap();
+    cluster.commit_blocks(60).stop([backup]).wipe([backup]);
+    cluster
+        .lose(Messages::of("blocks").to([backup]))
+        .start([backup]);
+    cluster.run_until("it has skipped to a checkpoint", |it| {
+        it.status(backup).durable.0 > 0
+    });
+    assert_old_is_refused(cluster.crash([backup]), backup);
+}
+
+#[test]
+fn a_restore_to_before_a_raise_gives_a_ledger_that_the_old_release_runs() {
+    for keeps_raise in [false, true] {
+        let mut cluster = ready_to_raise(Setup {
+            buckets: 1,
+            ..Setup::of(6).tiny()
+        });
+        let paid = cluster.commit_blocks(20).commit(transfer(1, 2, 5));
+        raise(&mut cluster).unwrap();
+        cluster
+            .commit_blocks(40)
+            .assert_archived()
+            .destroy_all_disks();
+        let target = Target::Position(paid.position + u64::from(keeps_raise));
+        let plan = cluster.restore(
+            &Settings {
+                target,
+                ..Settings::default()
+            },
+            &[],
+        );
+        if keeps_raise {
+            assert_old_is_refused(&mut cluster, 0);
+        } else {
+            cluster.install(0..6, OLD);
+        }
+        cluster.start(0..6).open(&plan).assert_holds(paid);
+        assert_eq!(levels(&mut cluster), [plan.level; 6]);
+        assert_eq!(plan.level == NEW.level, keeps_raise);
+    }
+}
