@@ -37,4 +37,5 @@ mod soak;
 mod tls;
 mod transfer_ids;
 mod tutorial;
+mod upgrades;
 mod volatile_storage;
