@@ -233,7 +233,6 @@ impl World {
         self.history.forget_from(unchanged + 1);
         self.real_time.forget_from(unchanged + 1);
         self.history.observe_restore(plan.head().position);
-        self.observe_restored_level(plan.level);
         self.restart_archive_checker();
         let floor = self.highest_floor(members);
         self.check_floor(OPERATOR, floor.epochs(self.setup.geometry));

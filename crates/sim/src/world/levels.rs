@@ -102,7 +102,10 @@ impl World {
         if let Some(recorded) = superblock.and_then(|block| RecordedLog::decode(block)) {
             seen.required_on_disk = recorded.required_level;
         }
-        if !self.levels.rolls_forward || self.machines[me.index()].disk.drive().medium.tampered {
+        // Check only a replica's own writes. A restore writes the superblock last, so a disk on
+        // which a restore was interrupted has none, and counts as empty.
+        let machine = &self.machines[me.index()];
+        if !self.levels.rolls_forward || !machine.is_up() || machine.disk.drive().medium.tampered {
             return;
         }
         let blocks = blocks.iter().cloned().filter_map(parse);
@@ -152,13 +155,5 @@ impl World {
         self.end(me, CrashKind::Kill);
         self.machine(me).release = Release::NEWEST;
         self.start(me);
-    }
-
-    /// Makes the checks treat a restored disk as requiring `level`, since a restore writes its
-    /// superblock last.
-    pub(crate) fn observe_restored_level(&mut self, level: Level) {
-        for seen in &mut self.levels.machines {
-            seen.required_on_disk = level;
-        }
     }
 }
