@@ -1,5 +1,5 @@
 //! Signed receipts and consistency proofs: the [`Client`]'s calls that fetch them, and
-//! [`ReceiptKeys`], which verifies them without a cluster. `docs/design/receipts.md` says what they prove.
+//! [`ReceiptKeys`], which verifies them without a cluster. `docs/receipts.md` says what they prove.
 
 use std::str::FromStr;
 
