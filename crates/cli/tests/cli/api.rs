@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, eventually};
 use crate::curl;
-use crate::load::open_accounts;
+use crate::load::{open_accounts, pay_all};
 
 /// Makes a JSON call with `curl`. Returns the response or the error, as JSON.
 fn post(cluster: &Cluster, method: &str, request: &Value) -> Result<Value, String> {
@@ -170,12 +170,7 @@ async fn the_log_is_read_from_anywhere_and_up_to_any_limit_across_pages() {
     let transfers = (0..10_000)
         .map(|_| Transfer::new(AccountId(1), AccountId(2), 1))
         .collect();
-    client
-        .submit(transfers)
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap();
+    pay_all(&client, transfers).await;
 
     for (after, limit, last) in [
         (0, 1, 1),

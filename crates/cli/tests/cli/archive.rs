@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use crate::cluster::{Cluster, Ran, eventually, host, ports};
-use crate::load::{Load, open_accounts};
+use crate::load::{Load, open_accounts, pay_all};
 use crate::s3::{ACCESS_KEY, S3Server, SECRET_KEY, files_under};
 
 impl Cluster {
@@ -53,12 +53,7 @@ impl Cluster {
             let status = status().await;
             let is_waiting =
                 status.commit_position > 150_000 * u64::from(status.archive.archived_epochs + 2);
-            client
-                .submit(payments(if is_waiting { 200 } else { 10_000 }))
-                .await
-                .unwrap()
-                .all_accepted()
-                .unwrap();
+            pay_all(&client, payments(if is_waiting { 200 } else { 10_000 })).await;
             match is_done(status.archive.archived_epochs) {
                 true => Ok(()),
                 false => Err(format!("{:?}", status.archive)),
@@ -153,12 +148,7 @@ async fn an_entry_destroyed_on_all_six_disks_is_repaired_from_s3() {
         (found[0].position, found[0].transfer()),
         (position, Some(&sent[250]))
     );
-    client
-        .submit(payments(1))
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap();
+    pay_all(&client, payments(1)).await;
     cluster.stop(cluster.all());
     for replica in cluster.all() {
         cluster.run(&format!("verify --data {replica}")).assert_ok();
@@ -176,12 +166,7 @@ async fn six_disks_wiped_under_load_are_restored_from_s3() {
     let client = cluster.client();
     open_accounts(&client).await;
     let first = payments(1);
-    client
-        .submit(first.clone())
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap();
+    pay_all(&client, first.clone()).await;
     cluster.until_pruned(&url).await;
 
     let paid = Arc::new(Mutex::new(Vec::new()));

@@ -9,18 +9,12 @@ use mendlog_client::{AccountId, Transfer};
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 
 use crate::cluster::{Cluster, Ran, eventually};
-use crate::load::open_accounts;
+use crate::load::{open_accounts, pay_all};
 
 /// Commits a payment.
 async fn pay(cluster: &Cluster) -> Transfer {
     let payment = Transfer::new(AccountId(1), AccountId(2), 1);
-    cluster
-        .client()
-        .submit(vec![payment.clone()])
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap();
+    pay_all(&cluster.client(), vec![payment.clone()]).await;
     payment
 }
 

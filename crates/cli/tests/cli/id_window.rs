@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use mendlog_client::{AccountId, Error, Search, Transfer, Uuid};
 
 use crate::cluster::{Cluster, Ran, eventually};
+use crate::load::pay_all;
 use crate::payments::{balance, json_of};
 
 /// One replica with an archive, a window of two seconds, and accounts 1 to 4.
@@ -39,12 +40,7 @@ async fn forget(cluster: &Cluster) {
         // Stop sending in bulk after about four epochs of entries. From then on the ID window only
         // needs time to pass.
         if position < start + 350_000 {
-            client
-                .submit(filling.collect())
-                .await
-                .unwrap()
-                .all_accepted()
-                .unwrap();
+            pay_all(&client, filling.collect()).await;
         }
         match client.transfer(marker.id).await {
             Ok(None) => Ok(()),

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::curl;
+use crate::load::pay_all;
 
 fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Ran {
     cluster.run(&format!(
@@ -74,12 +75,7 @@ async fn the_operator_limits_a_banks_holds_and_the_limit_outlasts_a_restart() {
         outcomes,
         [Outcome::Accepted, Outcome::Accepted, Outcome::TooManyHolds]
     );
-    second
-        .submit(vec![hold(2, 1), hold(2, 1), hold(2, 1)])
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap();
+    pay_all(&second, vec![hold(2, 1), hold(2, 1), hold(2, 1)]).await;
 
     cluster.kill(cluster.all()).start(0..3).settle().await;
     let at_replica_0 = format!(

@@ -42,6 +42,12 @@ pub async fn open_accounts(client: &Client) {
         .unwrap();
 }
 
+/// Submits the transfers in one call, and asserts that every one is accepted.
+pub async fn pay_all(client: &Client, transfers: Vec<Transfer>) {
+    let receipts = client.submit(transfers).await.unwrap();
+    receipts.all_accepted().unwrap();
+}
+
 impl Load {
     pub async fn start(cluster: &Cluster) -> Self {
         open_accounts(&cluster.client()).await;

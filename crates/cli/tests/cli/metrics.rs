@@ -9,6 +9,7 @@ use rustix::process::Signal;
 
 use crate::cluster::{Cluster, Ran, eventually};
 use crate::curl;
+use crate::load::pay_all;
 use crate::operating::sample;
 
 pub fn scrape(cluster: &Cluster, replica: usize) -> String {
@@ -146,7 +147,7 @@ async fn a_frozen_peer_shows_in_its_own_outbox() {
         let batch = (0..5000)
             .map(|_| Transfer::new(AccountId(1), AccountId(2), 1))
             .collect();
-        client.submit(batch).await.unwrap().all_accepted().unwrap();
+        pay_all(&client, batch).await;
     })
     .await;
 }

@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use mendlog_client::{AccountId, Transfer};
 
 use crate::cluster::{Cluster, Ran, eventually};
+use crate::load::pay_all;
 use crate::metrics::scrape;
 use crate::operating::sample;
 
@@ -60,12 +61,7 @@ async fn an_archived_entry_has_a_receipt_that_a_replica_with_a_new_disk_signs_wi
     let client = cluster.client();
     eventually(async || {
         let filling = (0..10_000).map(|_| Transfer::new(AccountId(1), AccountId(2), 1));
-        client
-            .submit(filling.collect())
-            .await
-            .unwrap()
-            .all_accepted()
-            .unwrap();
+        pay_all(&client, filling.collect()).await;
         let pruned =
             |replica| sample(&scrape(&cluster, replica), "pruned_position", "") > old as f64;
         (0..3)

@@ -8,6 +8,7 @@ use mendlog_client::{Account, AccountId, Transfer};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ran, eventually};
+use crate::load::pay_all;
 
 const DISKS: &str = "--data 0 1 2 3 4 5 --replica 0,1,2,3,4,5";
 
@@ -31,13 +32,7 @@ async fn pay(cluster: &Cluster, count: usize) {
     let transfers = (0..count)
         .map(|_| Transfer::new(AccountId(1), AccountId(2), 1))
         .collect();
-    cluster
-        .client()
-        .submit(transfers)
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap();
+    pay_all(&cluster.client(), transfers).await;
 }
 
 fn balance(cluster: &Cluster) -> i64 {

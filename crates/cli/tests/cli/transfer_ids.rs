@@ -8,6 +8,7 @@ use std::time::Duration;
 use mendlog_client::{Account, AccountId, Client, Entry, Error, Outcome, Sender, Transfer, Uuid};
 
 use crate::cluster::{Cluster, Ran};
+use crate::load::pay_all;
 
 fn banks(cluster: &Cluster) -> [Client; 3] {
     [1, 2, 3].map(|bank| cluster.client_as(&format!("certs/bank-{bank}")))
@@ -125,12 +126,7 @@ async fn the_commands_close_another_senders_hold_and_never_guess_between_two() {
         .pay(hold(3, 2, 1).with_id(contested.id))
         .await
         .unwrap();
-    payer
-        .submit(vec![plain.clone(), contested.clone()])
-        .await
-        .unwrap()
-        .all_accepted()
-        .unwrap();
+    pay_all(&payer, vec![plain.clone(), contested.clone()]).await;
 
     assert!(
         run_as("bank-2", format!("post {}", plain.id))
