@@ -95,7 +95,8 @@ impl Error {
             Unknown(_) => self.exit(Exit::NoAnswer),
             Invalid(_) => self.exit(Exit::Usage),
             NotFound(_) => self.exit(Exit::NotFound),
-            Precondition(_) => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
+            Precondition(why) if why.contains("level") => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
+            Precondition(_) => self,
             StaleCursor(_) => self.help("if the position was read since the restore, give that incarnation with --incarnation"),
             Denied(why) => self.hint(why).help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),
             Unavailable(why) if hints::is_from_replica(why) => self
