@@ -51,6 +51,14 @@ func checkOrder(h *History, v *Verdict) {
 	}
 }
 
+// The errors that are right or wrong depending on the log. A release from before receipts answers UNIMPLEMENTED.
+var judgedByReplay = map[Method][]codes.Code{
+	GetCycle:       {codes.NotFound},
+	GetReturnable:  {codes.NotFound},
+	GetReceipt:     {codes.NotFound, codes.FailedPrecondition, codes.Unimplemented},
+	GetConsistency: {codes.FailedPrecondition, codes.Unimplemented},
+}
+
 // checkErrors checks that each error has a documented code. Every request was well formed, so no validation error
 // is allowed. A broken connection appears as UNAVAILABLE.
 func checkErrors(h *History, v *Verdict) {
@@ -60,6 +68,9 @@ func checkErrors(h *History, v *Verdict) {
 			continue
 		}
 		v.Count("calls: "+call.Code.String(), 1)
+		if call.Method == GetReceipt {
+			v.Count("calls for receipts: "+call.Code.String(), 1)
+		}
 		if call.Method == GetTransfers && itemsOf(call) > pageRead {
 			v.Count("calls for over 256 transfers: "+call.Code.String(), 1)
 		}
@@ -69,14 +80,10 @@ func checkErrors(h *History, v *Verdict) {
 			if call.Conflict == call.ok() && !call.Skipped {
 				v.Break(Once, "%v, of %v, ended with %v; had its contents changed? %v", call, call.Name, call.Code, call.Conflict)
 			}
-		case codes.NotFound:
-			// The replay judges these two. Nothing else is asked about what may not exist.
-			if call.Method == GetCycle || call.Method == GetReturnable {
-				break
-			}
-			fallthrough
 		default:
-			v.Break(Answered, "%v ended with %v: %s", call, call.Code, call.Message)
+			if !slices.Contains(judgedByReplay[call.Method], call.Code) {
+				v.Break(Answered, "%v ended with %v: %s", call, call.Code, call.Message)
+			}
 		}
 	}
 }

@@ -238,8 +238,8 @@ func (c *Cluster) Feed(call Call, request *api.ReadLogRequest) {
 // A Log iterates over the log's entries in order, in chunks.
 type Log = iter.Seq2[[]*api.Entry, error]
 
-// Log reads the log up to a position, in stripes from all the replicas at once.
-func (c *Cluster) Log(end uint64) Log {
+// Log reads the log after one position and up to another, in stripes from all the replicas at once.
+func (c *Cluster) Log(start, end uint64) Log {
 	const stripe = 50_000
 	type result struct {
 		entries []*api.Entry
@@ -250,7 +250,7 @@ func (c *Cluster) Log(end uint64) Log {
 		defer cancel()
 		c.readStripe(ctx, 0, &api.ReadLogRequest{Limit: 1}) // to learn the incarnation
 		var ahead []chan result
-		for after := uint64(0); after < end || len(ahead) > 0; ahead = ahead[1:] {
+		for after := start; after < end || len(ahead) > 0; ahead = ahead[1:] {
 			for ; after < end && len(ahead) < 3*len(c.replicas); after += stripe {
 				request := &api.ReadLogRequest{AfterPosition: after, Limit: min(stripe, end-after)}
 				replica, done := int(after/stripe)%len(c.replicas), make(chan result, 1)

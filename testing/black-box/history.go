@@ -24,6 +24,12 @@ type Read struct {
 	position uint64
 }
 
+// A Status is an answered GetStatus.
+type Status struct {
+	*Call
+	*api.GetStatusResponse
+}
+
 // An observation is a moment at which some client first saw a higher log position.
 type observation struct {
 	at       int64
@@ -39,6 +45,7 @@ type History struct {
 	members      map[uint32]bool // the banks that we called as
 	writes       map[Name]*Write
 	reads        []Read // in order of position
+	statuses     []Status
 	observations []observation
 }
 
@@ -58,6 +65,8 @@ func NewHistory(calls []*Call) *History {
 			h.addAttempt(call)
 		} else if call.ok() && call.Method.isRead() {
 			h.reads = append(h.reads, Read{call, position})
+		} else if call.ok() && call.Method == GetStatus {
+			h.statuses = append(h.statuses, Status{call, decode[api.GetStatusResponse](call.Reply)})
 		}
 	}
 	slices.SortFunc(h.reads, func(a, b Read) int { return cmp.Compare(a.position, b.position) })
@@ -85,6 +94,9 @@ func shown(call *Call) uint64 {
 	}
 	if !call.ok() {
 		return 0
+	}
+	if call.Method == GetReceipt {
+		return decode[api.GetReceiptResponse](call.Reply).Entry.GetPosition()
 	}
 	if call.Method.isRead() {
 		// Every read's answer has its position in the same field, so any of their types can decode it.

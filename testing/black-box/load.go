@@ -16,9 +16,10 @@ import (
 )
 
 const (
-	longestHold = 3 // seconds
-	expiryGrace = 5 * time.Second
-	pairBank    = 900 // owns the account pairs; no control touches it
+	longestHold  = 3 // seconds
+	expiryGrace  = 5 * time.Second
+	accountRange = 1 << 20 // all our account numbers are less than this above the first
+	pairBank     = 900     // owns the account pairs; no control touches it
 )
 
 // A Load is the settings and the shared state of one recording.
@@ -26,7 +27,7 @@ type Load struct {
 	Duration, SettleTimeout time.Duration
 	Rate                    float64
 	Banks, Accounts         int
-	Controls                bool
+	Controls, Settles       bool
 
 	*Cluster
 	firstAccount     uint64 // random, so that other traffic's accounts do not collide with ours
@@ -36,11 +37,13 @@ type Load struct {
 	sent             Sample[string]
 	operators, banks Samples
 	closedCycles     atomic.Uint64
+	trees            SeenTrees
 }
 
 // Samples has what some clients' accepted transfers left for later reads and returns.
 type Samples struct {
 	payments, holds Sample[uint64] // their positions
+	ids             Sample[SentID]
 	originals       Sample[*api.GetReturnableResponse]
 }
 
@@ -58,12 +61,15 @@ func (l *Load) beforeDeadline() bool { return time.Now().Before(l.giveUp) }
 
 // Run drives the cluster for the whole duration, and then waits for it to settle.
 func (l *Load) Run(cluster *Cluster) error {
-	l.Cluster, l.firstAccount, l.giveUp = cluster, 1<<62|rand.Uint64N(1<<40)<<20, time.Now().Add(l.SettleTimeout)
+	l.Cluster, l.firstAccount, l.giveUp = cluster, 1<<62|rand.Uint64N(1<<40)*accountRange, time.Now().Add(l.SettleTimeout)
 	if !l.openAccounts() {
 		return errors.New("the cluster opened no accounts; is it running at these addresses, with --insecure or the CA in MENDLOG_TLS_CA?")
 	}
 	l.end = time.Now().Add(l.Duration)
-	l.giveUp = l.end.Add(l.SettleTimeout)
+	if l.giveUp = l.end; l.Settles {
+		l.giveUp = l.end.Add(l.SettleTimeout)
+	}
+	l.trees.extended = map[uint64]bool{}
 	fmt.Println(clock(now()), "recording")
 
 	var clients, watchers sync.WaitGroup
@@ -95,6 +101,7 @@ func (l *Load) Run(cluster *Cluster) error {
 		clients.Go(func() { l.read(replica) })
 		clients.Go(func() { l.readMuch(replica) })
 		clients.Go(func() { l.enquire(replica) })
+		clients.Go(func() { l.fetchReceipts(replica) })
 		watchers.Go(func() {
 			for ; !written.Load(); time.Sleep(probeGap) {
 				l.Ask(Call{Method: GetStatus, Replica: replica}, callLimit, &api.GetStatusRequest{}, new(api.GetStatusResponse))
@@ -106,9 +113,11 @@ func (l *Load) Run(cluster *Cluster) error {
 	written.Store(true)
 	watchers.Wait()
 
-	fmt.Println(clock(now()), "settling")
-	l.settle()
-	l.pending.Wait()
+	if l.Settles {
+		fmt.Println(clock(now()), "settling")
+		l.settle()
+		l.pending.Wait()
+	}
 	fmt.Println(clock(now()), "recorded")
 	return nil
 }
@@ -183,7 +192,9 @@ func (l *Load) settle() {
 				break
 			}
 		}
+		l.fetchReceipt(closing(GetReceipt, replica), &api.GetReceiptRequest{Position: l.newest.Load()})
 	})
+	l.proveTrees()
 }
 
 func closing(method Method, replica int) Call {

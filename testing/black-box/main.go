@@ -14,6 +14,7 @@ const usage = `usage: blackbox COMMAND [FLAGS]
 
   record   drive a cluster, and write down every call
   check    check a record, and the cluster's log, against each guarantee
+  restored check a restored ledger against a record that ends in the outage, and open it
   tamper   falsify a correct record in many ways, and make sure that check notices each
   damage   corrupt sectors in a replica's directory
   unplug   cut the power of a file system in an image
@@ -28,7 +29,7 @@ var errBroken = errors.New("a guarantee broke")
 
 func main() {
 	commands := map[string]func(*flag.FlagSet) func() error{
-		"record": recordCommand, "check": checkCommand, "tamper": tamperCommand, "damage": damageCommand,
+		"record": recordCommand, "check": checkCommand, "restored": restoredCommand, "tamper": tamperCommand, "damage": damageCommand,
 		"unplug": unplugCommand, "blur": blurCommand, "distance": distanceCommand,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
@@ -65,10 +66,11 @@ func recordCommand(flags *flag.FlagSet) func() error {
 	var load Load
 	flags.DurationVar(&load.Duration, "duration", time.Minute, "how long to write; all faults must end by then")
 	flags.DurationVar(&load.SettleTimeout, "settle-timeout", 2*time.Minute, "how long after that the cluster may take to settle")
+	flags.BoolVar(&load.Settles, "settle", true, "wait for the cluster and make the closing calls; false for a record that ends in an outage")
 	flags.Float64Var(&load.Rate, "rate", 10_000, "transfers a second to offer")
 	flags.IntVar(&load.Banks, "clients", 200, "writing clients")
 	flags.IntVar(&load.Accounts, "accounts", 5_000, "accounts that they share")
-	flags.BoolVar(&load.Controls, "controls", true, "freeze, suspend and cap banks 1 to 4, and close cycles; other traffic would be refused too")
+	flags.BoolVar(&load.Controls, "controls", true, "freeze, suspend and cap banks 1 to 4, and close cycles; give other traffic other banks")
 	bankCerts := flags.String("bank-certs", "", "a directory with the certificates of banks 1 to 3, to call as them too")
 	return func() (err error) {
 		cluster, err := dial()
@@ -108,11 +110,6 @@ func checkCommand(flags *flag.FlagSet) func() error {
 			}
 		}
 		history := NewHistory(calls)
-		verdict := Check(history, cluster.Log(history.End()), given)
-		verdict.Print()
-		if len(verdict.broken) > 0 {
-			return errBroken
-		}
-		return nil
+		return Check(history, cluster.Log(0, history.End()), given).Report(guarantees...)
 	}
 }

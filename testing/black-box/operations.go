@@ -170,10 +170,10 @@ func (b *Writer) returnPayments() {
 	}
 }
 
-// shouldReturn spares the account pairs, whose every payment Porcupine must be told of. A bank seldom tries to return
-// what another was paid.
+// shouldReturn spares the account pairs, whose every payment Porcupine must be told of, and the accounts of other
+// traffic, which may check its own balances. A bank seldom tries to return what another was paid.
 func (b *Writer) shouldReturn(payment *api.GetReturnableResponse) bool {
-	if payment.DebitAccount-b.firstAccount-uint64(b.Accounts) < 2*pairs {
+	if index := payment.DebitAccount - b.firstAccount; index >= accountRange || index-uint64(b.Accounts) < 2*pairs {
 		return false
 	}
 	return b.caller == operator || payment.DebitAccount == b.memberAccount(b.caller) || oneIn(10)

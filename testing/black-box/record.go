@@ -37,6 +37,8 @@ const (
 	GetPositions    Method = "GetPositions"
 	GetCycle        Method = "GetCycle"
 	GetReturnable   Method = "GetReturnable"
+	GetReceipt      Method = "GetReceipt"
+	GetConsistency  Method = "GetConsistency"
 	ReadLog         Method = "ReadLog"
 	ReadFeed        Method = "ReadFeed" // ReadLog for one bank, with all its entries as the reply
 	GetStatus       Method = "GetStatus"
@@ -114,8 +116,14 @@ func NewRecorder(path string) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	buffer := bufio.NewWriterSize(file, 1<<20)
-	return &Recorder{file: file, buffer: buffer, encoder: gob.NewEncoder(buffer)}, nil
+	recorder := recorderTo(file)
+	recorder.file = file
+	return recorder, nil
+}
+
+func recorderTo(writer io.Writer) *Recorder {
+	buffer := bufio.NewWriterSize(writer, 1<<20)
+	return &Recorder{buffer: buffer, encoder: gob.NewEncoder(buffer)}
 }
 
 func (r *Recorder) Add(call *Call) {

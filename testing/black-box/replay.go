@@ -51,23 +51,30 @@ type Replay struct {
 	paid           map[datedID]bool       // the dated transfers that the log says were accepted
 	askedHolds     map[uint64]*api.Hold   // each position that GetHolds was asked for, and the hold there if it has one
 	askedOpenHolds map[HoldName]*api.Hold // those of them that are open
+	askedEntries   map[uint64]askedEntry  // by position
+	askedPositions []uint64               // the keys of askedEntries that the replay has not reached, in order
+	raises         []*api.Entry           // the accepted RaiseLevel entries
 	unread         []Read
 }
 
-func checkLog(h *History, log Log, given Given, v *Verdict) {
+func checkLog(h *History, log Log, signed *Signed, given Given, v *Verdict) {
 	r := &Replay{
 		History: h, Verdict: v, Given: given, model: NewModel(h.End()), unread: h.reads,
 		sums: make([]uint64, 1, h.End()+1), ran: map[numbers]uint64{}, statements: map[uint64][]line{},
 		deadlines: map[HoldName][]uint64{}, membersSee: map[uint64]*api.Entry{}, feeds: map[uint32][]uint64{},
 		paid: map[datedID]bool{}, askedHolds: map[uint64]*api.Hold{}, askedOpenHolds: map[HoldName]*api.Hold{},
+		askedEntries: map[uint64]askedEntry{},
 	}
 	r.noteEnquiries()
+	r.noteReceipts()
 	if r.walk(log) {
 		r.checkNothingIsMissing()
 		r.checkExcerpts()
 		r.checkOpenHolds()
 		r.checkDenials()
 		r.checkFeeds()
+		r.checkReceipts(signed)
+		r.checkLevels(signed.first)
 	}
 	v.Count("log: entries", int(r.position))
 }
@@ -136,6 +143,7 @@ func (r *Replay) run(entries []*api.Entry) {
 		r.model.window.Note(entries)
 		r.apply(entries)
 	}
+	r.keepAsked(entries)
 	for ; len(r.unread) > 0 && r.unread[0].position <= last.Position; r.unread = r.unread[1:] {
 		if read := r.unread[0]; read.position < last.Position {
 			r.Break(Ordered, "%v answers at %d, inside a request", read.Call, read.position)
@@ -229,6 +237,9 @@ func (r *Replay) noteControl(entry *api.Entry, outcome api.Outcome) {
 	} else if len(r.members) > 0 && entry.CertificateSerial == "" {
 		r.Break(Rules, "a control that was sent over TLS names no certificate: %v", entry)
 	}
+	if entry.GetControl().GetRaiseLevel() != nil && outcome == accepted {
+		r.raises = append(r.raises, entry)
+	}
 	if entry.GetControl().GetCloseCycle() != nil && outcome == accepted {
 		r.Count("log: cycles closed", 1)
 	}
@@ -298,10 +309,7 @@ func (r *Replay) checkRequest(entries []*api.Entry) {
 		return
 	}
 	write.logged = true
-	answer := &api.WriteResponse{ClientId: name.Client, RequestNumber: name.Number, FirstPosition: position}
-	for _, entry := range entries {
-		answer.Outcomes = append(answer.Outcomes, entry.Outcome)
-	}
+	answer := answerTo(entries)
 	for i, call := range write.answers {
 		guarantee := Once
 		if i == 0 {
@@ -310,10 +318,20 @@ func (r *Replay) checkRequest(entries []*api.Entry) {
 		} else {
 			r.Count("answers to retries compared", 1)
 		}
-		if !slices.Equal(call.Reply, encode(answer)) {
+		if !slices.Equal(call.Reply, answer) {
 			r.Break(guarantee, "%v: the log has it at %d, but the answer was %v", call, position, decode[api.WriteResponse](call.Reply))
 		}
 	}
+}
+
+// answerTo returns the encoding of the answer to the request that produced these entries.
+func answerTo(entries []*api.Entry) []byte {
+	first := entries[0]
+	answer := &api.WriteResponse{ClientId: first.ClientId, RequestNumber: first.RequestNumber, FirstPosition: first.Position}
+	for _, entry := range entries {
+		answer.Outcomes = append(answer.Outcomes, entry.Outcome)
+	}
+	return encode(answer)
 }
 
 // requestOf returns the encoding of the request that would have produced these entries.

@@ -266,7 +266,7 @@ func tamperCommand(flags *flag.FlagSet) func() error {
 		if truth.calls, err = ReadRecord(*path); err != nil {
 			return err
 		}
-		for entries, err := range cluster.Log(NewHistory(truth.calls).End()) {
+		for entries, err := range cluster.Log(0, NewHistory(truth.calls).End()) {
 			if err != nil {
 				return err
 			}
@@ -294,6 +294,12 @@ func (e *Evidence) checkMutations() error {
 	}
 	if slices.ContainsFunc(e.log, movesHorizon) {
 		mutations = slices.Concat(mutations, windowMutations)
+	}
+	if slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Method == GetReceipt && call.ok() }) {
+		mutations = slices.Concat(mutations, receiptMutations)
+	}
+	if slices.ContainsFunc(e.log, raisesLevel) {
+		mutations = slices.Concat(mutations, upgradeMutations)
 	}
 	missed, turns := make([]error, len(mutations)), make(chan struct{}, runtime.NumCPU())
 	for i, mutation := range mutations {

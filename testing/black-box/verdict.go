@@ -23,9 +23,13 @@ const (
 	Expiry       Guarantee = "expiry"
 	Answered     Guarantee = "answered"
 	Serving      Guarantee = "serving"
+	Receipts     Guarantee = "receipts"
+	Levels       Guarantee = "levels"
+	Restored     Guarantee = "restored"
 )
 
-var guarantees = []Guarantee{Durable, Ordered, Linearizable, Once, Convergent, Rules, Expiry, Answered, Serving}
+// The guarantees that Check judges.
+var guarantees = []Guarantee{Durable, Ordered, Linearizable, Once, Convergent, Rules, Expiry, Answered, Serving, Receipts, Levels}
 
 const examplesKept = 5
 
@@ -37,6 +41,10 @@ type Verdict struct {
 	notes    []string
 }
 
+func NewVerdict() *Verdict {
+	return &Verdict{broken: map[Guarantee]int{}, examples: map[Guarantee][]string{}, figures: map[string]int{}}
+}
+
 // Given is what the user tells a check, beyond the record and the log.
 type Given struct {
 	skewedClocks bool          // over two clocks were wrong, so expiry is not checked in real time
@@ -46,8 +54,10 @@ type Given struct {
 
 // Check checks a history and a log against every guarantee.
 func Check(h *History, log Log, given Given) *Verdict {
-	v := &Verdict{broken: map[Guarantee]int{}, examples: map[Guarantee][]string{}, figures: map[string]int{}}
-	checkLog(h, log, given, v)
+	v := NewVerdict()
+	signed, extended := checkSignatures(h, v)
+	signed.checkOneHistory(extended, v)
+	checkLog(h, log, signed, given, v)
 	checkOrder(h, v)
 	checkNets(h, v)
 	checkPairs(h, v)
@@ -69,7 +79,8 @@ func (v *Verdict) Count(figure string, more int) { v.figures[figure] += more }
 
 func (v *Verdict) Peak(figure string, value int) { v.figures[figure] = max(v.figures[figure], value) }
 
-func (v *Verdict) Print() {
+// Report prints the verdict on some guarantees, and returns errBroken if any guarantee broke.
+func (v *Verdict) Report(guarantees ...Guarantee) error {
 	for _, note := range v.notes {
 		fmt.Println(note)
 	}
@@ -86,6 +97,10 @@ func (v *Verdict) Print() {
 			fmt.Printf("          %s\n", example)
 		}
 	}
+	if len(v.broken) > 0 {
+		return errBroken
+	}
+	return nil
 }
 
 func (c *Call) String() string {

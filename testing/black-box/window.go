@@ -39,6 +39,7 @@ type Window struct {
 	requests       []pastRequest        // those in the window, in order
 	floors         map[ClientKey]uint64 // each client's highest number before the horizon
 	stamps         []stamp
+	moves          []stamp // each position that the horizon has had, and when it got there
 }
 
 func NewWindow() *Window {
@@ -79,7 +80,7 @@ func (w *Window) move(to *api.MoveHorizon, entry *api.Entry) bool {
 		// Otherwise a dated transfer could be sent again, and be neither a duplicate nor too old.
 		isRight = isRight && request.latest <= to.Time
 	}
-	w.horizon = to
+	w.horizon, w.moves = to, append(w.moves, stamp{to.Position, entry.Time})
 	return isRight
 }
 

@@ -171,6 +171,9 @@ func (b *Writer) remember(request *api.CreateTransfersRequest, answer *api.Write
 		if transfer.Kind == api.TransferKind_TRANSFER_KIND_HOLD && answer.Outcomes[i] == accepted && !oneIn(5) {
 			b.holds = append(b.holds, transfer)
 		}
+		if i == 0 {
+			b.samplesOf(b.caller).ids.add(SentID{b.caller, idOf(transfer.Id)})
+		}
 		if samples, position := b.samplesOf(b.caller), answer.FirstPosition+uint64(i); answer.Outcomes[i] == accepted && i < 10 {
 			if movesMoney(transfer) {
 				samples.payments.add(position)
