@@ -126,14 +126,15 @@ func (r *Replay) openHolds(caller uint32, request *api.ListOpenHoldsRequest) *ap
 
 func (r *Replay) accounts(caller uint32, request *api.ListAccountsRequest) *api.ListAccountsResponse {
 	want, bank := &api.ListAccountsResponse{Position: r.position}, cmp.Or(caller, request.GetBank())
-	after := slices.Index(r.model.opened, r.model.accounts[request.AfterAccount])
-	for _, state := range r.model.opened[after+1:] {
-		if len(want.Accounts) == int(request.Limit) {
-			break
-		}
-		if bank == allBanks || state.Account.Bank == bank {
-			want.Accounts = append(want.Accounts, state)
-		}
+	accounts := r.model.opened
+	if bank != allBanks {
+		accounts = r.model.scheme.bank(bank).accounts
+	}
+	if after := r.model.accounts[request.AfterAccount]; after != nil {
+		accounts = accounts[sort.Search(len(accounts), func(i int) bool { return accounts[i].place > after.place }):]
+	}
+	for _, account := range accounts[:min(len(accounts), int(request.Limit))] {
+		want.Accounts = append(want.Accounts, account.State())
 	}
 	return want
 }

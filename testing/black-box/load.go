@@ -201,13 +201,7 @@ func closing(method Method, replica int) Call {
 	return Call{Method: method, Replica: replica, Closing: true}
 }
 
-func (l *Load) onEach(do func(replica int)) {
-	var all sync.WaitGroup
-	for replica := range l.replicas {
-		all.Go(func() { do(replica) })
-	}
-	all.Wait()
-}
+func (l *Load) onEach(do func(replica int)) { inParallel(len(l.replicas), do) }
 
 func serves(s *api.GetStatusResponse) bool {
 	return s.Role == api.Role_ROLE_PRIMARY || s.Role == api.Role_ROLE_BACKUP

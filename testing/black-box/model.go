@@ -5,7 +5,6 @@ package main
 import (
 	"cmp"
 	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -27,10 +26,15 @@ type ID [16]byte
 
 func idOf(text string) (id ID) {
 	if len(text) == 36 {
-		hex.Decode(id[:], []byte(text[:8]+text[9:13]+text[14:18]+text[19:23]+text[24:]))
+		for i, at := range [...]int{0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34} {
+			id[i] = hexDigit(text[at])<<4 | hexDigit(text[at+1])
+		}
 	}
 	return id
 }
+
+// hexDigit returns the value of a hexadecimal digit of either case. Only letters have bit 6 set.
+func hexDigit(digit byte) byte { return digit&15 + 9*(digit>>6) }
 
 func (id ID) String() string {
 	return fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
@@ -79,13 +83,33 @@ func holdName(t *api.Transfer) HoldName {
 	return HoldName{idOf(cmp.Or(t.HoldId, t.Id)), t.DebitAccount, t.CreditAccount}
 }
 
+// An Account is the expected state of an account, with links to its bank's state.
+type Account struct {
+	api.AccountState
+	terms    api.Account // what AccountState.Account points to
+	place    int         // its number in the order of opening, from 1
+	bank     *Bank
+	position *Position
+}
+
+// State returns the account as a read shows it, or nil if there is no such account.
+func (a *Account) State() *api.AccountState {
+	if a == nil {
+		return nil
+	}
+	return &a.AccountState
+}
+
+// Owner returns the bank that owns the account, or 0 if there is no such account.
+func (a *Account) Owner() uint32 { return a.State().GetAccount().GetBank() }
+
 // A Model is the ledger's expected state after some prefix of the log.
 type Model struct {
-	accounts map[uint64]*api.AccountState
-	opened   []*api.AccountState     // the same, in the order of opening
-	owners   map[SentID]uint64       // the position of the last entry to own each ID
-	former   map[SentID][]uint64     // its earlier owners, which had left the window
-	banks    map[ID][]uint32         // the banks that have used each ID
+	position uint64 // of the last entry that was applied
+	accounts map[uint64]*Account
+	opened   []*Account              // the same, in the order of opening
+	index    *Index                  // the first owner of each ID
+	later    map[SentID][]uint64     // an ID's later owners, each of which came after the one before had left the window
 	holds    map[HoldName]*api.Entry // the open holds
 	ownHolds map[SentID]bool         // the open holds, by sender and ID
 	limits   Limits
@@ -97,28 +121,29 @@ type Model struct {
 
 func NewModel(entries uint64) *Model {
 	return &Model{
-		accounts: map[uint64]*api.AccountState{}, owners: make(map[SentID]uint64, entries), banks: map[ID][]uint32{},
+		accounts: map[uint64]*Account{}, index: NewIndex(entries),
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]bool{}, limits: NewLimits(),
-		former: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(),
+		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
 	}
 }
 
 // Run applies one request's entries, or an expiry, and returns the outcomes that they should have.
-func (m *Model) Run(entries []*api.Entry) []api.Outcome {
-	outcomes := make([]api.Outcome, len(entries))
+func (m *Model) Run(items []Item) []api.Outcome {
+	outcomes := make([]api.Outcome, len(items))
 	// A hold owns its ID throughout a request that begins while it is open.
-	for i, entry := range entries {
-		if t := entry.GetTransfer(); t != nil && m.ownHolds[SentID{entry.SenderBank, idOf(t.Id)}] {
+	for i, item := range items {
+		if item.reusesID() && m.ownHolds[item.id] {
 			outcomes[i] = duplicate
 		}
 	}
 	chain, refused := 0, -1
-	for i, entry := range entries {
-		if entry.GetAccount() != nil {
+	for i, item := range items {
+		entry := item.Entry
+		if m.position = entry.Position; entry.GetAccount() != nil {
 			outcomes[i] = m.open(entry)
 		} else if entry.GetControl() != nil {
 			outcomes[i] = m.control(entry)
-		} else if outcomes[i] == duplicate || !m.claim(entry) {
+		} else if outcomes[i] == duplicate || !m.claim(item) {
 			outcomes[i] = duplicate
 		} else if m.window.IsTooOld(entry) {
 			outcomes[i] = tooOld
@@ -150,21 +175,15 @@ func (m *Model) failChain(outcomes []api.Outcome, refused int) {
 	}
 }
 
-func (m *Model) claim(entry *api.Entry) bool {
-	if isExpiry(entry) {
+// claim makes a transfer the owner of its ID, unless the ID has an owner in the window.
+func (m *Model) claim(item Item) bool {
+	if !item.reusesID() {
 		return true
 	}
-	id := SentID{entry.SenderBank, idOf(entry.GetTransfer().Id)}
-	old := m.owners[id]
-	if old > m.window.horizon.Position {
+	if m.Owner(item.id) > m.window.horizon.Position {
 		return false
 	}
-	m.owners[id] = entry.Position
-	if old != 0 {
-		m.former[id] = append(m.former[id], old)
-	} else if id.sender != operator {
-		m.banks[id.id] = append(m.banks[id.id], id.sender)
-	}
+	m.later[item.id] = append(m.later[item.id], item.Position)
 	return true
 }
 
@@ -202,7 +221,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 			return api.Outcome_OUTCOME_HOLD_MISMATCH
 		}
 	}
-	if outcome := m.scheme.blockage(sender, from, to); (moves || holds) && outcome != accepted {
+	if outcome := blockage(sender, from, to); (moves || holds) && outcome != accepted {
 		return outcome
 	}
 	if returns {
@@ -229,7 +248,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if holds && m.holds[holdName(t)] != nil {
 		return api.Outcome_OUTCOME_HOLD_ID_IN_USE
 	}
-	if closed == nil && m.scheme.exceedsCap(from.Account, to.Account, t.Amount) {
+	if closed == nil && exceedsCap(from, to, t.Amount) {
 		return api.Outcome_OUTCOME_NET_DEBIT_CAP_EXCEEDED
 	}
 	if returns && m.scheme.returned[t.Original.Position] == 0 && m.limits.refusesReturn(sender) {
@@ -262,7 +281,7 @@ func movesMoney(t *api.Transfer) bool {
 }
 
 // available returns how much an account may pay or hold. Its limit may have been lowered below what it uses.
-func available(state *api.AccountState) uint64 {
+func available(state *Account) uint64 {
 	free := state.Balance - int64(state.Held)
 	if free < -int64(state.Account.OverdraftLimit) {
 		return 0
@@ -271,10 +290,10 @@ func available(state *api.AccountState) uint64 {
 }
 
 // move pays an amount, or with a sign of -1 undoes that.
-func (m *Model) move(from, to *api.AccountState, amount uint64, sign int64) {
+func (m *Model) move(from, to *Account, amount uint64, sign int64) {
 	from.Balance -= sign * int64(amount)
 	to.Balance += sign * int64(amount)
-	m.scheme.countPayment(from.Account, to.Account, amount, sign)
+	countPayment(from, to, amount, sign)
 }
 
 func (m *Model) notePayment(entry *api.Entry) {
@@ -295,34 +314,39 @@ func (m *Model) noteReturn(entry *api.Entry) {
 
 func (m *Model) reserve(hold *api.Entry) {
 	t := hold.GetTransfer()
-	m.accounts[t.DebitAccount].Held += t.Amount
+	from := m.accounts[t.DebitAccount]
+	from.Held += t.Amount
+	from.bank.holds[hold.Position] = hold
 	m.holds[holdName(t)] = hold
 	m.ownHolds[SentID{hold.SenderBank, idOf(t.Id)}] = true
 	m.limits.count(hold.SenderBank, 1)
-	m.scheme.countHold(m.accounts[t.DebitAccount].Account, m.accounts[t.CreditAccount].Account, t.Amount, 1)
+	countHold(from, m.accounts[t.CreditAccount], t.Amount, 1)
 }
 
 func (m *Model) release(hold *api.Entry) {
 	t := hold.GetTransfer()
-	m.accounts[t.DebitAccount].Held -= t.Amount
+	from := m.accounts[t.DebitAccount]
+	from.Held -= t.Amount
+	delete(from.bank.holds, hold.Position)
 	delete(m.holds, holdName(t))
 	delete(m.ownHolds, SentID{hold.SenderBank, idOf(t.Id)})
 	m.limits.count(hold.SenderBank, -1)
-	m.scheme.countHold(m.accounts[t.DebitAccount].Account, m.accounts[t.CreditAccount].Account, t.Amount, -1)
+	countHold(from, m.accounts[t.CreditAccount], t.Amount, -1)
 }
-
-// Senders returns the operator, and the banks that have ever used an ID.
-func (m *Model) Senders(id ID) []uint32 { return append([]uint32{operator}, m.banks[id]...) }
 
 // Owners returns the positions of all the entries that have owned one sender's ID, oldest first.
 func (m *Model) Owners(id SentID) []uint64 {
-	if m.owners[id] == 0 {
+	first := m.index.Find(id)
+	if first == 0 || first > m.position {
 		return nil
 	}
-	return append(slices.Clone(m.former[id]), m.owners[id])
+	return append([]uint64{first}, m.later[id]...)
 }
+
+// Owner returns the position of the last entry to own one sender's ID, or 0 if none has.
+func (m *Model) Owner(id SentID) uint64 { return slices.Max(append(m.Owners(id), 0)) }
 
 // Parties gives the banks that own a transfer's accounts, as far as those exist.
 func (m *Model) Parties(t *api.Transfer) []uint32 {
-	return []uint32{m.accounts[t.DebitAccount].GetAccount().GetBank(), m.accounts[t.CreditAccount].GetAccount().GetBank()}
+	return []uint32{m.accounts[t.GetDebitAccount()].Owner(), m.accounts[t.GetCreditAccount()].Owner()}
 }

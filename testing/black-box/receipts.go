@@ -150,10 +150,7 @@ func (r *Replay) keepAsked(entries []*api.Entry) {
 
 // readers returns the callers that may now read an entry: the operator, its sender, and the owners of its accounts.
 func (r *Replay) readers(entry *api.Entry) []uint32 {
-	owner := r.model.accounts[entry.GetAccount().GetId()].GetAccount().GetBank()
-	return append([]uint32{operator, entry.SenderBank, owner}, r.model.Parties(&api.Transfer{
-		DebitAccount: entry.GetTransfer().GetDebitAccount(), CreditAccount: entry.GetTransfer().GetCreditAccount(),
-	})...)
+	return append(r.model.Parties(entry.GetTransfer()), operator, entry.SenderBank, r.model.accounts[entry.GetAccount().GetId()].Owner())
 }
 
 // checkReceipts compares each answer to GetReceipt and GetConsistency with the log, once it has been replayed.
@@ -243,7 +240,7 @@ func (r *Replay) judgeDenial(call *Call, first uint64) error {
 	position, maySee := request.Position, slices.Contains(r.askedEntries[request.Position].readers, call.Caller)
 	if request.TransferId != "" {
 		id := namedID(call, request)
-		position, maySee = r.model.owners[id], call.Caller == operator || call.Caller == id.sender
+		position, maySee = r.model.Owner(id), call.Caller == operator || call.Caller == id.sender
 		if position == 0 || r.HadLeftWindow(position, call.Done+int64(doubt)) {
 			return nil
 		}

@@ -48,13 +48,14 @@ type Replay struct {
 	membersSee     map[uint64]*api.Entry // by position, the transfers that a bank that we called as sent, or may be a party to
 	feeds          map[uint32][]uint64   // for each bank that we called as, the positions of the transfers that it is a party to
 	stamps         []stamp
-	paid           map[datedID]bool       // the dated transfers that the log says were accepted
+	paid           map[datedID]bool       // the dated transfers that the log says were accepted, apart from first uses of an ID
 	askedHolds     map[uint64]*api.Hold   // each position that GetHolds was asked for, and the hold there if it has one
 	askedOpenHolds map[HoldName]*api.Hold // those of them that are open
 	askedEntries   map[uint64]askedEntry  // by position
 	askedPositions []uint64               // the keys of askedEntries that the replay has not reached, in order
 	raises         []*api.Entry           // the accepted RaiseLevel entries
 	unread         []Read
+	request        []*api.Entry // a buffer for the entries of the request in progress
 }
 
 func checkLog(h *History, log Log, signed *Signed, given Given, v *Verdict) {
@@ -81,18 +82,19 @@ func checkLog(h *History, log Log, signed *Signed, given Given, v *Verdict) {
 
 // walk replays the log, and reports whether it could be read to its end.
 func (r *Replay) walk(log Log) bool {
-	var request []*api.Entry
-	for entries, err := range log {
+	var request []Item
+	for items, err := range r.model.index.Ahead(log) {
 		if err != nil {
 			r.Break(Durable, "no replica serves the log after %d: %v", r.position, err)
 			return false
 		}
-		for _, entry := range entries {
+		for _, item := range items {
+			entry := item.Entry
 			if entry.Position != r.position+1 {
 				r.Break(Durable, "position %d follows %d", entry.Position, r.position)
 				return false
 			}
-			if len(request) > 0 && !sameRequest(request[0], entry) {
+			if len(request) > 0 && !sameRequest(request[0].Entry, entry) {
 				r.run(request)
 				request = request[:0]
 			}
@@ -104,8 +106,8 @@ func (r *Replay) walk(log Log) bool {
 				r.stamps = append(r.stamps, stamp{entry.Position, entry.Time})
 			}
 			r.position, r.time = entry.Position, entry.Time
-			r.sums = append(r.sums, r.sums[r.position-1]+digest(entry)*r.position)
-			request = append(request, entry)
+			r.sums = append(r.sums, r.sums[r.position-1]+item.digest*r.position)
+			request = append(request, item)
 		}
 	}
 	if len(request) > 0 {
@@ -121,7 +123,12 @@ func sameRequest(a, b *api.Entry) bool {
 }
 
 // run replays one request, one expiry or one placeholder, and checks the reads at its last position.
-func (r *Replay) run(entries []*api.Entry) {
+func (r *Replay) run(items []Item) {
+	entries := r.request[:0]
+	for _, item := range items {
+		entries = append(entries, item.Entry)
+	}
+	r.request = entries
 	first, last := entries[0], entries[len(entries)-1]
 	switch {
 	case first.Operation == nil:
@@ -137,11 +144,11 @@ func (r *Replay) run(entries []*api.Entry) {
 		r.Break(Durable, "nobody may have sent %v", first)
 	case isExpiry(first):
 		r.checkExpiry(first)
-		r.apply(entries)
+		r.apply(items)
 	default:
 		r.checkRequest(entries)
 		r.model.window.Note(entries)
-		r.apply(entries)
+		r.apply(items)
 	}
 	r.keepAsked(entries)
 	for ; len(r.unread) > 0 && r.unread[0].position <= last.Position; r.unread = r.unread[1:] {
@@ -170,14 +177,14 @@ func itemsOf(call *Call) int {
 	return 1
 }
 
-func (r *Replay) apply(entries []*api.Entry) {
-	for i, outcome := range r.model.Run(entries) {
-		entry := entries[i]
+func (r *Replay) apply(items []Item) {
+	for i, outcome := range r.model.Run(items) {
+		entry := items[i].Entry
 		if entry.Outcome != outcome {
 			r.Break(Rules, "the outcome should be %v: %v", outcome, entry)
 		}
 		if entry.Outcome == accepted && entry.GetTransfer().GetCreatedAt() != 0 {
-			r.checkPaidOnce(entry)
+			r.checkPaidOnce(items[i])
 		}
 		if entry.GetControl() != nil {
 			r.noteControl(entry, outcome)
@@ -194,8 +201,7 @@ func (r *Replay) apply(entries []*api.Entry) {
 		if outcome == tooOld {
 			r.Count("log: transfers refused for their dates", 1)
 		}
-		if t := entry.GetTransfer(); len(r.model.former) > 0 && t != nil && outcome == accepted &&
-			len(r.model.former[SentID{entry.SenderBank, idOf(t.Id)}]) > 0 {
+		if outcome == accepted && items[i].reusesID() {
 			r.Count("log: transfers accepted under a forgotten ID", 1)
 		}
 		if outcome == api.Outcome_OUTCOME_TOO_MANY_HOLDS {
@@ -219,11 +225,13 @@ func (r *Replay) apply(entries []*api.Entry) {
 }
 
 // checkPaidOnce checks, without the model, that no dated transfer is accepted twice.
-func (r *Replay) checkPaidOnce(entry *api.Entry) {
-	t := entry.GetTransfer()
-	key := datedID{SentID{entry.SenderBank, idOf(t.Id)}, t.CreatedAt}
-	if r.Count("log: dated transfers accepted", 1); r.paid[key] {
-		r.Break(Once, "a dated transfer is accepted again: %v", entry)
+func (r *Replay) checkPaidOnce(item Item) {
+	if r.Count("log: dated transfers accepted", 1); !item.reusesID() {
+		return
+	}
+	key := datedID{item.id, item.GetTransfer().CreatedAt}
+	if r.paid[key] || key.date == item.first.paidDate {
+		r.Break(Once, "a dated transfer is accepted again: %v", item.Entry)
 	}
 	r.paid[key] = true
 }
@@ -282,11 +290,12 @@ func (r *Replay) noteForMembers(entry *api.Entry) {
 			r.feeds[bank] = append(r.feeds[bank], entry.Position)
 		}
 	}
-	if entry.SenderBank != operator {
-		r.Count("log: banks' transfers, "+entry.Outcome.String(), 1)
+	if !r.members[entry.SenderBank] {
+		return
 	}
+	r.Count("log: banks' transfers, "+entry.Outcome.String(), 1)
 	if entry.Outcome == accepted && len(r.everyOwner(idOf(t.Id))) > 1 {
-		r.Count("log: transfers accepted under another sender's ID", 1)
+		r.Count("log: banks' transfers accepted under another sender's ID", 1)
 	}
 }
 
@@ -378,7 +387,7 @@ func (r *Replay) isTrue(read Read) bool {
 	case GetAccounts:
 		want := &api.GetAccountsResponse{Position: read.position}
 		for _, id := range decode[api.GetAccountsRequest](read.Request).Ids {
-			if state := r.model.accounts[id]; state != nil {
+			if state := r.model.accounts[id].State(); state != nil {
 				want.Accounts = append(want.Accounts, state)
 			}
 		}
@@ -417,7 +426,7 @@ func (r *Replay) isTrueStatement(read Read) bool {
 		}
 	}
 	r.Count("running balances compared", len(balances))
-	return proto.Equal(reply.Account, r.model.accounts[request.Account]) && slices.Equal(reply.Balances, balances) &&
+	return proto.Equal(reply.Account, r.model.accounts[request.Account].State()) && slices.Equal(reply.Balances, balances) &&
 		r.areShown(read.Caller, reply.Entries, positions)
 }
 
@@ -450,7 +459,7 @@ func (r *Replay) lookUp(caller uint32, request *api.GetTransfersRequest) (want [
 		}
 		found := slices.DeleteFunc(r.model.Owners(id), isOutside)
 		if !hasTimes && r.model.ownHolds[id] {
-			found = []uint64{r.model.owners[id]}
+			found = []uint64{r.model.Owner(id)}
 		}
 		if !isNamed && (hasTimes || len(found) == 0) {
 			found = slices.DeleteFunc(r.everyOwner(id.id), isOutside)
@@ -467,9 +476,11 @@ func (r *Replay) lookUp(caller uint32, request *api.GetTransfersRequest) (want [
 	return want, notInWindow
 }
 
-// everyOwner returns the positions of all the entries that have owned an ID, whoever sent them, oldest first.
-func (r *Replay) everyOwner(id ID) (positions []uint64) {
-	for _, sender := range r.model.Senders(id) {
+// everyOwner returns the positions of all the entries that have owned one of our IDs, oldest first. Those are random,
+// so only the operator and the banks that we called as can have used them.
+func (r *Replay) everyOwner(id ID) []uint64 {
+	positions := r.model.Owners(SentID{operator, id})
+	for sender := range r.members {
 		positions = append(positions, r.model.Owners(SentID{sender, id})...)
 	}
 	slices.Sort(positions)

@@ -66,6 +66,9 @@ func (r *Restore) awaitRestore(limit time.Duration) error {
 	if serving < 0 || r.End() == 0 {
 		return errors.New("the record shows no cluster that was serving")
 	}
+	if r.calls[len(r.calls)-1].ok() {
+		return errors.New("the record does not end in an outage")
+	}
 	r.before = r.statuses[serving].GetStatusResponse
 	deadline := time.Now().Add(limit)
 	for replica := 0; replica < len(r.Cluster.replicas); time.Sleep(probeGap) {

@@ -33,7 +33,9 @@ type Position struct {
 // A Bank is the expected state of one member bank.
 type Bank struct {
 	status    api.BankStatus
-	positions map[string]*Position // by currency
+	positions map[string]*Position  // by currency
+	accounts  []*Account            // in the order of opening
+	holds     map[uint64]*api.Entry // the open holds that debit its accounts, by position
 }
 
 // A Payment is an accepted immediate transfer or post, which may be returned.
@@ -51,13 +53,13 @@ type Scheme struct {
 	seals    map[uint64]uint64       // what GetReturnable gave, by the payment's position; a seal cannot be computed
 }
 
-func NewScheme() Scheme {
-	return Scheme{banks: map[uint32]*Bank{}, returned: map[uint64]uint64{}, seals: map[uint64]uint64{}}
+func NewScheme(entries uint64) Scheme {
+	return Scheme{payments: make([]Payment, 0, entries), banks: map[uint32]*Bank{}, returned: map[uint64]uint64{}, seals: map[uint64]uint64{}}
 }
 
 func (s *Scheme) bank(number uint32) *Bank {
 	if s.banks[number] == nil {
-		s.banks[number] = &Bank{status: active, positions: map[string]*Position{}}
+		s.banks[number] = &Bank{status: active, positions: map[string]*Position{}, holds: map[uint64]*api.Entry{}}
 	}
 	return s.banks[number]
 }
@@ -111,7 +113,7 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 }
 
 func (m *Model) changeAccount(id uint64, change func(*api.AccountState) api.Outcome) api.Outcome {
-	state := m.accounts[id]
+	state := m.accounts[id].State()
 	if state == nil {
 		return api.Outcome_OUTCOME_ACCOUNT_NOT_FOUND
 	}
@@ -122,29 +124,24 @@ func (m *Model) changeAccount(id uint64, change func(*api.AccountState) api.Outc
 }
 
 // HoldsDebiting returns the open holds that debit a bank's accounts, in no order.
-func (m *Model) HoldsDebiting(bank uint32) (holds []*api.Entry) {
-	for name, hold := range m.holds {
-		if m.accounts[name.debit].Account.Bank == bank {
-			holds = append(holds, hold)
-		}
-	}
-	return holds
+func (m *Model) HoldsDebiting(bank uint32) []*api.Entry {
+	return slices.Collect(maps.Values(m.scheme.bank(bank).holds))
 }
 
 // IsReleased reports whether the holds that debit an account are due at once.
 func (m *Model) IsReleased(account uint64) bool {
-	return m.scheme.bank(m.accounts[account].Account.Bank).status == releasing
+	return m.accounts[account].bank.status == releasing
 }
 
 // blockage returns the outcome that controls give to a transfer between two accounts, or accepted if none applies.
-func (s *Scheme) blockage(sender uint32, from, to *api.AccountState) api.Outcome {
-	of := func(state *api.AccountState, isFrozen bool) (outcome api.Outcome) {
+func blockage(sender uint32, from, to *Account) api.Outcome {
+	of := func(state *Account, isFrozen bool) (outcome api.Outcome) {
 		switch {
 		case state.Closed:
 			outcome = api.Outcome_OUTCOME_ACCOUNT_CLOSED
 		case isFrozen:
 			outcome = api.Outcome_OUTCOME_ACCOUNT_FROZEN
-		case s.bank(state.Account.Bank).status != active:
+		case state.bank.status != active:
 			outcome = api.Outcome_OUTCOME_BANK_SUSPENDED
 		default:
 			return accepted
@@ -162,9 +159,9 @@ func (s *Scheme) blockage(sender uint32, from, to *api.AccountState) api.Outcome
 }
 
 // exceedsCap reports whether a new payment or hold would take the payer's bank above its net debit cap.
-func (s *Scheme) exceedsCap(from, to *api.Account, amount uint64) bool {
-	p := s.position(from.Bank, from.Currency)
-	if from.Bank == to.Bank || p.cap == nil {
+func exceedsCap(from, to *Account, amount uint64) bool {
+	p := from.position
+	if from.bank == to.bank || p.cap == nil {
 		return false
 	}
 	debit := new(big.Int).SetUint64(amount)
@@ -173,11 +170,11 @@ func (s *Scheme) exceedsCap(from, to *api.Account, amount uint64) bool {
 }
 
 // countPayment adds a payment to both banks' positions, or with a sign of -1 takes it away again.
-func (s *Scheme) countPayment(from, to *api.Account, amount uint64, sign int64) {
-	if from.Bank == to.Bank {
+func countPayment(from, to *Account, amount uint64, sign int64) {
+	if from.bank == to.bank {
 		return
 	}
-	payer, payee, change := s.position(from.Bank, from.Currency), s.position(to.Bank, to.Currency), big.NewInt(sign*int64(amount))
+	payer, payee, change := from.position, to.position, big.NewInt(sign*int64(amount))
 	payer.sent.Add(&payer.sent, change)
 	payee.received.Add(&payee.received, change)
 	payer.sentCount += sign
@@ -185,8 +182,8 @@ func (s *Scheme) countPayment(from, to *api.Account, amount uint64, sign int64) 
 }
 
 // countHold is like countPayment, for a hold.
-func (s *Scheme) countHold(from, to *api.Account, amount uint64, sign int64) {
-	if payer := s.position(from.Bank, from.Currency); from.Bank != to.Bank {
+func countHold(from, to *Account, amount uint64, sign int64) {
+	if payer := from.position; from.bank != to.bank {
 		payer.held.Add(&payer.held, big.NewInt(sign*int64(amount)))
 	}
 }
@@ -267,8 +264,12 @@ func (m *Model) open(entry *api.Entry) api.Outcome {
 		}
 		m.limits.ownAccounts[sender]++
 	}
-	m.accounts[account.Id] = &api.AccountState{Account: proto.CloneOf(account)}
-	m.opened = append(m.opened, m.accounts[account.Id])
-	m.scheme.position(account.Bank, account.Currency).hasAccount = true
+	opened := &Account{place: len(m.opened) + 1, bank: m.scheme.bank(account.Bank), position: m.scheme.position(account.Bank, account.Currency)}
+	opened.Account = &opened.terms
+	proto.Merge(opened.Account, account)
+	m.accounts[account.Id] = opened
+	m.opened = append(m.opened, opened)
+	opened.bank.accounts = append(opened.bank.accounts, opened)
+	opened.position.hasAccount = true
 	return accepted
 }
