@@ -132,7 +132,13 @@ var windowMutations = []mutation{
 		entry.GetControl().GetMoveHorizon().Time = entry.Time
 	}},
 	{"the horizon's time leaves a dated payment uncovered", Once, func(e *Evidence) {
-		e.entry(movesHorizon).GetControl().GetMoveHorizon().Time -= uint64(time.Second)
+		horizon, latest := e.entry(movesHorizon).GetControl().GetMoveHorizon(), uint64(0)
+		for _, entry := range e.log[:horizon.Position] {
+			if entry.Outcome == accepted {
+				latest = max(latest, entry.GetTransfer().GetCreatedAt())
+			}
+		}
+		horizon.Time = latest - 1
 	}},
 	{"history is forgotten before it is archived", Once, func(e *Evidence) {
 		e.entry(movesHorizon).GetControl().GetMoveHorizon().Epochs += 1_000_000
