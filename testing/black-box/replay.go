@@ -4,6 +4,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"sort"
 	"strings"
@@ -76,8 +77,21 @@ func checkLog(h *History, log Log, signed *Signed, given Given, v *Verdict) {
 		r.checkFeeds()
 		r.checkReceipts(signed)
 		r.checkLevels(signed.first)
+		r.noteRates()
 	}
 	v.Count("log: entries", int(r.position))
+}
+
+// noteRates notes how fast the log grew in each whole minute of the record, which shows the load that was carried.
+func (r *Replay) noteRates() {
+	if len(r.calls) == 0 {
+		return
+	}
+	const minute = int64(time.Minute)
+	for from := r.calls[0].Done; from+minute <= r.calls[len(r.calls)-1].Done; from += minute {
+		entries := r.positionAt(uint64(from+minute)) - r.positionAt(uint64(from))
+		r.notes = append(r.notes, fmt.Sprintf("%s for a minute, the log grows by %d entries a second", clock(from), entries/60))
+	}
 }
 
 // walk replays the log, and reports whether it could be read to its end.
