@@ -114,4 +114,15 @@ which assumed that the reader had followed the test from its first line, and tho
 value before saying what it was. Besides the missing steps, the usual faults were a term that is defined only at the top of its module
 (*witness*, *visitor*, *part*, *slot*), a comment that only pointed to another item, and "Takes" for a function that handles a result.
 
-Whoever rewrites a comment cannot judge it, so this page claims no score for that pass.
+Two more draws followed that pass, each with a new reader. Both missed the aim by one.
+
+| Draw | Commit | Clear | Unclear | Wrong |
+|---|---|---|---|---|
+| 4 | 3f1f984 | 47 of 50 | 2 | 1 |
+| 5 | 755eaa9 | 47 of 50 | 2 | 1 |
+
+The earlier passes had read comments without their code. What remained shows only beside the code: a comment that omits a case or says
+"every" when the code does less, and one that leaves a unit or a referent to be guessed. So the next pass read the two together. It covered
+the newly added code (levels, golden files and receipts) and part of the replica, server and state crates. It also renamed the
+superblock's `Copy` to `SuperblockCopy`, and `FrameCounts::control_frames` to `rate_limited`. Whoever rewrites a comment cannot judge it,
+so this page claims no score for that pass.

@@ -117,7 +117,8 @@ pub(crate) enum CallKind {
 }
 
 /// The extra time that an attempt at a [`CallKind::Proof`] is given. Replicas sign about once a
-/// second, and a client that left a healthy replica meanwhile would delay its own payments.
+/// second, and a client that timed out during that wait would fail over from a healthy replica,
+/// which would delay its payments.
 const SIGNING_WAIT: Duration = Duration::from_secs(2);
 
 /// A call that ended without an answer.
@@ -399,7 +400,9 @@ impl Route {
                     let failure = match wait(answer, deadline, &mut overdue).await {
                         Waited::LateAnswer(answer) => return Ok(answer),
                         Waited::Done(Some(Ok(answer))) => {
-                            // The wait for signatures must not lengthen other calls' timeouts.
+                            // Timeouts are derived from the recorded latencies. A proof's latency
+                            // includes a wait for signatures, and would lengthen other calls'
+                            // timeouts.
                             if kind != CallKind::Proof {
                                 self.latency.record(began.elapsed());
                             }

@@ -18,7 +18,7 @@ use crate::{Client, Entry, Error, Outcome, Result, Sender, VerifyError};
 pub struct ReceiptQuery(api::GetReceiptRequest);
 
 impl ReceiptQuery {
-    /// The entry at a log position, which may be of any age.
+    /// Names the entry at a log position. The entry need not be in the ID window.
     pub fn position(position: u64) -> Self {
         Self(api::GetReceiptRequest {
             position,
@@ -104,7 +104,7 @@ impl ReceiptKeys {
 
     /// Verifies that the checkpoint in `proof` is signed and extends `trusted`, and returns that
     /// checkpoint. `trusted` is the [text](Checkpoint::text) of a checkpoint that you verified
-    /// earlier, or `None` for your first. Its own signatures are not checked again.
+    /// earlier, or `None` for your first. The signatures of `trusted` are not checked again.
     pub fn verify_consistency(
         &self,
         trusted: Option<&str>,

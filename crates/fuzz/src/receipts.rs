@@ -19,7 +19,8 @@ const ORIGIN: Origin = Origin {
 };
 
 /// The `receipts` target: edits a receipt, a consistency proof and a key, and verifies the results.
-/// The cluster has one replica, so every byte matters, and no edited text may verify.
+/// The cluster has one replica, so a checkpoint has no spare signature that an edit could
+/// harmlessly change. No edited text may therefore verify.
 pub fn run(input: &mut Input) {
     let name = KeyName {
         origin: ORIGIN,

@@ -21,9 +21,11 @@ pub struct Opening {
     pub salt: [u8; 16],
     /// The ID of the client that sent the entry, or 0 if the cluster wrote it.
     pub client_id: u128,
-    /// The number of that client's request, or 0.
+    /// The number of the client's request that the entry came from, or 0 if the cluster wrote the
+    /// entry.
     pub request_number: u64,
-    /// The outcome that the sender was given, numbered as in the API, or 0 for a placeholder.
+    /// The outcome that the sender was given, numbered as in the API, or 0 if the entry has no
+    /// operation.
     pub outcome: u8,
 }
 

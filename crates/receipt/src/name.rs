@@ -47,7 +47,7 @@ impl fmt::Display for Origin {
 pub struct KeyName {
     /// The only log for which the key's signatures count.
     pub origin: Origin,
-    /// The replica's number, from 0.
+    /// The replica's number, counting from 0.
     pub replica: u8,
     /// How many replicas the cluster has.
     pub replicas: u8,

@@ -19,7 +19,7 @@ pub struct Receipt {
     pub index: u64,
     /// The [inclusion proof](crate::inclusion_proof) of the leaf.
     pub proof: Vec<TreeHash>,
-    /// The tree that includes the leaf.
+    /// The signed checkpoint of the tree that includes the leaf.
     pub signed: SignedCheckpoint,
 }
 
@@ -81,7 +81,7 @@ pub struct Consistency {
     pub old_size: u64,
     /// The [consistency proof](crate::consistency_proof) between the two trees.
     pub proof: Vec<TreeHash>,
-    /// The later tree.
+    /// The signed checkpoint of the later tree.
     pub signed: SignedCheckpoint,
 }
 

@@ -8,7 +8,8 @@ use sha2::{Digest, Sha256};
 
 const BLOCK_SIZE: usize = 64;
 
-/// The padding has at least the byte 0x80 and the input's length in eight bytes.
+/// The fewest bytes of padding that SHA-256 adds: the byte 0x80, and the input's length in eight
+/// bytes.
 const MIN_PADDING: usize = 9;
 
 /// SHA-256's initial state, from FIPS 180-4.

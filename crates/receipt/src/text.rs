@@ -12,7 +12,8 @@ use crate::Error;
 pub const MAX_TEXT_SIZE: usize = 1 << 16;
 
 /// Splits `text` at its first blank line. Returns the lines before the blank line, and the text
-/// after it.
+/// after it. Fails with `name` in the error if the text has no blank line, is longer than
+/// [`MAX_TEXT_SIZE`], or has a byte below 0x20 other than a newline.
 pub fn split_at_blank_line<'a>(
     text: &'a str,
     name: &'static str,

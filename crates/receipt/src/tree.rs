@@ -202,7 +202,7 @@ fn siblings(index: u64, size: u64) -> Vec<Range<u64>> {
     let mut siblings = Vec::new();
     let mut node = 0..size;
     while node.end - node.start > 1 {
-        // The left child has the largest power of two of leaves that leaves the right child some.
+        // The left child's size is the largest power of two that is less than the node's size.
         let middle = node.start + (1 << (node.end - node.start - 1).ilog2());
         if index < middle {
             siblings.push(middle..node.end);

@@ -123,8 +123,9 @@ impl Keys {
     }
 }
 
-/// Says why two keys must not be in the same list, if there is a reason. Each of these mistakes
-/// would let fewer than a majority of the ledger's replicas make a receipt that verifies.
+/// Says why two keys must not be in the same list, if there is a reason. Each mistake that this
+/// function detects could let fewer than a majority of the ledger's replicas make a receipt that
+/// verifies.
 fn conflict(a: &PublicKey, b: &PublicKey) -> Option<&'static str> {
     if a.name.origin.ledger != b.name.origin.ledger {
         Some("has keys of more than one ledger")

@@ -1,4 +1,5 @@
-//! Holds the verifier to the shared vectors, which `clients/conformance/README.md` describes.
+//! Checks the verifier against the shared test vectors, which `clients/conformance/README.md`
+//! describes.
 
 use mendlog_receipt::{Error, Keys, SignedCheckpoint};
 use serde_json::Value;
@@ -33,7 +34,8 @@ fn verify(vector: &Value, text: &str) -> Result<(), Error> {
 
 #[test]
 fn each_vector_is_verified_or_refused_for_its_reason() {
-    // A `signed` vector is refused only when its entry is decoded, which is the client's task.
+    // Skip the vectors marked `signed`, which have valid signatures over a bad leaf. Some of them
+    // are refused only when the entry is decoded, which the client does and this crate does not.
     for vector in vectors().iter().filter(|it| it["signed"] != true) {
         let result = verify(vector, text(vector)).map_err(|error| error.to_string());
         let is_expected = match vector["refused"].as_str() {

@@ -58,8 +58,8 @@ pub struct Config {
     pub tuning: Tuning,
     /// Where the replica archives the ledger.
     pub archive: ArchiveConfig,
-    /// Freshly random bytes. They seed the ledger's secret key if this replica is the primary when
-    /// the operator's first request is logged.
+    /// Random bytes that the host draws at each start. They seed the ledger's secret key if this
+    /// replica is the primary when the operator's first request is logged.
     pub key_seed: KeySeed,
     /// The key with which the replica signs receipts.
     pub receipt_key: Arc<dyn KeySource>,
@@ -122,9 +122,10 @@ pub struct Tuning {
     pub relay_blocks: u64,
     /// The most log blocks that may be uncommitted, unwritten or unapplied at once.
     pub window_blocks: u64,
-    /// The minimum size, in transfers, of the primary's replication window and of each replica's
-    /// admission limit. So an idle cluster accepts at least this many transfers in the first round
-    /// trip of a burst.
+    /// The usual minimum size, in transfers, of the primary's replication window and of each
+    /// replica's admission limit. So an idle cluster accepts at least this many transfers in the
+    /// first round trip of a burst. The exception is the slow start that follows an overload,
+    /// during which the replication window may be as small as one transfer.
     pub min_window_transfers: usize,
     /// A request that has waited this long in a queue is rejected as overloaded. The default is
     /// long enough to clear the backlog of a failover, and short enough that a read can still
@@ -784,7 +785,7 @@ pub(crate) const ARCHIVE_REVIEW_PERIOD: Duration = Duration::from_millis(40);
 pub(crate) const OLD_READ_CACHE_BLOCKS: usize = 8192;
 
 /// The size, in blocks, of the cache for uploading, reading back and scrubbing the archive (3 MiB).
-/// These read each block once, so the cache needs room only for the tables' Merkle trees.
+/// Those jobs read each block once, so the cache needs room only for the tables' Merkle trees.
 pub(crate) const PASS_CACHE_BLOCKS: usize = 768;
 
 /// The most samples of the commit point that are kept to measure the upload lag. Beyond this,
@@ -958,10 +959,11 @@ pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
 /// The receipt tree is signed when nothing has been applied for this long. Otherwise the last
 /// payments before a lull would have no receipts until the next payment.
 pub(crate) const SIGN_IDLE_LOG_AFTER: Duration = Duration::from_millis(200);
-/// Once a majority has signed a tree, receipts wait this long for the other replicas' signatures.
-/// With only a bare majority's, a bank that lacked one replica's new key could not verify them.
+/// Once a majority has signed a tree, receipts wait this long for the other replicas' signatures. A
+/// receipt with only a bare majority's signatures would fail to verify for a bank that lacked one
+/// of the signers' keys.
 pub(crate) const LATE_SIGNATURE_WAIT: Duration = Duration::from_millis(50);
-/// A replica that has sent no root of the receipt tree for this long sends its newest again.
+/// A replica that has sent no root of the receipt tree for this long sends its newest root again.
 pub(crate) const ROOT_RESEND_PERIOD: Duration = Duration::from_secs(1);
 /// How many of each replica's newest roots of the receipt tree are kept. A replica that is more than
 /// this many roots behind its peers cannot add its signature to theirs until it has caught up.

@@ -1,9 +1,9 @@
 //! Pins the bytes of every message between replicas, every kind of log entry, the superblock and
 //! the archive's metadata, against `testing/golden/encodings.txt`.
 //!
-//! Most of these encodings are derived from the order of a type's fields or variants. Every field
-//! of a sample has a different value, so a change to that order fails this test. See
-//! `testing/golden/README.md` for how to add a sample.
+//! Most of these encodings are derived from the order of a type's fields or variants. Fields of a
+//! sample have different values where their types allow, so a change to that order fails this test.
+//! See `testing/golden/README.md` for how to add a sample.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
@@ -223,7 +223,8 @@ impl Samples {
         }
     }
 
-    /// Adds a sealed log block for every kind of entry.
+    /// Adds the encoding of every kind of operation, a batch that the cluster wrote, and a batch of
+    /// clients' requests.
     fn add_entries(&mut self) {
         for (name, operation) in operations() {
             let mut bytes = Vec::new();
@@ -499,7 +500,8 @@ fn requests() -> [Request; 2] {
     ]
 }
 
-/// A batch that has every kind of payload mark.
+/// A batch whose entries use the payload tags for a request, a certificate, an expiry and a key
+/// seed.
 fn batch() -> Batch {
     let seed = KeySeed([0x86; 32]);
     seal_with_seed(

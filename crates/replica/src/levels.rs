@@ -102,7 +102,8 @@ impl Levels {
     }
 
     /// Whether a batch may enter the log. A batch that raises the level may enter only if this
-    /// process offers the new level, and the disk then requires that level.
+    /// process offers the new level, and the level that the superblock should require then rises to
+    /// the new level.
     pub fn admit(&mut self, batch: &Batch) -> bool {
         let Some(level) = raised_level(&batch.blocks()[0]) else {
             return true;
@@ -118,7 +119,7 @@ impl Levels {
 
     /// Lowers the required level to the level in force, once the committed log has been applied and
     /// flushed past every raise that was admitted. A raise that has not taken effect by then was
-    /// truncated, so the disk may go back to the older release.
+    /// truncated, so the older release may safely start on this disk again.
     pub fn settle(&mut self, applied_and_flushed: Head) {
         if applied_and_flushed.blocks >= self.raises_end {
             self.recorded.required = self.recorded.in_force;

@@ -47,11 +47,11 @@ pub(crate) struct Notary {
     resend_at: Instant,
     /// The applied position as of the last poll.
     applied: Position,
-    /// When to sign the tree at `applied` if nothing more is applied. `None` once that has been
-    /// asked for.
+    /// When to ask the state machine for a tree head at `applied`, if nothing more is applied by
+    /// then. It is `None` once the head has been asked for.
     sign_idle_at: Option<Instant>,
-    /// While applied entries lack a majority's signatures: the last position that has them, and
-    /// when that position was reached or first fell behind.
+    /// The last position that a majority has signed, and the time since which it has stood still
+    /// with applied entries beyond it. It is `None` while every applied entry is signed.
     unsigned_since: Option<(Position, Instant)>,
 }
 
@@ -101,8 +101,8 @@ impl Notary {
             self.send(cx, own);
             self.on_root(cx, cx.me, own, Some(state_machine));
         }
-        // Repeat the newest root for peers that have restarted or lost the message. An idle log
-        // produces no newer one.
+        // Send the newest root again, for peers that have restarted or lost the message. While the
+        // log is idle, they would otherwise get no root at all.
         let newest = self.heads.back().map(|head| head.frontier.size());
         if let Some(&own) = newest.and_then(|size| self.root_of(cx.me, size))
             && cx.due(self.resend_at)
@@ -158,7 +158,8 @@ impl Notary {
         }
     }
 
-    /// Takes the result of loading the key.
+    /// Handles the result of the job that loads the key. A new key replaces the current one. After
+    /// an error, the current key stays in use.
     pub fn on_key_loaded(&mut self, cx: &mut Context, loaded: io::Result<[u8; 32]>) {
         self.load_key_at = Some(cx.now + KEY_CHECK_PERIOD);
         let seed = match loaded {
@@ -198,8 +199,9 @@ impl Notary {
         self.signer.as_ref().map(|signer| *signer.public_key())
     }
 
-    /// Starts a job that loads the key. It is loaded again and again, so that a damaged key file is
-    /// rewritten while the key is still in memory, and so that an operator can replace the key.
+    /// Starts a job that loads the key, if one is due. The key is reloaded periodically, so that a
+    /// damaged key file is rewritten while the key is still in memory, and so that an operator can
+    /// replace the key.
     fn poll_key(&mut self, cx: &mut Context) {
         if self.load_key_at.take_if(|at| cx.due(*at)).is_some() {
             let key_source = self.key_source.clone();
@@ -289,7 +291,7 @@ impl Notary {
         }
     }
 
-    /// Builds the note for `checkpoint` from the signatures of it that have arrived. They are not
+    /// Attaches to `checkpoint` the signatures that have arrived for it. The signatures are not
     /// verified here: peers are authenticated, and whoever verifies a receipt checks each signature
     /// against their own list of keys.
     fn gather(&self, cx: &Context, checkpoint: Checkpoint, head: TreeHead) -> SignedHead {
@@ -309,8 +311,9 @@ impl Notary {
         }
     }
 
-    /// Reports each disagreement with `own` that a new root from `from` has revealed. `position` is
-    /// the last entry in that tree.
+    /// Emits an event for each replica whose root differs from this replica's checkpoint `own`. If
+    /// the newly arrived root is `from` a peer, only that peer is compared. If it is this replica's
+    /// own, every peer is. `position` is the last entry in the tree.
     fn report_other_roots(
         &self,
         cx: &mut Context,

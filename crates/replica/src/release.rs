@@ -38,7 +38,8 @@ impl fmt::Display for WireVersion {
 /// What one replica's process offers to its peers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Release {
-    /// The newest wire version that the process speaks. It also speaks the version before.
+    /// The newest wire version that the process speaks. The process also speaks the version before,
+    /// unless this is [`WireVersion::FIRST`].
     pub wire: WireVersion,
     /// The highest level that the process can run at. It can also run at every lower level.
     pub level: Level,

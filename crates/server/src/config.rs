@@ -221,7 +221,8 @@ pub const OPERATOR_MAX_FRAME: u32 = 256 << 10;
 pub const BANK_MAX_STREAMS: u32 = (MAX_BANK_CALLS - MAX_BANK_SUBSCRIPTIONS) as u32;
 
 /// The most concurrent calls on one connection of the operator. At 30,000 unary calls a second,
-/// which is about what one client thread can serve, the limit covers a stall of half a second.
+/// which is about what one thread of the server can serve, this many calls build up in a stall of
+/// half a second.
 pub const OPERATOR_MAX_STREAMS: u32 = 16_384;
 
 /// How long writes to a bank's socket may stay blocked, while the bank is short of memory quota,

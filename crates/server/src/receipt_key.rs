@@ -23,9 +23,11 @@ pub const RECEIPT_KEY_FILE: &str = "receipt-key";
 /// Where the copies of the key are in the file. Sectors fail in clusters, so the copies are far
 /// apart, and the file is sparse.
 const COPY_OFFSETS: [u64; 3] = [0, 1 << 19, 1 << 20];
-/// Each copy is padded to a whole page, so that it can be written without reading a bad sector.
+/// Each copy is padded to a whole page, so that the kernel can overwrite it without first reading
+/// the old page, which may be unreadable.
 const PADDED_COPY_SIZE: usize = 4096;
-/// A copy is this text, the seed, and a hash of both.
+/// The first bytes of each copy of the key. The key's seed follows, and then a hash of these bytes
+/// and the seed.
 const MAGIC: &[u8; 16] = b"mendlog ed25519\n";
 
 /// The bytes that precede the seed in the PKCS #8 encoding of an Ed25519 key (RFC 8410).
@@ -50,7 +52,7 @@ impl ReceiptKeyFile {
         Ok(Self(Source::Supplied(path.to_owned())))
     }
 
-    /// Uses the key in a data directory, which is made when it is first needed.
+    /// Uses the key in a data directory. If there is no key yet, the first load makes one.
     pub fn in_data_directory(directory: &Path) -> Self {
         Self(Source::DataDirectory(
             directory.to_owned(),
@@ -97,7 +99,7 @@ fn read_pem(path: &Path) -> io::Result<Seed> {
 
 /// Returns the key of a data directory, after rewriting every copy that is not intact. `known` is
 /// the key that this process has already loaded. With no such key and no intact copy, a new key is
-/// made.
+/// made, unless some copy could not be read.
 fn load_and_mend(directory: &Path, known: Option<Seed>) -> io::Result<Seed> {
     let mut options = OpenOptions::new();
     options.read(true).write(true).create(true).mode(0o600);
@@ -124,8 +126,8 @@ fn load_and_mend(directory: &Path, known: Option<Seed>) -> io::Result<Seed> {
             rewritten += 1;
         }
     }
-    // Flush at the first load too. A process that was killed may have left the key unflushed, and
-    // a key must not be published until it would survive a power cut.
+    // Flush at the first load, even if nothing was rewritten. A process that was killed may have
+    // left the key unflushed, and a key must not be published until it would survive a power cut.
     if rewritten > 0 || known.is_none() {
         file.sync_all()?;
         File::open(directory)?.sync_all()?;

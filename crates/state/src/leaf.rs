@@ -66,9 +66,9 @@ impl LeafEncoder {
         opening
     }
 
-    /// Returns the 16 bytes at offset `16 * position` in the keyed hash of `time`. A restored log
-    /// uses positions again, so without the time, the opening of a lost entry would reveal the salt
-    /// of the entry that replaced it.
+    /// Returns the 16 bytes at offset `16 * position` in BLAKE3's extendable output for `time`,
+    /// keyed with `salt_key`. A restored log uses positions again, so without the time, the opening
+    /// of a lost entry would reveal the salt of the entry that replaced it.
     fn salt(&mut self, time: Timestamp, position: Position) -> [u8; SALT_SIZE] {
         let group = position.0 / SALTS_PER_GROUP as u64;
         if self.group != Some((time, group)) {

@@ -237,12 +237,12 @@ pub fn probe(disk: &dyn Disk) -> io::Result<()> {
 
 /// One intact copy of the superblock, decoded from a sector.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Copy {
+pub struct SuperblockCopy {
     /// The on-disk format version that the copy was written in.
-    pub version: u8,
+    pub format_version: u8,
     /// The ID of the data directory that the copy was written in.
     pub directory: DirectoryId,
-    /// The sequence number of the superblock version. A higher number is newer.
+    /// The superblock's sequence number, which rises with each update. A higher number is newer.
     pub sequence: u64,
     /// The replica's metadata, padded with zeros.
     pub contents: Vec<u8>,
@@ -252,30 +252,31 @@ pub struct Copy {
 /// the same replica.
 type Origin = (u8, DirectoryId);
 
-impl Copy {
+impl SuperblockCopy {
     fn origin(&self) -> Origin {
-        (self.version, self.directory)
+        (self.format_version, self.directory)
     }
 }
 
 /// Decodes the first copy in a block of the superblock, whichever slot it was written to.
-pub fn decode_first_copy(block: &[u8]) -> Option<Copy> {
+pub fn decode_first_copy(block: &[u8]) -> Option<SuperblockCopy> {
     let sector = block.get(..SECTOR_SIZE)?;
     let slot = sector[Hash::SIZE + MAGIC.len() + 1];
     decode(slot.into(), sector)
 }
 
-fn decode(slot: usize, sector: &[u8]) -> Option<Copy> {
+fn decode(slot: usize, sector: &[u8]) -> Option<SuperblockCopy> {
     let (hash, covered) = sector.split_first_chunk()?;
-    let (&[version, written_to], rest) = covered.strip_prefix(&MAGIC)?.split_first_chunk()?;
+    let (&[format_version, written_to], rest) =
+        covered.strip_prefix(&MAGIC)?.split_first_chunk()?;
     let (sequence, rest) = rest.split_first_chunk()?;
     let (contents, directory) = rest.split_last_chunk()?;
     let sequence = u64::from_le_bytes(*sequence);
     let directory = DirectoryId(u64::from_le_bytes(*directory));
     let intact =
         Hash(*hash) == Hash::of(covered) && usize::from(written_to) == slot && sequence < 1 << 63;
-    intact.then(|| Copy {
-        version,
+    intact.then(|| SuperblockCopy {
+        format_version,
         directory,
         sequence,
         contents: contents.to_vec(),
@@ -302,7 +303,7 @@ pub struct Reading {
     /// The newest copy that belongs to this directory. Sectors from other directories may be
     /// present, so the directory's own ID (the *owner*) is taken to be the ID with the most intact
     /// sectors.
-    pub newest: Option<Copy>,
+    pub newest: Option<SuperblockCopy>,
     /// What a newer version, now destroyed, could have changed.
     pub doubt: Doubt,
     /// The blocks in which any copy is bad, by file and number.
@@ -345,7 +346,7 @@ impl Reading {
 
     /// Interprets the slots for the given owner or, if none is given, for the one with the most
     /// intact sectors.
-    fn of(slots: Vec<io::Result<Vec<Copy>>>, owner: Option<Origin>) -> Self {
+    fn of(slots: Vec<io::Result<Vec<SuperblockCopy>>>, owner: Option<Origin>) -> Self {
         let errors = SLOTS
             .iter()
             .zip(&slots)
@@ -353,7 +354,8 @@ impl Reading {
         let unreadable: Vec<_> = errors
             .map(|(file, error)| (file, error.to_string()))
             .collect();
-        let mut slots: Vec<Vec<Copy>> = slots.into_iter().map(Result::unwrap_or_default).collect();
+        let mut slots: Vec<Vec<SuperblockCopy>> =
+            slots.into_iter().map(Result::unwrap_or_default).collect();
 
         let mut votes = BTreeMap::<Origin, usize>::new();
         slots
@@ -372,7 +374,7 @@ impl Reading {
             .iter_mut()
             .for_each(|copies| copies.retain(|copy| Some(copy.origin()) == owner));
 
-        let sequence = |copies: &[Copy]| copies.iter().map(|copy| copy.sequence).max();
+        let sequence = |copies: &[SuperblockCopy]| copies.iter().map(|copy| copy.sequence).max();
         let destroyed_pairs = std::array::from_fn(|pair| {
             slots[2 * pair].is_empty() && slots[2 * pair + 1].is_empty()
         });
@@ -428,14 +430,14 @@ pub fn read_without(disk: &dyn Disk, stray: DirectoryId) -> Reading {
     Reading::of(slots, None)
 }
 
-fn read_slots(disk: &dyn Disk) -> Vec<io::Result<Vec<Copy>>> {
+fn read_slots(disk: &dyn Disk) -> Vec<io::Result<Vec<SuperblockCopy>>> {
     (0..SLOTS.len()).map(|slot| read_slot(disk, slot)).collect()
 }
 
 /// Reads one slot, and tries again if that yields no copy. The slot counts as empty only if both
 /// reads succeed.
-fn read_slot(disk: &dyn Disk, slot: usize) -> io::Result<Vec<Copy>> {
-    let attempt = || -> io::Result<Vec<Copy>> {
+fn read_slot(disk: &dyn Disk, slot: usize) -> io::Result<Vec<SuperblockCopy>> {
+    let attempt = || -> io::Result<Vec<SuperblockCopy>> {
         let block = disk.read(SLOTS[slot].0, SLOTS[slot].1, 1)?;
         Ok(block
             .chunks_exact(SECTOR_SIZE)

@@ -45,10 +45,10 @@ struct Get {
     /// The ID of a transfer in the ID window
     #[arg(value_name = "UUID", value_parser = parse_id, required_unless_present = "position")]
     id: Option<Uuid>,
-    /// Whose ID it is: a bank's number, `operator` or `own`
+    /// Who sent the transfer: a bank's number, `operator` or `own`
     #[arg(long, value_name = "BANK", value_parser = parse_sender, default_value = "own")]
     sender: Sender,
-    /// The entry's position, which may be of any age
+    /// The entry's position. The entry need not be in the ID window
     #[arg(long, conflicts_with_all = ["id", "sender"], value_parser = clap::value_parser!(u64).range(1..))]
     position: Option<u64>,
     /// Also prove your own entry's client ID, request number and exact reason for refusal
@@ -181,7 +181,8 @@ async fn get(args: Get) -> Result {
 }
 
 impl Get {
-    /// Whether `entry` has the position, or the ID and sender, that the command line gives.
+    /// Whether `entry` has the position, or the ID and sender, that the command line gives. With
+    /// `--sender own` the sender is not checked.
     fn names(&self, entry: &Entry) -> bool {
         let Some(id) = self.id else {
             return self.position == Some(entry.position);
@@ -230,7 +231,8 @@ async fn checkpoint(args: GetCheckpoint) -> Result {
     let proof = client.consistency_proof(trusted.as_deref()).await?;
     let verified = match keys.verify_consistency(trusted.as_deref(), &proof) {
         Err(error @ VerifyError::Inconsistent) => {
-            // The signed checkpoint is the evidence that the log has forked.
+            // Print the proof, because its signed checkpoint is the evidence that the log has
+            // forked.
             eprint!("the cluster sent:\n{proof}");
             return Err(not_verified(error));
         }
@@ -336,7 +338,8 @@ fn read(path: &Path) -> Result<String> {
 }
 
 /// Writes the file of `--output`. An ordinary file is replaced atomically, so that a crash cannot
-/// lose a trusted checkpoint. A link or a device, such as `/dev/stdout`, is written through.
+/// lose a trusted checkpoint. A link or a device, such as `/dev/stdout`, is written to directly,
+/// and not replaced.
 fn save(path: &Path, text: &str) -> Result {
     if path.symlink_metadata().is_ok_and(|found| !found.is_file()) {
         std::fs::write(path, text).context(format!("cannot write {}", path.display()))

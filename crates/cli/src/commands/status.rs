@@ -248,7 +248,8 @@ fn level(reports: &[Report]) -> Option<String> {
     })
 }
 
-/// A line with the range of entries that have receipts, if any have.
+/// Formats a line with the range of positions that have receipts. Returns `None` if nothing has
+/// been signed.
 fn receipts(reports: &[Report]) -> Option<String> {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let newest = statuses.max_by_key(|status| status.signed_position)?;

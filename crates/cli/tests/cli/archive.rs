@@ -440,7 +440,8 @@ async fn lost_archived_entries_stop_payments_until_the_operator_accepts_the_loss
     cluster.pay_until(is_pruned).await;
     let balance = async || client.accounts(&[AccountId(2)]).await.unwrap()[0].balance;
     let before = balance().await;
-    // Stop the replica, so that it does not keep the entries in its cache.
+    // Stop the replica, so that its cache cannot serve the entries that are about to be deleted
+    // from the archive.
     cluster.stop([0]);
     for (path, _) in files_under(archive.path()) {
         if path.to_string_lossy().contains("/log/0000000000/000/") {

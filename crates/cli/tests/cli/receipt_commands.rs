@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, eventually};
 
 const ID: &str = "7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90";
 
-/// Starts a cluster, makes one payment, and saves the replicas' keys in `keys`.
+/// Starts a cluster, makes one payment, and saves the replicas' public keys in a file named `keys`.
 async fn with_a_payment(replicas: usize) -> Cluster {
     let cluster = Cluster::of(replicas).await;
     let accounts = "account create 1 2 --bank 1 --currency GBP --overdraft-limit 100";

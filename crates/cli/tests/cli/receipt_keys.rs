@@ -160,7 +160,7 @@ async fn a_damaged_key_file_is_repaired_and_an_unusable_one_stops_only_receipts(
     })
     .await;
 
-    // The operator supplies a key instead, which outlives the disk.
+    // The key file in the data directory is still unusable, so supply a key with `--receipt-key`.
     let label = "PRIVATE KEY";
     let seed = "MC4CAQAwBQYDK2VwBCIEIAcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcHBwcH";
     let supplied = cluster.root().join("key.pem");

@@ -281,8 +281,8 @@ impl Applier {
         }
     }
 
-    /// Advances the hashing of the receipt tree. It writes nothing, so it continues when the disk is
-    /// full.
+    /// Advances the hashing of the receipt tree. Hashing writes nothing, so it continues when the
+    /// disk is full.
     pub fn poll_receipt_tree(&mut self, cx: &mut Context, repairer: &Repairer) {
         if let Stage::Open(open) = &mut self.stage {
             open.maintenance

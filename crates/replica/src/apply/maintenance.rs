@@ -100,8 +100,8 @@ impl MaintenanceRunner {
         }
     }
 
-    /// Starts the task that hashes the receipt tree, if there is one. It makes no I/O request, so
-    /// the budget does not apply to it.
+    /// Starts the task that hashes the receipt tree, if there is work for one. The task does no
+    /// I/O, so the limits on background I/O do not apply to it.
     pub fn poll_receipt_tree(
         &mut self,
         cx: &mut Context,

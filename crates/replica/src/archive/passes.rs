@@ -361,8 +361,9 @@ impl Passes {
         if current.is_some() || !is_due {
             return;
         }
-        // A requested scrub also covers the epoch markers that are not verified yet. A read-back
-        // that is under way may have checked a block before the block was damaged.
+        // A scrub that the operator requested also covers the epochs that are uploaded and not yet
+        // verified. Their read-back is not enough, since it may have checked a block before the
+        // block was damaged.
         let last = if self.is_scrub_requested {
             epoch_markers.uploaded()
         } else {

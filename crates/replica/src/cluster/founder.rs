@@ -70,7 +70,8 @@ struct Peer {
     matched_at: Option<Instant>,
     /// The level that the peer offered in its latest announcement.
     offered: Level,
-    /// The peer's level and when it was last heard, if this process does not offer that level.
+    /// The level that the peer says is in force, and when the peer last said so. It is set only if
+    /// this process does not offer that level.
     newer: Option<(Level, Instant)>,
 }
 

@@ -124,8 +124,9 @@ impl Peers {
         gossip.map(|it| it.pruned_epochs).max().unwrap_or(0)
     }
 
-    /// Each peer's prune floor, by replica number. `epochs` lists the epochs that this replica
-    /// knows of. A floor beyond the last of those epochs is reported as the end of that epoch.
+    /// Each peer's prune floor according to its gossip, by replica number. `epochs` lists the
+    /// epochs that this replica knows of. A floor beyond the last of those epochs is reported as
+    /// the end of that epoch.
     pub fn prune_floors(
         &self,
         cx: &Context,

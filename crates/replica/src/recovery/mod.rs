@@ -1,4 +1,6 @@
-//! Offline recovery of a cluster that cannot form a view: the logic behind `mendlog recover`.
+//! Offline recovery of a cluster that cannot form a view: the logic behind `mendlog recover`. This
+//! is an operator's tool. It is neither VSR's recovery protocol, which is in `mendlog_vsr`, nor the
+//! crash recovery that a replica does at every start, which is in `superblock/recovery.rs`.
 //!
 //! The running protocol refuses to start a view unless enough replicas can prove what they
 //! acknowledged. When too many replicas have lost their superblocks or their disks, only an

@@ -96,12 +96,12 @@ pub(super) struct Metadata {
     /// The prune floor. History before it has been deleted from this disk, and is in the archive.
     pub floor: PruneFloor,
     /// The generation (recovery count) of the latest recovery that left a backup file on this disk.
-    /// See [`Founding::generation`]. It is read only if the superblock does not say which founding
-    /// the disk belongs to.
+    /// See [`Founding::generation`]. The survey fills this field in only when the superblock names
+    /// no founding, and otherwise leaves it 0.
     pub marked_generation: u64,
-    /// The highest view among the last blocks of the log. It is read only if the superblock names
-    /// no founding. [`Evidence::scan`] could miss this view, since the scan starts at the
-    /// checkpoint.
+    /// The highest view among the last blocks of the log. The survey fills this field in only when
+    /// the superblock names no founding, and otherwise leaves it 0. [`Evidence::scan`] could miss
+    /// those blocks, since it does not scan the log before the checkpoint.
     pub logged_view: View,
     /// [`Assignment::label`], if there is no superblock.
     pub label: u64,

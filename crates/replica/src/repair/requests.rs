@@ -257,9 +257,9 @@ impl BlockRequests {
         }
     }
 
-    /// Picks the peer to ask next, among those not yet tried. Peers that are responsive and
-    /// recently heard from come first, and backups come before the primary. Among equals, the least
-    /// busy is chosen.
+    /// Picks the peer to ask next, among the reachable peers not yet tried. Peers that are
+    /// responsive and recently heard from come first, and backups come before the primary. Among
+    /// equals, the least busy is chosen.
     ///
     /// A peer that has pruned the block is asked after the responsive peers that have not. It is
     /// still asked, because gossip alone must not make a block count as lost.

@@ -344,8 +344,9 @@ impl Replica {
         self.cx.levels.in_force()
     }
 
-    /// The level that this replica's disk requires, or is about to. It is above
-    /// [`level`](Self::level) while a raise is in the log and has not been applied.
+    /// The level that a process must offer to start on this replica's disk, which the superblock
+    /// may have yet to record. It is above [`level`](Self::level) while a raise is in the log and
+    /// has not been applied.
     pub fn required_level(&self) -> Level {
         self.cx.levels.recorded().required
     }

@@ -31,9 +31,9 @@ const SMOOTHING: usize = 8;
 /// duration. The factor is above 2 because a batch may first have to wait for a superblock write.
 const STALL_FACTOR: u32 = 3;
 
-/// While the replication window is full, partly filled batches are at least this fraction of a log
-/// write apart. Batches that were closer together would mostly share a write, so they would add
-/// padding and be committed no sooner.
+/// While the replication window is full, partly filled batches are sealed at least this fraction of
+/// a log write's duration apart. Batches that were closer together would mostly share a write, so
+/// they would add padding and be committed no sooner.
 const SATURATED_GAP: f64 = 2.0 / 3.0;
 
 /// How far the primary's own disk has got with writing the batches that have been sealed.

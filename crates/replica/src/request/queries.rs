@@ -55,7 +55,8 @@ enum Kind {
 pub(crate) struct LookupResult {
     kind: Kind,
     size: Size,
-    /// The job's item in [`Queue::job_owners`], if it has one.
+    /// The bank that the job is for, if the job is a bank's read of pruned history. The bank is
+    /// then listed in [`Queue::job_owners`].
     owner: Option<Tenant>,
     began: StepId,
     results: Vec<(Waiting, Result<Finding, Damage>)>,
@@ -84,7 +85,7 @@ pub(crate) struct QueryScheduler {
     blocked: Vec<(BlockRef, Waiting)>,
     /// The look-ups that wait for a majority to sign a newer receipt tree, oldest first.
     unsigned: VecDeque<Waiting>,
-    /// The end of the newest signed tree as of the last poll.
+    /// The position of the last entry in the newest signed receipt tree, as of the last poll.
     signed: Position,
 }
 
@@ -429,8 +430,9 @@ impl QueryScheduler {
         }
     }
 
-    /// Queues the look-ups that wait for signatures again, if a newer tree has been signed. Drops
-    /// those that the frontend has rejected by now.
+    /// If a newer tree has been signed, puts the look-ups that were waiting for signatures back in
+    /// their queue. Also drops the waiting look-ups whose deadlines have passed, since the frontend
+    /// has already rejected those calls.
     fn release_unsigned(&mut self, now: Instant, signed: Position) {
         while self.unsigned.pop_front_if(|it| now >= it.until).is_some() {}
         if std::mem::replace(&mut self.signed, signed) != signed {

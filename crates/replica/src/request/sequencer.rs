@@ -411,9 +411,10 @@ impl Sequencer {
         Some(batch)
     }
 
-    /// Seals the operator's request to raise the level, or rejects the request unless every replica
-    /// offers the level (rule 18). The raise gets a batch of its own, so that a backup can
-    /// recognize it without decoding every entry of every batch.
+    /// Seals the operator's request to raise the level, if one is waiting. A request for a level
+    /// above the current one is rejected unless every replica offers that level (rule 18). The
+    /// raise gets a batch of its own, so that a backup can recognize it without decoding every
+    /// entry of every batch.
     fn seal_raise(&mut self, cx: &mut Context, primary: &PrimaryState) -> Option<Batch> {
         let (origin, request) = self.raise.take()?;
         let level = request.raises_level()?;
@@ -573,8 +574,8 @@ impl Sequencer {
 
     /// Protects a very slow machine from overload. If a batch has gone unapplied for a whole call
     /// timeout, the replication window is closed until it is empty, and then reopens from a size of
-    /// one transfer. Without this, even the window's minimum size could make every answer miss its
-    /// deadline, and the retries would keep the window full for ever.
+    /// one transfer. Without this, even a window of `Tuning::min_window_transfers` could make every
+    /// answer miss its deadline, and the retries would keep the window full for ever.
     ///
     /// Unapplied batches from earlier views count too. Otherwise each new primary would add to the
     /// backlog.
@@ -705,7 +706,8 @@ impl Sequencer {
             )
     }
 
-    /// The request whose turn is next in the fair queue.
+    /// The size of the request whose turn is next in the fair queue, and whether the replication
+    /// window has room for it.
     fn next_request(&mut self, limits: Limits) -> Option<NextRequest> {
         let backlog = self.queue.next_backlog();
         let (_, request) = self.queue.peek()?;

@@ -44,12 +44,13 @@ const ONE_BANK: Span = Span {
     processing: Duration::from_millis(10),
 };
 /// The primary's disk has enough to write once its unflushed transfers would take this long at the
-/// recent throughput, and are at least three quarters of the minimum window. By default those three
-/// quarters are just over one request of the largest size, so that a second such request can be
-/// queued for the disk.
+/// recent throughput, and number at least three quarters of the window's current minimum size. By
+/// default those three quarters are just over one request of the largest size, so that a second
+/// such request can be queued for the disk.
 const DISK_BACKLOG: Duration = Duration::from_millis(10);
 /// A bank with fewer transfers than this in the fair queue counts as having no backlog. A bank that
-/// sends a tenth of the throughput queues about this many during one slow write.
+/// sends a tenth of the cluster's peak throughput queues about this many transfers during one slow
+/// write.
 const NO_BACKLOG: usize = 1024;
 /// The shortest interval over which throughput is measured. Batches are applied in bursts, so a
 /// shorter interval would overestimate the throughput. That would enlarge the window, which would

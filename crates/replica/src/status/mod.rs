@@ -243,7 +243,7 @@ pub struct Counters {
     pub early_answers: u64,
     /// Checkpoints completed.
     pub checkpoints: u64,
-    /// Roots of the receipt tree, reported by peers, that differed from this replica's.
+    /// How many roots of the receipt tree that peers reported have differed from this replica's.
     pub receipt_root_mismatches: u64,
     /// How long each append to the log took to be flushed, or to fail.
     pub log_appends: DurationHistogram,

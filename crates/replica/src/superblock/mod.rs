@@ -249,8 +249,8 @@ impl Superblock {
     /// Decodes the newest superblock that was read, and returns it with its sequence number.
     pub fn decode(reading: &Reading) -> Result<(Self, u64), OpenError> {
         let copy = reading.newest.as_ref().ok_or(OpenError::NoSuperblock)?;
-        if copy.version != FORMAT_VERSION {
-            return Err(OpenError::Version(copy.version));
+        if copy.format_version != FORMAT_VERSION {
+            return Err(OpenError::Version(copy.format_version));
         }
         // Parse the level alone first, because a higher level may have changed what follows it.
         let prefix = <(Cluster, ReplicaId, RecordedLevels)>::deserialize(&mut &copy.contents[..]);

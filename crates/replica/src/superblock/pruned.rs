@@ -12,8 +12,8 @@ use mendlog_store::{Address, FileName, PruneFloor, Store, TableName};
 
 use super::{Critical, Gap, State, checkpoints_on_disk};
 
-/// History that is taken for pruned because its files are missing, although the superblock does not
-/// record it as pruned.
+/// History that is assumed to have been pruned because its files are missing, although the
+/// superblock does not record it as pruned.
 #[derive(Clone, Copy)]
 pub(crate) struct AbsentHistory {
     /// The last epoch whose files are missing.

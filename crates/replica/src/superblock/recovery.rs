@@ -1,4 +1,7 @@
 //! Works out a replica's state from its disk, at startup and in the offline tools (rules 2 and 14).
+//! This is ordinary crash recovery, and involves no peer. It is neither VSR's recovery protocol,
+//! which is in `mendlog_vsr`, nor the operator's `mendlog recover`, which is in
+//! [`crate::recovery`].
 //!
 //! Recovery reads the superblock, and then the log beyond the superblock's head. Its only writes
 //! finish interrupted repairs. A read that fails is never mistaken for a blank block or an absent
@@ -76,8 +79,9 @@ impl Recovered {
     }
 
     /// Treats missing history as damage instead of as pruned, unless `is_expired` says that this
-    /// replica would have pruned the history by now. Otherwise the loss of two files would make the
-    /// replica delete all the history before them, however long the operator has asked to keep it.
+    /// replica would have pruned the history by now, or the remaining files leave no doubt that it
+    /// was pruned. Otherwise the loss of two files would make the replica delete all the history
+    /// before them, however long the operator has asked to keep it.
     pub fn doubt_pruning(&mut self, is_expired: impl Fn(&Epoch) -> bool) {
         let doubted = self
             .absent

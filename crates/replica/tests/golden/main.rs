@@ -54,7 +54,7 @@ impl Golden {
             })
     }
 
-    /// Starts this build on the ledger, an hour after it was founded.
+    /// Starts this build on the ledger, with its wall clock an hour after the ledger's founding.
     fn start(&self) -> Host {
         let wall = FOUNDED_AT + Duration::from_secs(3600);
         Host::start(&self.disk, &self.bucket, Release::NEWEST, wall)

@@ -35,7 +35,7 @@ pub fn transfer(id: u128, kind: TransferKind) -> Transfer {
     }
 }
 
-/// The first request of a client of bank 1.
+/// Builds request number 1 from this client of bank 1.
 pub fn from_bank(client: u128, transfers: &[Transfer]) -> Request {
     let id = RequestId {
         caller: Caller::Bank(BankId(1)),
@@ -216,8 +216,8 @@ impl Script {
         self.control(&[Control::RaiseLevel(release.level)]);
     }
 
-    /// Logs enough entries for a segment to store nodes of the receipt tree on two levels. All are
-    /// refused, so that the balances are the same at every level.
+    /// Logs enough entries for a segment to store nodes of the receipt tree at two heights. All the
+    /// entries are refused, so that the golden ledgers of all levels have the same balances.
     fn fill_receipt_tree(&mut self) {
         let too_large = |id| Transfer {
             amount: 1_000_000,

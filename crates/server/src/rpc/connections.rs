@@ -297,7 +297,8 @@ impl Drop for ConnectionSlot {
 }
 
 impl BankLimits {
-    /// Counts control frames that have been read. If the bank is over its rate, returns the time
+    /// Charges `frames` to the bank's rate limit on control frames. Surplus header fields and
+    /// refused calls are charged to the same limit. If the bank is over its rate, returns the time
     /// until which reading must pause.
     pub fn spend_control_frames(&self, frames: u32, now: Instant) -> Option<Instant> {
         let mut bucket = self.control_frames.lock();

@@ -27,7 +27,8 @@ use crate::quota::Reservation;
 /// estimate.
 const OVERHEAD: usize = 512;
 
-/// The memory that a receipt or a consistency proof takes, with its signatures. This is an estimate.
+/// An estimate of the memory, in bytes, that a receipt or a consistency proof takes with its
+/// signatures.
 const PROOF_SIZE: usize = 4096;
 
 /// How many calls or replies the buffers between threads keep capacity for. After a burst, the

@@ -59,12 +59,13 @@ struct Fragment {
 /// What one call to [`FrameScanner::scan`] found.
 #[derive(Debug, Default, PartialEq)]
 pub struct FrameCounts {
-    /// The number of frames that carry no part of a request: pings, resets, settings, window
-    /// updates, and empty or unknown frames.
-    pub control_frames: u32,
-    /// The refusal reason to report if these frames take the bank over its rate limit. The reason
-    /// names the kind of the last control frame that was seen.
-    pub control_reason: &'static str,
+    /// How much to charge to the bank's rate limit on control frames. Each frame that carries no
+    /// part of a request counts as one: pings, resets, settings, window updates, and empty or
+    /// unknown frames. So does each field of a header block beyond the first [`USUAL_HEADERS`].
+    pub rate_limited: u32,
+    /// The refusal reason to report if the charge takes the bank over its rate limit. The reason
+    /// names the last kind of thing that was charged for.
+    pub refusal_reason: &'static str,
 }
 
 impl Default for FrameScanner {
@@ -144,8 +145,8 @@ impl FrameScanner {
             RST_STREAM => "reset_rate",
             _ => "control_frame_rate",
         };
-        seen.control_frames += 1;
-        seen.control_reason = reason;
+        seen.rate_limited += 1;
+        seen.refusal_reason = reason;
         Ok(())
     }
 
@@ -166,8 +167,8 @@ impl FrameScanner {
             let mut fields = &block[..];
             let count = std::iter::from_fn(|| self.read_field(&mut fields)).count();
             if count > USUAL_HEADERS {
-                seen.control_frames += (count - USUAL_HEADERS) as u32;
-                seen.control_reason = "header_rate";
+                seen.rate_limited += (count - USUAL_HEADERS) as u32;
+                seen.refusal_reason = "header_rate";
             }
         }
     }
@@ -270,7 +271,7 @@ mod tests {
         ];
         for cut in 1..200 {
             let mut scanner = FrameScanner::default();
-            let count = |bytes| scanner.scan(bytes).unwrap().control_frames;
+            let count = |bytes| scanner.scan(bytes).unwrap().rate_limited;
             assert_eq!(frames.concat().chunks(cut).map(count).sum::<u32>(), 3);
             assert_eq!(scanner.pseudo_headers, 0b10);
         }
@@ -301,8 +302,8 @@ mod tests {
         assert_eq!(
             count(USUAL_HEADERS + 5),
             FrameCounts {
-                control_frames: 5,
-                control_reason: "header_rate"
+                rate_limited: 5,
+                refusal_reason: "header_rate"
             }
         );
     }

@@ -119,14 +119,14 @@ impl Metered {
             io::Error::other(reason)
         })?;
         self.header_table.set(scanner.header_table_bytes());
-        if seen.control_frames > 0
+        if seen.rate_limited > 0
             && self
                 .caller_context
                 .limits
-                .spend_control_frames(seen.control_frames, Instant::now())
+                .spend_control_frames(seen.rate_limited, Instant::now())
                 .is_some()
         {
-            metrics.refused(seen.control_reason);
+            metrics.refused(seen.refusal_reason);
         }
         Ok(())
     }

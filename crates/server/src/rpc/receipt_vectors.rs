@@ -274,7 +274,8 @@ const THREE_SIGNERS: &str = "needs the signatures of 4 replicas, and has 3";
 const INCONSISTENT: &str = "does not extend";
 
 impl Vectors {
-    /// Adds a vector. `expect` is part of the answer, or part of the reason for a refusal.
+    /// Adds a vector. If `expect` is a string, a verifier must refuse the vector with an error that
+    /// contains the string. Otherwise `expect` has some of the fields of the verified answer.
     fn add(&mut self, name: &str, mut vector: Value, expect: impl Into<Value>) -> &mut Value {
         vector["name"] = name.into();
         match expect.into() {
@@ -371,7 +372,8 @@ impl Vectors {
         let other_tree = self.log.sign(1, &signers(ORIGIN, [5])).to_string();
         let wrong = format!("{paid}{}\n", other_tree.lines().last().unwrap());
         self.receipt("four signatures, and a wrong one", wrong, "5-of-6 is wrong");
-        // The last signature ends in one byte of padding. An "A" in its place appends a zero byte.
+        // The last signature's base64 ends in one "=". Replacing that with an "A" appends a zero
+        // byte to the signature.
         let longer = format!("{}A\n", paid.to_string().trim_end_matches(['=', '\n']));
         self.receipt(
             "a signature with a zero byte appended",

@@ -25,8 +25,9 @@ pub fn release_pages_if_due(priority: ThreadPriority) {
     }
     RELEASED_AT.set(Instant::now());
     match priority {
-        // Free only the empty pages. Handing over the others takes a process-wide lock, and a
-        // payment must not wait for a background thread that holds the lock.
+        // Free only the empty pages. Handing the partly used pages to other threads takes a
+        // process-wide lock, and a payment must not wait for a background thread that holds the
+        // lock.
         ThreadPriority::Commit | ThreadPriority::Live => mimalloc::collect(false),
         // Free the empty pages, and let other threads fill the partly used ones.
         // SAFETY: the heap is the calling thread's own, and its live blocks stay valid.

@@ -1,9 +1,9 @@
 //! The checker of signatures, receipts and consistency proofs.
 //!
-//! It sees every signature that a replica sends, and checks at once that no origin gets two roots
-//! for one size. At the end of a run it builds the whole receipt tree from the log, with no stored
-//! nodes. Every signed root must then be a root of that tree, and every proof must pass the
-//! verifier that clients use.
+//! The checker sees every signature that a replica sends, and checks at once that no origin gets
+//! two roots for one size. At the end of a run it builds the whole receipt tree from the log, with
+//! no stored nodes. Every signed root must then be a root of that tree, and every proof must pass
+//! the verifier that clients use.
 
 use std::collections::BTreeMap;
 
@@ -94,7 +94,8 @@ impl SignedTrees {
             replicas: self.replicas,
             keys: BTreeMap::new(),
         };
-        // The log may have grown since it was read.
+        // Skip the trees that end beyond `log`, since the cluster may have signed more entries
+        // after `log` was read.
         for (&last, checkpoint) in self.kept.range(..=Position(log.len() as u64)) {
             ensure!(
                 last + 1 == first + checkpoint.size
@@ -121,8 +122,9 @@ pub(crate) struct ModelTree<'a> {
 }
 
 impl ModelTree<'_> {
-    /// Checks the proof in an answer, or its reason for having none. `seen` is the highest position
-    /// that any client had seen when the call began. Other kinds of answer are ignored.
+    /// Checks the proof in an answer, or the answer's reason for having none. (`reads.rs` checks
+    /// `NoProof::NoEntry`.) `seen` is the highest position that any client had seen when the call
+    /// began. Other kinds of answer are ignored.
     pub fn check_answer(
         &mut self,
         (caller, query): (Caller, &Query),

@@ -27,9 +27,9 @@ pub(super) struct Upgrades {
 }
 
 impl Upgrades {
-    /// Chooses the releases that found the cluster, and returns the operator, in a third of the
-    /// runs. Seeds below 1,000 never have an operator, so that the regression tests that use those
-    /// seeds keep their workloads.
+    /// In a third of the runs, chooses the release that each machine starts with, and returns an
+    /// operator. In the other runs, returns `None`. Seeds below 1,000 never have an operator, so
+    /// that the regression tests that use those seeds keep their workloads.
     pub(super) fn draw(seed: u64, world: &mut World) -> Option<Self> {
         let mut rng = Rng::new(seed.rotate_left(23));
         let previous = *Release::ALL.iter().rev().nth(1)?;

@@ -20,13 +20,15 @@ use crate::check::{Guarantee, ensure, parse};
 /// What the checks remember about one machine.
 #[derive(Clone, Copy, Default)]
 struct Seen {
-    /// The highest level that any of its processes has offered.
+    /// The highest level that any of the machine's processes has offered.
     offered: Level,
-    /// The level that its running process has last been checked at.
+    /// The highest level that the machine's running process has claimed to be in force. That claim
+    /// has already been checked against the committed log.
     claimed: Level,
-    /// The level that its last flushed superblock requires.
+    /// The level that the machine's last flushed superblock requires.
     required_on_disk: Level,
-    /// Whether its process has stopped because it does not offer the cluster's level.
+    /// Whether the machine's process has stopped, or has refused to start, because it does not
+    /// offer the cluster's level.
     is_outdated: bool,
 }
 

@@ -441,7 +441,8 @@ impl World {
         }
     }
 
-    /// If `message` signs a receipt tree, checks that the tree is committed and has one root.
+    /// If `message` signs a receipt tree, checks that every entry in the tree is committed, and
+    /// that no other root has been signed for the same origin and size.
     fn check_signature(&mut self, me: ReplicaId, message: &mendlog_replica::Message) {
         let machine = &self.machines[me.index()];
         let (Some((size, root)), Some(founding), Some(process)) =

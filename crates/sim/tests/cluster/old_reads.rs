@@ -219,7 +219,8 @@ fn a_pruned_hold_still_has_its_state_and_a_pruned_entry_its_time() {
 }
 
 /// A search of all history for one ID is a small request, but its job makes several round trips for
-/// every epoch. This test makes one bank's jobs as long by slowing the buckets while they start.
+/// every epoch. This test imitates such long jobs by slowing the buckets while one bank's reads
+/// start.
 #[test]
 fn one_banks_slow_reads_of_the_archive_leave_room_for_another_banks() {
     let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));

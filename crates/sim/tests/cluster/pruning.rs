@@ -302,7 +302,8 @@ fn history_that_only_the_primary_still_has_is_not_requested_from_each_backup_fir
 #[test]
 fn a_replica_that_lacks_history_which_its_peers_have_pruned_leaves_the_view_change_to_them() {
     let mut setup = archived(6, Duration::ZERO);
-    // The window is longer than the log, so the length of the log alone excludes no candidate.
+    // Make `window_blocks` longer than the whole log, so that no replica is barred from being a
+    // candidate merely for lagging by more than that.
     setup.tuning.window_blocks = 4096;
     let mut cluster = Cluster::led_by(A, setup);
     let paid = cluster.commit(transfer(1, 2, 100));

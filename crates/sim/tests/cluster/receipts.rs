@@ -33,7 +33,7 @@ fn consistency_query(old_size: u64) -> Query {
     }
 }
 
-/// Asks one replica, once.
+/// Sends a query to one replica, with no retry, and returns what it found.
 #[track_caller]
 fn ask(cluster: &mut Cluster, replica: u8, caller: Caller, query: Query) -> Found {
     match cluster.ask(replica, Call::Read(caller, query)) {
@@ -223,7 +223,7 @@ fn restarted_and_rebuilt_replicas_continue_the_same_tree() {
 
     cluster.settle().crash(ALL).wipe([F]).start(ALL);
     let late = pay_in_requests(&mut cluster, [70; 6]);
-    // A checkpoint now needs the signature of the rebuilt replica.
+    // With B and C down, a majority of signatures must include that of F, the rebuilt replica.
     cluster.assert_converges().crash([B, C]).assert_serves();
     let newest = cluster.world.truth.commit_position();
     for position in [Position(1), early, late, newest] {
@@ -347,7 +347,8 @@ fn signatures_that_arrive_after_the_majoritys_are_added_to_receipts() {
     assert_eq!(signers(cluster.release(late).run_for(millis(10))), 6);
 }
 
-/// A bank may lack the key of one of the first four signers, if that replica's disk was replaced.
+/// A receipt should have more signatures than the four that it needs. A bank may lack one signer's
+/// key, since a replica makes a new key when its disk is replaced.
 #[test]
 fn a_call_that_is_waiting_gets_the_signatures_of_distant_replicas_too() {
     let mut cluster = six();

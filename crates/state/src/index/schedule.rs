@@ -23,9 +23,10 @@ pub type Span = Range<u32>;
 /// its output.
 const MAX_UNDELAYED_COMPACTION_SEGMENTS: u64 = 128;
 
-/// How many times as long as its output the log must be before the first delayed compaction starts.
-/// The memory budget allows 2 bytes for each entry and the index takes 1.76, so only an index of
-/// about this size leaves room for a second copy of one epoch's filter.
+/// The first delayed compaction starts once the log has this many times as many segments as the
+/// compaction's output covers. A compaction briefly holds a second copy of one epoch's filter. The
+/// memory budget allows 2 bytes for each entry and the index takes 1.76, so the spare memory is
+/// enough for that copy only once the index is about this large.
 const FIRST_DELAYED_COMPACTION_AFTER: u64 = 5;
 
 /// One compaction, which merges several consecutive runs into one.

@@ -21,11 +21,13 @@ use crate::outcome::OutcomeRecord;
 use crate::payload::payloads;
 use crate::work::STEP_BLOCKS;
 
-/// A task starts once this many blocks are queued. Fewer, longer tasks wake a thread less often.
+/// A task starts once this many blocks are queued, or sooner if a tree head is wanted or a segment
+/// has ended. Fewer, longer tasks wake a thread less often.
 const MIN_TASK_BLOCKS: usize = 128;
 /// How many of the newest tree heads are kept for the replica to sign.
 const UNSIGNED_HEADS: usize = 2;
-/// While the log's time stands still, the tree is signed once in this many blocks instead.
+/// While the log's time stands still, the tree is signed once in this many log blocks, instead of
+/// once a second.
 const SIGNING_BLOCKS: u64 = 256;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
@@ -48,7 +50,8 @@ pub(crate) struct TreeQueue {
     steps: VecDeque<Step>,
     /// How many blocks the batches in `steps` have.
     blocks: usize,
-    /// How many of `steps` are not batches. Each of those starts a task at once.
+    /// How many of `steps` are not batches. While there is such a step, a task is due however few
+    /// blocks are queued.
     urgent: usize,
     /// How many segments are complete, in that all their nodes are known.
     hashed_segments: u32,
@@ -65,7 +68,8 @@ pub(crate) struct Task {
 pub(crate) struct Hashed {
     frontier: Frontier,
     heads: Vec<TreeHead>,
-    /// The tree at the end of each segment that ended, by the number of segments up to there.
+    /// The tree at the end of each segment that ended during the task. The key is the segment's
+    /// number plus one, which is how many segments the log then had.
     pub ended: BTreeMap<u32, TreeState>,
 }
 
@@ -155,7 +159,7 @@ impl TreeQueue {
         Some(Task { tree, steps })
     }
 
-    /// Takes the result of the running task.
+    /// Stores the result of the running task, which lets the next task start.
     pub fn finish(&mut self, hashed: Hashed) {
         self.frontier = Some(hashed.frontier);
         if let Some(&segments) = hashed.ended.keys().next_back() {
@@ -176,7 +180,8 @@ impl TreeQueue {
 /// `head`. The choice depends only on the log, so replicas sign the same sizes with no coordination.
 ///
 /// The first batch of each second is chosen. The log's time stands still if it is ahead of the
-/// cluster's clock, and the choice then goes by blocks.
+/// cluster's clock, and a batch is then chosen if it takes the log's length to or past a multiple
+/// of [`SIGNING_BLOCKS`].
 fn is_signing_point(parent: Head, head: Head) -> bool {
     if head.time == parent.time {
         return head.blocks / SIGNING_BLOCKS != parent.blocks / SIGNING_BLOCKS;
@@ -218,8 +223,8 @@ impl Task {
     }
 }
 
-/// Adds a leaf to `frontier` for each entry of a batch. Appends to `nodes` the hashes of the nodes
-/// to be stored that those leaves complete.
+/// Adds a leaf to `frontier` for each entry of a batch. Appends to `nodes` the hash of each subtree
+/// at [`STORED_LEVEL`] or above that those leaves complete.
 fn add_batch(
     frontier: &mut Frontier,
     encoder: &mut LeafEncoder,

@@ -93,8 +93,8 @@ pub struct TreeHead {
 pub struct SignedHead {
     /// The tree that was signed.
     pub head: TreeHead,
-    /// The signed note, as a receipt quotes it.
+    /// The tree's origin, size and root with the replicas' signatures, as they appear in a receipt.
     pub checkpoint: SignedCheckpoint,
-    /// How many replicas have signed the note.
+    /// How many replicas have signed `checkpoint`.
     pub signatures: usize,
 }

@@ -27,8 +27,8 @@ pub(crate) struct Prover<'a> {
     size_before_segment: u64,
     /// The indexes of the leaves in `leaf_hashes`.
     hashed: Range<u64>,
-    /// The leaves around `leaf` that share its lowest stored node, apart from any that are in an
-    /// earlier segment or beyond the signed tree.
+    /// The hashes of the leaves in the subtree at [`STORED_LEVEL`] that contains `leaf`, apart from
+    /// any leaves that are in an earlier segment or beyond the signed tree.
     leaf_hashes: Vec<TreeHash>,
 }
 

@@ -8,7 +8,8 @@
 use mendlog_receipt::{Frontier, Subtree, TreeHash};
 
 /// The lowest level of the tree that is stored. A node at this level covers 64 entries, so the
-/// stored nodes take one byte for each entry, where the whole tree would take 64.
+/// stored nodes take about one byte for each entry. Storing the whole tree would take 64 bytes for
+/// each entry.
 pub(super) const STORED_LEVEL: u32 = 6;
 
 /// Returns the offset of `node` among the hashes of the frontier of a tree of `size` leaves, or
@@ -19,7 +20,7 @@ pub(super) fn offset_in_frontier(size: u64, node: Subtree) -> Option<u64> {
     is_included.then(|| u64::from(complete.count_ones()) - 1)
 }
 
-/// Returns `node` if it is part of `frontier`.
+/// Returns the hash of `node`, if the node is part of `frontier`.
 pub(super) fn find_in_frontier(frontier: &Frontier, node: Subtree) -> Option<TreeHash> {
     offset_in_frontier(frontier.size(), node).map(|offset| frontier.hashes()[offset as usize])
 }

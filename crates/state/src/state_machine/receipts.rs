@@ -14,8 +14,8 @@ use crate::leaf::LeafEncoder;
 use crate::receipt_tree::{Prover, TreeStart};
 use crate::{Entry, Found, NoProof, ReceiptOf, SignedHead, StateMachine, TreeHead};
 
-/// How many of the newest signed heads are kept. The very newest often has only a bare majority of
-/// signatures, so a slightly older one makes a better receipt.
+/// How many of the newest signed heads are kept. The very newest may have only a bare majority of
+/// signatures. A receipt then uses an older head that has more, if that head covers the entry.
 const SIGNED_HEADS: usize = 3;
 
 impl StateMachine {
@@ -146,7 +146,8 @@ impl StateMachine {
         covering.max_by_key(|signed| signed.signatures).cloned()
     }
 
-    /// Returns the applied position, and the position of the entry that `of` names, if any.
+    /// Returns the applied position, and the position of the entry that `of` names. The second is
+    /// `None` if `of` names a transfer that the caller cannot find.
     fn position_of(
         &self,
         caller: Caller,

@@ -54,7 +54,7 @@ pub(crate) struct Decoded {
     pub groups: Vec<Group>,
     pub operations: Vec<Operation>,
     pub unknown_entry: Option<Position>,
-    /// The first seed that is logged in the batch.
+    /// The first seed for the ledger's secret key that is logged in the batch, if any.
     pub key_seed: Option<KeySeed>,
 }
 

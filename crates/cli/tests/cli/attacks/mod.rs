@@ -168,8 +168,9 @@ fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
 }
 
 /// Whether bank 2 has been reconnecting for ten seconds, and yet has stayed within the documented
-/// limit of 256 connections at once and then 50 a second. A badly overloaded machine cannot complete
-/// handshakes any faster, and the replica must then refuse none of them.
+/// limit of 256 connections at once and then 50 a second. A badly overloaded machine may be unable
+/// to complete handshakes faster than that limit, and the replica is then right to refuse none of
+/// them.
 fn is_within_connection_rate(page: &str, attack: &Attack, elapsed: Duration) -> bool {
     let handshakes: f64 = samples(page, "bank_handshakes_total", "2").values().sum();
     let allowed = 256.0 + 50.0 * elapsed.as_secs_f64();

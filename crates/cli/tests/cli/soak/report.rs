@@ -28,8 +28,8 @@ pub struct Window {
 pub struct Sample {
     pub disk_bytes: f64,
     pub resident_bytes: f64,
-    /// The bytes of the transfer ID index, which would grow with the log if there were no ID
-    /// window.
+    /// The memory, in bytes, that the transfer ID index takes. This memory would grow with the log
+    /// if there were no ID window.
     pub index_bytes: f64,
 }
 

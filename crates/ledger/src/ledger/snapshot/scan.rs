@@ -198,11 +198,11 @@ impl Scan {
     /// Writes accounts up to slot `until`, or to the end of the current [`SAVED_RANGE`] range if
     /// that comes first.
     fn write_accounts(&mut self, accounts: &Accounts, out: &mut Vec<u8>, until: Slot) {
-        let run = self.next_account / SAVED_RANGE;
-        let run_end = until.min((run + 1) * SAVED_RANGE);
-        let saved = &mut self.old_balances[run as usize];
+        let range = self.next_account / SAVED_RANGE;
+        let range_end = until.min((range + 1) * SAVED_RANGE);
+        let saved = &mut self.old_balances[range as usize];
         saved.sort_unstable_by_key(|&(slot, _)| Reverse(slot));
-        while self.next_account < run_end {
+        while self.next_account < range_end {
             let record = &accounts.records[self.next_account];
             let old = saved.pop_if(|(slot, _)| *slot == self.next_account);
             let balances = old

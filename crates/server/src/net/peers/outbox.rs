@@ -51,8 +51,8 @@ impl Outbox {
         }
     }
 
-    /// Adds a frame that `needs` a wire version, and drops the oldest frames until the queue is
-    /// within its limits on bytes and on age.
+    /// Adds a frame that can be sent only on a link of wire version `needs` or later, and drops the
+    /// oldest frames until the queue is within its limits on bytes and on age.
     pub fn push(&self, frame: Bytes, needs: WireVersion) {
         let mut queue = self.queue.lock();
         let now = Instant::now();
@@ -71,8 +71,8 @@ impl Outbox {
     }
 
     /// Removes the oldest frame, for sending on a connection that has negotiated `wire`. Frames
-    /// that need a newer version are skipped. That is decided here and not when they are queued,
-    /// because the peer may have been rolled back in between.
+    /// that need a newer version are discarded. They are discarded here and not when they are
+    /// queued, because the peer may have been rolled back in between.
     pub fn pop(&self, wire: WireVersion) -> Option<Bytes> {
         loop {
             let Queued { at, frame, needs } = self.queue.lock().pop()?;
