@@ -140,8 +140,11 @@ fn recover_once(disk: &Arc<dyn Disk>, config: &Config) -> Result<Recovered, Open
     let reading = read_own_superblock(&**disk, Some((cluster, me)))?;
     let decoded = decode(&reading);
     let is_foreign = !matches!(decoded, Ok(_) | Err(OpenError::NoSuperblock));
+    // A single misdirected write can fill one slot, so one slot alone does not show whose directory
+    // this is, even if the slot names this replica.
+    let is_contested = is_foreign || reading.has_strays || reading.owned_slots == 1;
     let unclear_owner = first_error(&reading)
-        .filter(|_| reading.could_be_outvoted && (is_foreign || reading.has_strays))
+        .filter(|_| reading.could_be_outvoted && is_contested)
         .map(|cause| format!("it is not clear whose directory this is, as {cause}"));
     if let Some(cause) = unclear_owner.clone().filter(|_| is_foreign) {
         return Err(io::Error::other(cause).into());

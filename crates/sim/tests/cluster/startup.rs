@@ -684,6 +684,38 @@ fn a_stray_sector_is_not_believed_while_the_rest_of_the_superblock_cannot_be_rea
 }
 
 #[test]
+fn a_slot_from_an_earlier_founding_is_not_believed_while_it_is_the_only_one_that_can_be_read() {
+    // Checkpoints make the earlier founding's spare slots record a log that is not empty.
+    let mut setup = Setup::of(6);
+    setup.geometry.segment_blocks = 16;
+    let mut cluster = Cluster::led_by(A, setup);
+    let earlier = cluster.earlier_founding(40).remove(usize::from(F)).medium;
+    // F's disk has no log, which could have shown that the slot belongs to another ledger.
+    cluster.crash([F]).format([F]).tamper([F], |drive| {
+        copy_sectors(&earlier, &mut drive.medium, SLOTS[5], 8)
+    });
+    for &slot in &SLOTS[..5] {
+        cluster.damage_block([F], slot, Corruption::Unreadable);
+    }
+    let outage = Outage::Reads {
+        files: Files::Log,
+        failures: u32::MAX,
+        succeeds_one_in: u64::MAX,
+    };
+
+    cluster
+        .outage([F], Some(outage))
+        .start([F])
+        .run_for(millis(500));
+    cluster.outage([F], None).tamper([F], |drive| {
+        for &slot in &SLOTS[..5] {
+            drive.medium.put_back(slot, 0..0);
+        }
+    });
+    cluster.assert_repairs();
+}
+
+#[test]
 fn one_failed_flush_at_a_start_makes_no_hole_of_sound_blocks() {
     let mut cluster = Cluster::led_by(0, Setup::of(6));
     cluster.write_uncommitted(0, [5], transfer(1, 2, 7));
