@@ -97,9 +97,14 @@ impl Contents {
         if ledgers.any(|ledger| ledger != identity.ledger) {
             return Err(RestoreError::MixedLedgers);
         }
+        let mut incarnations: Vec<_> = listed.into_values().collect();
+        while let Some(hidden) = unlisted_successor(buckets, &identity, &incarnations) {
+            incarnations.push(hidden);
+        }
+        incarnations.sort_by_key(|it| it.incarnation);
         Ok(Self {
             identity,
-            incarnations: listed.into_values().collect(),
+            incarnations,
         })
     }
 
@@ -144,6 +149,33 @@ impl Contents {
             )),
         }
     }
+}
+
+/// Looks for an incarnation that has replaced one of the `known` ones, and that the listings left
+/// out. A listing can be stale, and a restore from the replaced incarnation would lose every entry
+/// that its successor committed.
+fn unlisted_successor(
+    buckets: &[Arc<dyn Bucket>],
+    identity: &Identity,
+    known: &[Incarnation],
+) -> Option<Incarnation> {
+    let Identity {
+        ledger, geometry, ..
+    } = *identity;
+    buckets.iter().find_map(|bucket| {
+        let open = |incarnation| Archive::new(bucket.clone(), ledger, incarnation, geometry);
+        let incarnation = known
+            .iter()
+            .filter_map(|it| open(it.incarnation).superseded_by().ok().flatten())
+            .filter(|&successor| known.iter().all(|it| it.incarnation != successor))
+            // A restore that was interrupted before it wrote its origin has made no incarnation.
+            .find(|&successor| open(successor).origin().is_ok())?;
+        Some(Incarnation {
+            ledger,
+            incarnation,
+            is_superseded: false,
+        })
+    })
 }
 
 /// Reads one ledger's blocks from disks and buckets.

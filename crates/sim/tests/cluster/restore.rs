@@ -6,7 +6,9 @@ use mendlog_base::ReplicaId;
 use mendlog_ledger::{Control, Operation, Outcome};
 use mendlog_replica::restore::{History, Plan, RestoreError, Sequential, Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, StopReason, Unavailability};
-use mendlog_sim::{Cluster, CrashKind, Paid, Setup, hold, millis, replicas, seconds, transfer};
+use mendlog_sim::{
+    BucketLie, Cluster, CrashKind, Paid, Setup, hold, millis, replicas, seconds, transfer,
+};
 use mendlog_state::{Found, Query};
 use mendlog_store::{Address, BLOCK_SIZE, FileName};
 
@@ -403,6 +405,19 @@ fn a_rehearsal_that_wrote_to_the_archive_is_not_taken_for_the_ledger() {
     assert_goes_on(&mut cluster, &rehearsal);
 
     assert_eq!(plan(&cluster, &Settings::default()).unwrap().parent, 0);
+}
+
+#[test]
+fn a_stale_listing_does_not_hide_an_earlier_restore_from_the_next_plan() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let earlier = cluster.restore(&Settings::default(), &[]);
+
+    cluster.bucket(0).service().lies = vec![(BucketLie::StaleList, 1.0)];
+    let plans = (0..200).filter_map(|_| plan(&cluster, &Settings::default()).ok());
+    let mut parents: Vec<_> = plans.map(|plan| plan.parent).collect();
+    parents.dedup();
+    assert_eq!(parents, [earlier.founding.incarnation]);
 }
 
 #[test]
