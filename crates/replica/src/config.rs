@@ -828,9 +828,9 @@ pub(crate) const CONCLUSIVE_TRIES: u32 = 6;
 /// If an archive pass completes no step for this long, other replicas may take over its work.
 pub(crate) const PASS_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The most steps in flight for an upload pass, and separately for a read-back pass. A scrub pass
-/// runs one at a time.
-pub(crate) const MAX_PASS_STEPS: usize = 3;
+/// The most steps in flight for a bucket's upload pass and read-back pass together. While both are
+/// under way, each may use half. A scrub pass runs one step at a time.
+pub(crate) const MAX_PASS_STEPS: usize = 6;
 
 /// While a bucket is at most this many epochs behind, the checkpoint at the end of every epoch is
 /// uploaded to it. If the bucket is further behind, some of those checkpoints are skipped so that

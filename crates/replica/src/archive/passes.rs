@@ -432,6 +432,9 @@ impl Passes {
         pacer: &mut Pacer,
         rate: Option<f64>,
     ) -> Option<Step> {
+        let [upload, read_back, _] = &self.slots;
+        let free_steps = MAX_PASS_STEPS - upload.jobs - read_back.jobs;
+        let is_shared = upload.pass.is_some() && read_back.pass.is_some();
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
             let Some(pass) = &mut slot.pass else { continue };
             let (width, pacer, rate) = match goal {
@@ -440,6 +443,8 @@ impl Passes {
                     &mut self.scrub_pacer,
                     Some(ARCHIVE_SCRUB_RATE / cx.quorums.everyone().len() as f64),
                 ),
+                _ if free_steps == 0 => continue,
+                _ if is_shared => (MAX_PASS_STEPS / 2, &mut *pacer, rate),
                 _ => (MAX_PASS_STEPS, &mut *pacer, rate),
             };
             if slot.jobs < width

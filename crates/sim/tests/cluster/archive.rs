@@ -464,6 +464,26 @@ fn the_scrub_finds_and_repairs_damage_to_old_objects() {
 }
 
 #[test]
+fn a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_may_use() {
+    let mut cluster = with_epochs(1);
+    cluster.commit_blocks(320).assert_archived();
+    let bucket = cluster.bucket(0);
+    let latency = millis(20);
+    bucket.service().latency = latency;
+    bucket.remove("");
+
+    cluster.run_until("a table has been uploaded", |_| {
+        !bucket.keys("/tables/").is_empty()
+    });
+    let began = cluster.world.now();
+    cluster.run_until("an epoch is complete", |_| {
+        !bucket.keys("/epochs/").is_empty()
+    });
+    let round_trips = (cluster.world.now() - began).div_duration_f64(latency);
+    assert!(round_trips < 500.0, "{round_trips} round trips");
+}
+
+#[test]
 fn a_requested_scrub_covers_an_epoch_that_only_one_replica_has_read_back() {
     let mut cluster = with_epochs(1);
     let bucket = cluster.bucket(0);
