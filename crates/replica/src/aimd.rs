@@ -25,7 +25,8 @@ pub(crate) struct AimdConfig {
     pub ceiling: f64,
     /// What is added to the limit after each report of normal latency.
     pub step: f64,
-    /// Latency counts as high if it exceeds the baseline by both 50% and this duration.
+    /// Latency counts as high if it exceeds the baseline by more than 50%, and also by more than
+    /// this duration.
     pub headroom: Duration,
 }
 

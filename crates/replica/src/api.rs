@@ -53,7 +53,8 @@ pub enum Reply {
     Written(Receipt),
     /// The result of a query.
     Read(Answer),
-    /// The next entries, or `None` if none were applied for a second.
+    /// The next entries, or `None` if none were applied before the wait ended, normally after a
+    /// second.
     Tail(Option<TailChunk>),
     /// The hash of the state after the entry at this position.
     StateHash(Position, Hash),
@@ -95,7 +96,8 @@ impl std::ops::Sub for ScrubReport {
 /// Why a [`Call`] failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Rejection {
-    /// The request's ID was already used for different contents. Clients get `ALREADY_EXISTS`.
+    /// The request's ID was already used for different contents, or its number has lapsed. Clients
+    /// get `ALREADY_EXISTS`.
     #[error(
         "this client_id and request_number were used for other contents, or the number has lapsed; nothing ran"
     )]
@@ -382,7 +384,8 @@ pub enum Event {
     /// This replica's checkpoint at this position differs from a majority's, and is being replaced.
     #[error("the checkpoint at position {0} differs from the other replicas'; rebuilding")]
     Diverged(Position),
-    /// A state transfer has finished. The value is how long it took.
+    /// A state transfer has finished, including its fetch of the history. The value is how long it
+    /// took.
     #[error("all history has been fetched, after {0:.1?}")]
     HistoryFetched(Duration),
     /// A write to the disk failed with this error, and will be retried.
@@ -509,7 +512,8 @@ pub enum Event {
 /// writes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StopReason {
-    /// A majority of the replicas hold another ledger than this disk does.
+    /// A majority of the replicas belong to another founding (another ledger, or another
+    /// incarnation of this one) than this disk does.
     #[error(
         "this disk is of founding {ours}, but replicas {peers:?} are of founding {theirs}, either another cluster \
          with the same name or one that was recovered without this disk"
@@ -536,7 +540,7 @@ pub enum StopReason {
         offered: Level,
     },
     /// The disk was unreadable at startup. Once readable, it turned out to belong to another
-    /// replica or to have another format version.
+    /// replica or cluster, or to have another format version.
     #[error(
         "it is another replica's or another cluster's directory, or has another format version"
     )]

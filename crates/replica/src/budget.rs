@@ -34,9 +34,10 @@ const SHARE: AimdConfig = AimdConfig {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RateLimit {
     bytes_per_second: Option<f64>,
-    /// When the next step may start.
+    /// When the next step of the limited work may start.
     next: Instant,
-    /// The bytes spent in the current gossip period.
+    /// The bytes charged to this limit since the count was last reset. Only the limit for sweeps is
+    /// reset, once every gossip period.
     spent: u64,
 }
 

@@ -111,7 +111,7 @@ pub struct Tuning {
     /// Doing so takes five times as many messages, so this delay keeps a brief slowdown from
     /// triggering it.
     pub far_after_timeouts: u32,
-    /// How long a call may wait before it is rejected.
+    /// How long a read or a write may wait for its answer before it is rejected as unavailable.
     pub call_timeout: Duration,
     /// Limits the space that padding wastes in the log. Each batch is padded to a whole block, so
     /// the primary spaces its batches to write at most one block's worth of padding per `linger`.
@@ -120,7 +120,8 @@ pub struct Tuning {
     /// A batch of at least this many blocks is sent to one backup, which passes it on to the
     /// others.
     pub relay_blocks: u64,
-    /// The most log blocks that may be uncommitted, unwritten or unapplied at once.
+    /// The primary seals no more batches while at least this many blocks of its log are unapplied.
+    /// Several other limits on how far a replica may lag are derived from this one.
     pub window_blocks: u64,
     /// The usual minimum size, in transfers, of the primary's replication window and of each
     /// replica's admission limit. So an idle cluster accepts at least this many transfers in the
@@ -270,8 +271,8 @@ impl Tuning {
         self.heartbeat * 4
     }
 
-    /// A healthy peer is heard at least this often: one gossip period, with a margin for
-    /// scheduling.
+    /// The longest normal gap between a healthy peer's messages: one gossip period, with a margin
+    /// for scheduling.
     pub(crate) fn gossip_overdue(&self) -> Duration {
         self.gossip_period() + self.heartbeat
     }
@@ -705,8 +706,8 @@ pub(crate) const FETCH_STALL_STEPS: u32 = 2;
 pub(crate) const SLOW_DISK_LATENESS: Duration = Duration::from_millis(10);
 /// A disk is slow if every flush has been late for this long.
 pub(crate) const SLOW_DISK_PERIOD: Duration = Duration::from_secs(1);
-/// A primary's links count as lossy once the gossip periods with lost batches outnumber those
-/// without by this many.
+/// A primary's links first count as lossy once the gossip periods with lost batches outnumber those
+/// without by this many. Each time that they do, the threshold is multiplied by four.
 pub(crate) const LOSSY_LINK_PERIODS: u32 = 16;
 /// After this many gossip periods in a row without lost batches, earlier losses are forgotten.
 pub(crate) const LOSSY_LINK_MEMORY_PERIODS: u32 = 1024;
@@ -886,7 +887,8 @@ pub(crate) const MAX_SERVE_JOBS: usize = 6;
 /// How many peers' requests for blocks may wait for a job. Further requests are dropped, and their
 /// senders try another peer.
 pub(crate) const MAX_QUEUED_BLOCK_REQUESTS: usize = 64;
-/// The most blocks in one response, which is 2 MiB.
+/// The most blocks that one request to a peer may name, which come to 2 MiB. The same limit applies
+/// to the preceding log blocks that a response may add.
 pub(crate) const MAX_RESPONSE_BLOCKS: usize = 512;
 /// The most damaged copies of log blocks in one response, or from one read of the local disk.
 pub(crate) const MAX_DAMAGED_COPIES_PER_RESPONSE: u64 = 512;
@@ -906,7 +908,7 @@ pub(crate) const MAX_BLOCK_REQUESTS_PER_PEER: usize = 2;
 /// successive values is at most what one response can carry.
 pub(crate) const SPLICE_DEPTHS: [u16; 11] =
     [0, 2, 24, 500, 1000, 1500, 2000, 2500, 3000, 3500, 4000];
-/// How many wanted blocks are reread from the local disk at once.
+/// How many blocks under repair may be reread from the local disk at once.
 pub(crate) const MAX_LOCAL_REREAD_JOBS: usize = 4;
 /// How many finished repairs are remembered, so that a job which read the block before its repair
 /// does not report it again.
@@ -931,8 +933,8 @@ pub(crate) const THROTTLED_STRIDE_BLOCKS: u64 = 63;
 
 // Limits for batches and queries.
 
-/// A batch of this many transfers is sent without waiting for more requests, since its padding is
-/// already a small part of its size.
+/// A batch of at least this many transfers is sent without waiting for more requests, since its
+/// padding is already a small part of its size.
 pub(crate) const FULL_BATCH_TRANSFERS: usize = 2_000;
 /// The most transfers in a batch, unless its first request alone has more. The stages of a commit
 /// work on whole batches, so larger batches would pipeline less well.
@@ -980,8 +982,8 @@ pub(crate) const MAX_RESOLVE_JOBS: usize = 8;
 /// more. A job's results arrive together, so the limit keeps a single payment from waiting for the
 /// look-ups of a later bulk request.
 pub(crate) const RESOLVE_JOB_BLOCKS: usize = 32;
-/// The most blocks in one apply job. The state machine is idle between jobs, so larger jobs clear a
-/// backlog faster.
+/// The most blocks in one apply job, unless the job's first batch alone has more. The state machine
+/// is idle between jobs, so larger jobs clear a backlog faster.
 pub(crate) const APPLY_JOB_BLOCKS: usize = 384;
 /// A batch of more blocks than this, such as a request of the maximum size, starts a new apply job,
 /// so that it does not delay the answers to earlier batches.
@@ -1009,10 +1011,11 @@ pub(crate) const MIN_SWEEP_RATE: f64 = 64.0 * MB;
 pub(crate) const MAX_SWEEP_RATE: f64 = 320.0 * MB;
 /// How many scan jobs may run at once when background work is not being throttled.
 pub(crate) const MAX_SCAN_JOBS: usize = 8;
-/// The I/O allowance for writing segment indexes and account tables, in bytes per entry applied.
-/// The allowance is 1.5 times what those writes need.
+/// The I/O allowance for writing segment indexes, account tables and client tables, in bytes per
+/// entry applied. The allowance is 1.5 times what those writes need.
 pub(crate) const SEGMENT_BYTES_PER_ENTRY: f64 = 90.0;
-/// The lowest rate for writing segment indexes and for compactions, in bytes a second.
+/// The lowest value of the rate limits on writing segment indexes and on compactions, in bytes a
+/// second.
 pub(crate) const MIN_MAINTENANCE_RATE: f64 = 8.0 * MB;
 /// The I/O allowance for each running compaction, in bytes per entry applied. At this rate a
 /// compaction finishes in two thirds of the time between its start and the first checkpoint that
@@ -1026,13 +1029,13 @@ pub(crate) const HEAVY_LOAD_RATE: f64 = 1e6;
 /// snapshot uses 26 bytes of the allowance. So about 6 million entries are committed while a
 /// snapshot of 40 million accounts is written, and a restart must replay those entries.
 pub(crate) const SNAPSHOT_BYTES_PER_ENTRY: f64 = 180.0;
-/// The lowest rate for a snapshot, in bytes a second.
+/// The lowest value of the rate limit on writing a snapshot, in bytes a second.
 pub(crate) const MIN_SNAPSHOT_RATE: f64 = 24.0 * MB;
 /// The bytes that archiving may move to or from each bucket, for each entry applied. An entry's log
 /// and tables come to about 100 bytes, and a replica may have to both upload them and read them
 /// back.
 pub(crate) const ARCHIVE_BYTES_PER_ENTRY: f64 = 400.0;
-/// The lowest rate for archiving, in bytes a second.
+/// The lowest value of the rate limit on archiving to each bucket, in bytes a second.
 pub(crate) const MIN_ARCHIVE_RATE: f64 = 48.0 * MB;
 
 const _: () = {

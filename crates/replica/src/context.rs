@@ -100,12 +100,12 @@ impl Context {
             .push(Effect::Run(Job::new(lane, name, move || work(&store))));
     }
 
-    /// Asks for a durable write.
+    /// Asks the host to write `data` and flush it.
     pub fn write(&mut self, data: DurableWrite, purpose: Purpose) {
         self.effects.push(Effect::Write(Write { data, purpose }));
     }
 
-    /// Reports an event.
+    /// Queues an event for the host to log.
     pub fn event(&mut self, event: Event) {
         self.effects.push(Effect::Event(event));
     }

@@ -82,7 +82,7 @@ impl Founding {
         }
     }
 
-    /// How many recoveries the ledger has been through.
+    /// How many offline recoveries and restores the ledger has been through.
     pub fn generation(self) -> u64 {
         self.incarnation >> PLAN_BITS
     }

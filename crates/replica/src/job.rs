@@ -186,13 +186,13 @@ pub(crate) struct Generation(pub u64);
 pub(crate) enum Finished {
     Nothing,
     FreeSpace(io::Result<u64>),
-    /// The seed of the key that signs receipts was loaded.
+    /// The seed of the key that signs receipts, or the error from loading it.
     KeyLoaded(io::Result<[u8; 32]>),
     Recovered(Payload),
     SuperblockWritten(Writer, io::Result<()>),
     SuperblockChecked(Writer, Reading),
 
-    /// The batches with these hashes were appended to the log.
+    /// The hashes of the batches that were appended to the log, or the error from the write.
     Appended(io::Result<Vec<Hash>>),
     TailChecked(Walked<Hash>),
     Fetched(BlockRef, Walked<mendlog_store::Block>),

@@ -82,7 +82,7 @@ pub struct Verification {
     /// The founding (ledger ID and incarnation) that the disk belongs to, or `None` if it has not
     /// joined a cluster yet.
     pub founding: Option<Founding>,
-    /// How many blocks were read.
+    /// How many blocks were checked, including the superblock's and any that proved to be damaged.
     pub checked_blocks: u64,
     /// How many blocks a state transfer has yet to fetch. They do not count as damage.
     pub missing_blocks: u64,

@@ -30,7 +30,7 @@ pub struct MemoryQuota {
     used: AtomicUsize,
     /// The part of `used` that is request data which has arrived but has not been read.
     unread: AtomicUsize,
-    /// How many charges have been refused.
+    /// How many charges to this quota have been refused for lack of room.
     refusals: AtomicUsize,
     metrics: Arc<CallerMetrics>,
 }
@@ -74,7 +74,7 @@ impl MemoryPool {
         self.used().saturating_sub(being_freed) > self.size / 4 * 3
     }
 
-    /// Each caller's quota when `used` bytes of the pool are in use.
+    /// Each caller's quota, in bytes, when `used` bytes of the pool are in use.
     fn quota_at(&self, used: usize) -> usize {
         match used / (self.size / 8) {
             0..5 => FULL_QUOTA,
@@ -161,7 +161,9 @@ impl Reservation {
         &self.quota.metrics
     }
 
-    /// Adds `bytes` to the reservation if they fit. Otherwise counts a refusal and returns false.
+    /// Adds `bytes` to the reservation if they fit. A reservation larger than [`SMALL_RESERVATION`]
+    /// may fill only three quarters of the quota, which leaves room for small calls. If the bytes
+    /// do not fit, this counts a refusal and returns false.
     pub fn grow(&mut self, bytes: usize) -> bool {
         let quota = &self.quota;
         let total = self.bytes + bytes;

@@ -42,7 +42,8 @@ pub(crate) struct Applier {
     /// applied the log that far. The field is cleared if the state machine is reloaded from another
     /// checkpoint.
     load_through: Option<u64>,
-    /// When a job last made progress, or the state machine was last restarted.
+    /// When one of the applier's jobs last made progress, or the state machine was last reloaded.
+    /// This is used to detect a stuck state machine.
     worked_at: Instant,
     /// Clients' calls for the state hash that arrived after the running scan of the state began.
     /// They wait for the next scan.
@@ -303,7 +304,8 @@ impl Applier {
             .poll(cx, &self.checkpoints, recorded, removable);
     }
 
-    /// Whether all files below the prune floor have been deleted.
+    /// Whether the deletion of the files below the prune floor has finished. A file whose deletion
+    /// failed may remain.
     pub fn has_removed_to_floor(&self) -> bool {
         self.file_gc.has_removed(self.checkpoints.floor)
     }

@@ -73,8 +73,8 @@ impl FileGc {
         }
     }
 
-    /// Starts deleting the obsolete files in a listing. `wanted` lists other checkpoints whose
-    /// files must be kept, each identified by its segment count.
+    /// Starts deleting the obsolete files in a listing. `wanted` lists the checkpoints, besides the
+    /// current and previous ones, whose files must be kept, each identified by its segment count.
     pub fn on_listed(
         &mut self,
         cx: &mut Context,
@@ -140,7 +140,8 @@ impl FileGc {
         self.cleaned_up_to_segments = checkpoints.segments();
         self.removing = true;
         cx.run(Lane::Background, "remove files", move |store| {
-            // A file that cannot be deleted is tried again after the next checkpoint.
+            // Ignore errors. A file that cannot be deleted now is found and tried again after the
+            // next checkpoint.
             files
                 .into_iter()
                 .for_each(|file| _ = store.disk().remove(file));

@@ -54,7 +54,8 @@ impl Check {
         }
     }
 
-    /// Whether every block has been verified.
+    /// Whether the check has finished: every block in its range has been verified, or has been
+    /// pruned.
     pub fn is_done(&self) -> bool {
         self.left == 0
     }
@@ -74,7 +75,8 @@ impl Check {
         self.running_since
     }
 
-    /// Starts a job to verify the next blocks, unless the check is waiting for a repair.
+    /// Starts a job to verify the next blocks, unless the check is done, a job is running, or the
+    /// check is waiting for a repair.
     pub fn poll(&mut self, cx: &mut Context, repairer: &Repairer, generation: Generation) {
         if self.running_since.is_none() && cx.store.floor().covers(self.next.address) {
             self.left = 0;

@@ -33,21 +33,22 @@ impl MaintenanceRunner {
         self.running.len()
     }
 
-    /// Takes any new tasks from the state machine.
+    /// Adds to the running tasks any new ones that the state machine has for them.
     pub fn collect(&mut self, state_machine: &StateMachine) {
         while let Some(task) = state_machine.next_maintenance_task() {
             self.add(task);
         }
     }
 
-    /// Starts a task.
+    /// Adds a task to the running ones. Its first step starts at a later poll.
     pub fn add(&mut self, task: MaintenanceTask) {
         self.numbered += 1;
         self.running
             .insert(self.numbered, (task.kind, Stepper::new(task.work)));
     }
 
-    /// Starts the next step of each task that is ready and within its budget.
+    /// Starts the next step of each task that is ready and within its budget. The receipt tree's
+    /// task is left to [`Self::poll_receipt_tree`].
     pub fn poll(
         &mut self,
         cx: &mut Context,

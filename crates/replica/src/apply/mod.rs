@@ -136,7 +136,8 @@ pub(crate) struct CheckpointSet {
     /// The *prune floor*: history before this point has been pruned, and is only in the archive.
     /// The floor is never later than `current` or `previous`.
     pub floor: PruneFloor,
-    /// See [`Unread::listing`].
+    /// The current manifest without its list of segments. It is set only while the manifest is
+    /// intact and an epoch table is missing or damaged. See [`Unread::listing`].
     listing: Option<Manifest>,
     /// `None` until the manifests have been read.
     manifests: Option<Manifests>,
@@ -410,7 +411,7 @@ impl CheckpointSet {
         }
     }
 
-    /// How many blocks the checkpoint's tables have. The log is not counted.
+    /// How many blocks the current checkpoint's unpruned tables have. The log is not counted.
     pub fn stored_blocks(&self) -> u64 {
         let segments = self.history().iter().map(|segment| segment.table);
         let others = self

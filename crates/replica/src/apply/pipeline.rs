@@ -131,7 +131,8 @@ impl ApplyPipeline {
         );
     }
 
-    /// Starts whichever jobs can run.
+    /// Starts the jobs to apply, load and resolve batches, as far as each step has work. Loading
+    /// and resolving pause while a damaged block is being repaired.
     pub fn poll(&mut self, cx: &mut Context, log: &Log, repairer: &Repairer, need: Need) {
         self.blocked
             .take_if(|block| !repairer.blocks_reads_of(cx, block));
@@ -192,7 +193,7 @@ impl ApplyPipeline {
         Vec::new()
     }
 
-    /// The end of the last batch in the pipeline.
+    /// The end of the last batch in the pipeline, or the applied head if the pipeline is empty.
     fn fed(&self) -> Head {
         self.slots
             .back()

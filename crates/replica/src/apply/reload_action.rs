@@ -135,7 +135,8 @@ impl ReloadAction {
     }
 }
 
-/// Chooses each [`ReloadAction`], and remembers what has been tried.
+/// Decides when the state machine must be reloaded and from which checkpoint, and remembers what
+/// has been tried for each lost table.
 #[derive(Default)]
 pub(crate) struct ReloadActions {
     /// When a peer last reported that it was replaying the log to recompute a table.
@@ -403,7 +404,9 @@ struct ReplayRisk {
     has_working_state_machine: bool,
 }
 
-/// The newest local checkpoint that does not include the table `name`.
+/// The newest usable local checkpoint that does not include the table `name`, so that a replay from
+/// it would write the table again. If the manifests are unreadable, only the previous checkpoint is
+/// considered.
 fn own_before(checkpoints: &CheckpointSet, name: TableName) -> Option<Checkpoint> {
     let Some(manifests) = &checkpoints.manifests else {
         let is_history = matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch);

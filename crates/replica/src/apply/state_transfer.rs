@@ -56,7 +56,8 @@ impl StateTransfer {
         checkpoints.gap.map_or(0, |_| left.max(1))
     }
 
-    /// The progress, if a transfer has begun.
+    /// The fraction of the transfer that is done, and an estimate of the time left. Returns `None`
+    /// if no transfer has begun.
     pub fn status(
         &self,
         cx: &Context,

@@ -66,7 +66,8 @@ impl<T: 'static> Stepper<T> {
         cx.effects.push(Effect::Run(job));
     }
 
-    /// Handles the result of a step. Returns the output if the work is finished.
+    /// Handles the result of a step. Damage starts a repair, and a failed write delays the next
+    /// step. Returns the output if the work is finished.
     pub fn on_stepped(
         &mut self,
         cx: &mut Context,

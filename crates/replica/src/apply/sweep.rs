@@ -26,7 +26,7 @@ pub(crate) enum ScanRange {
     Table(Table),
     /// A segment of the log, whose index has the hashes.
     History(SegmentIndex),
-    /// Committed log blocks that are not in a segment yet.
+    /// Committed log blocks after the checkpoint, each given with its hash.
     Tail(Arc<[BlockRef]>),
 }
 
@@ -37,7 +37,8 @@ impl ScanRange {
         [Self::Table(segment.table), Self::History(segment)]
     }
 
-    /// The indexes of the blocks in this range.
+    /// The indexes of the blocks in this range. For a [`Self::Tail`] they are indexes into its
+    /// list, and not into the log.
     pub fn indexes(&self) -> Range<u64> {
         match self {
             Self::Table(table) => 0..table.blocks(),
@@ -164,7 +165,7 @@ impl Sweep {
         self.todo.push_back((range, indexes));
     }
 
-    /// Whether every block has been checked or repaired.
+    /// Whether every block has been checked, repaired or skipped.
     pub fn is_done(&self) -> bool {
         self.todo.is_empty() && self.steps.is_empty()
     }
@@ -287,7 +288,8 @@ impl Sweep {
         };
     }
 
-    /// Finishes the steps whose repairs have ended.
+    /// Finishes the steps whose repairs have ended. Unless the sweep waits for lost blocks, a
+    /// repair that cannot succeed at present counts as ended.
     fn finish_steps(&mut self, repairer: &Repairer) {
         let Self {
             steps,

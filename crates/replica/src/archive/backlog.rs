@@ -20,8 +20,8 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    /// Records the commit point, and drops the samples whose blocks are now in every bucket.
-    /// `uploaded_blocks` is the length of the shortest log in any bucket.
+    /// Records the commit point, and drops the samples whose blocks are now in every bucket, except
+    /// the newest sample. `uploaded_blocks` is the length of the shortest log in any bucket.
     pub fn observe(&mut self, now: Instant, commit: Head, uploaded_blocks: u64) {
         self.at_start.get_or_insert(commit);
         if self

@@ -83,7 +83,8 @@ impl EpochMarkers {
         }
     }
 
-    /// How many epochs the newest epoch marker covers, or 0 if there is none.
+    /// How many epochs the newest epoch marker covers, or 0 if there is none. Only markers that
+    /// match this replica's own checkpoints count.
     pub fn uploaded(&self) -> u32 {
         self.before(u32::MAX)
     }

@@ -155,7 +155,8 @@ impl LogUpload {
         Some(upload)
     }
 
-    /// The first blocks that the bucket lacks and that are not in flight.
+    /// The first range of log blocks that the bucket lacks, and that no upload in `puts` covers.
+    /// The range may extend beyond the commit point.
     fn first_free_range(&self) -> Range<u64> {
         let mut start = self.end.blocks;
         for put in &self.puts {

@@ -78,7 +78,8 @@ struct Connected {
     /// scrubbing does not evict the blocks that a client's next try will need.
     old_reads: Store,
     backlog: Backlog,
-    /// Archived entries that are lost, unless the operator has accepted their loss.
+    /// The earliest archived entries that are known to be lost, leaving out losses that the
+    /// operator has accepted.
     loss: Option<ArchiveLoss>,
     /// A block that a client's read could not find in any bucket, and the number of its epoch. It
     /// is waiting to be checked.
@@ -173,7 +174,7 @@ impl Archiver {
         Some(&connected.old_reads)
     }
 
-    /// Each bucket, and whether its calls are succeeding.
+    /// Each bucket, with a flag that is true unless calls to the bucket are known to be failing.
     pub fn buckets(&self) -> impl Iterator<Item = (&Archive, bool)> + Clone {
         self.targets()
             .iter()
@@ -238,7 +239,8 @@ impl Archiver {
         }
     }
 
-    /// Starts whatever jobs are due.
+    /// Starts the probes, uploads and passes that are due. The buckets are reviewed once per
+    /// [`ARCHIVE_REVIEW_PERIOD`], and after each finished job.
     pub fn poll(&mut self, cx: &mut Context, replica: ReplicaContext) {
         let Some(founding) = cx.founding.filter(|_| self.is_configured()) else {
             return;
@@ -430,8 +432,8 @@ struct Pacer {
 }
 
 impl Pacer {
-    /// Charges some blocks and returns true, if the rate allows. A rate of `None` allows
-    /// everything.
+    /// Returns whether `blocks` may be transferred now, and if so charges their bytes to the limit.
+    /// A rate of `None` allows everything.
     fn try_spend(&mut self, now: Instant, blocks: u64, bytes_per_second: Option<f64>) -> bool {
         let Some(rate) = bytes_per_second else {
             return true;

@@ -136,7 +136,9 @@ impl Pass {
             && self.finish.is_none()
     }
 
-    /// Whether the pass is making progress, so that other replicas need not do the same work.
+    /// Whether the pass is making progress, so that other replicas need not do the same work. It is
+    /// not if a step has failed twice in a row, or if none has succeeded for
+    /// [`PASS_STALL_TIMEOUT`].
     pub fn is_progressing(&self, now: Instant) -> bool {
         self.failures < 2 && now - self.progressed_at < PASS_STALL_TIMEOUT
     }
@@ -183,7 +185,8 @@ impl Pass {
             .for_each(|task| self.tasks.push_front(task));
     }
 
-    /// Records a step that failed, to be retried.
+    /// Queues a failed step to be retried after a delay, and records the missing block that it
+    /// failed on, if any.
     pub fn on_failure(&mut self, now: Instant, task: Task, failure: &Failure) {
         self.running -= 1;
         if !std::mem::take(&mut self.is_retrying) && !self.failed.is_empty() {

@@ -48,13 +48,13 @@ pub(super) struct Passes {
 #[derive(Default)]
 struct Slot {
     pass: Option<Pass>,
-    /// How many steps are in flight, including those of abandoned passes.
+    /// How many steps for this slot's goal are in flight, including those of abandoned passes.
     jobs: usize,
     /// When this replica first saw that this kind of pass was needed, and that too few replicas
     /// were making one. The wait for this replica's turn is measured from this time.
     needed_since: Option<Instant>,
-    /// The last epoch, counted from 1, whose pass was abandoned because the tables of the
-    /// checkpoint at its end could not be found.
+    /// The `epochs` of the last pass that was abandoned because its base checkpoint's tables could
+    /// not be found, or 0 if none was. The next pass aims for a later checkpoint.
     given_up: u32,
     /// Whether the pass has just failed to find one of the base checkpoint's own tables.
     lacks_base: bool,

@@ -16,7 +16,8 @@ use crate::message::LogEnd;
 
 /// What a probe found.
 pub(super) enum Probed {
-    /// The bucket has no identity object, and this replica may not write one yet.
+    /// The bucket has no intact identity object, or no record of this incarnation, and this replica
+    /// may not write either yet.
     Unclaimed,
     Superseded(u64),
     Ours {

@@ -97,7 +97,8 @@ impl Pruner {
         rising.find(|(epoch, _)| epoch.floor_after() > checkpoints.floor)
     }
 
-    /// The newest safely archived epoch that is older than `--keep`, if any.
+    /// The newest epoch that is older than `--keep`, verified in the buckets, and marked as
+    /// archived in both local checkpoints.
     fn for_age<'a>(
         &self,
         checkpoints: &'a CheckpointSet,

@@ -103,7 +103,7 @@ impl Streak {
     }
 }
 
-/// The result of a job.
+/// The result of a job that used the bucket: a probe, a log upload or a step of a pass.
 pub(super) enum Outcome {
     Probed(Result<Probed, Outage>),
     Uploaded {
@@ -205,7 +205,8 @@ impl Target {
         self.archive.bucket().name().to_owned()
     }
 
-    /// Starts whatever jobs are due.
+    /// Updates the bucket's health, and starts any probe, log uploads and steps of passes that are
+    /// due.
     pub fn poll(
         &mut self,
         cx: &mut Context,

@@ -75,7 +75,7 @@ pub(super) struct Progress {
 /// Why a job could not be completed.
 #[derive(Clone, Debug)]
 pub(super) enum Failure {
-    /// The bucket did not answer.
+    /// A call to the bucket failed or timed out.
     Outage(Outage),
     /// A block could not be read. In a pass, this means that the block is neither on the local disk
     /// nor in any bucket.
@@ -109,7 +109,8 @@ pub(super) struct Tools {
 }
 
 impl Task {
-    /// The most blocks that this step may upload or download, for the rate limit.
+    /// How many blocks this step is charged for under the rate limit. A step that checks a range is
+    /// charged for the whole range, and any other step for one block.
     pub fn blocks(&self) -> u64 {
         match &self.work {
             Work::Table(_, blocks) | Work::Log(_, blocks) => blocks.end - blocks.start,
@@ -136,7 +137,8 @@ impl Task {
         }
     }
 
-    /// Does the step. It blocks on the disk and the buckets.
+    /// Runs the step, and records what it did in `progress`. This blocks on the disk and the
+    /// buckets.
     pub fn run(&self, goal: Goal, tools: &Tools, progress: &mut Progress) -> Result<(), Failure> {
         match self.perform(goal, tools, progress) {
             Err(Failure::Damage(damage)) if damage.flaw != Flaw::Unreachable => {

@@ -14,7 +14,8 @@ use crate::message::BucketGossip;
 
 /// The peers that use a given bucket, and what is needed to rank this replica among them.
 pub(super) struct BucketPeers {
-    /// The latest gossip about this bucket from each reachable peer.
+    /// The latest gossip about this bucket from each reachable peer that knows the bucket by the
+    /// same ID.
     pub peers: Vec<(ReplicaId, BucketGossip)>,
     me: ReplicaId,
     fit: ReplicaSet,

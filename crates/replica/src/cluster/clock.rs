@@ -133,7 +133,8 @@ impl Clocks {
         }
     }
 
-    /// The last round trip to each peer, and its clock's offset.
+    /// For each peer that has echoed a ping, the last measured round trip, and the offset of the
+    /// peer's clock from this replica's.
     pub fn peer_statuses(&self) -> Vec<PeerClockStatus> {
         self.peers.iter().filter_map(|peer| peer.status).collect()
     }

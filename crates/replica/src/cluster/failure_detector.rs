@@ -209,7 +209,8 @@ impl FailureDetector {
         own
     }
 
-    /// What to add to the configured timeout, because of recurring stalls.
+    /// How much longer than the configured timeout to wait for a silent primary, because of
+    /// recurring stalls. It is zero in a steady cluster.
     pub fn extra_timeout(&self, cx: &Context) -> Duration {
         self.agreed
             .saturating_sub(cx.tuning.timeout)
@@ -262,7 +263,8 @@ impl FailureDetector {
         self.select(cx, |peer| peer.heard_at.is_some_and(|at| is_recent(cx, at)))
     }
 
-    /// The peers that have not missed even one round of gossip.
+    /// The connected peers that have been heard within about one gossip period, and so have not
+    /// missed the latest round of gossip.
     pub fn punctual(&self, cx: &Context) -> ReplicaSet {
         self.heard_within(cx, cx.tuning.gossip_overdue())
     }
@@ -305,7 +307,8 @@ impl FailureDetector {
 /// Queries about whether each peer answers requests for blocks. A peer whose disk hangs, or which
 /// cannot hear this replica, still sends gossip and so stays reachable.
 impl FailureDetector {
-    /// Records a response. `newest_request` is the number of the last request sent to any peer.
+    /// Records that a peer has responded to a request for blocks. `newest_request` is the number of
+    /// the last request sent to any peer.
     pub fn on_response(&mut self, from: ReplicaId, newest_request: u64, is_in_time: bool) {
         let history = &mut self.peers[from.index()].requests;
         history.unresponsive = false;

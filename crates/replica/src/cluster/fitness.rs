@@ -57,7 +57,7 @@ pub(crate) struct Fitness {
     /// The start of the current run of late flushes. A flush of the log is late if it finishes more
     /// than `SLOW_DISK_LATENESS` after the cluster committed its blocks.
     late_since: Option<Instant>,
-    /// The commit point at the last poll, in blocks.
+    /// The length of the committed log at the last poll, in blocks.
     commit: u64,
     /// On a primary, a running score that detects persistently slow commits. Time during which
     /// batches were slow is added to it, and time during which they were quick is subtracted. A

@@ -269,7 +269,8 @@ impl Founder {
         }
     }
 
-    /// The peers that were last heard with a disk of another founding.
+    /// The peers whose latest message showed that their disks belong to another founding than this
+    /// replica's.
     pub fn foreign_peers(&self, cx: &Context) -> ReplicaSet {
         cx.peers()
             .iter()

@@ -27,7 +27,8 @@ struct FreeSpaceProbe {
 }
 
 impl Health {
-    /// Starts a measurement if one is due.
+    /// Starts a job to measure the free space, if enough time has passed or enough bytes have been
+    /// written since the last measurement.
     pub fn poll(&mut self, cx: &mut Context) {
         let free_space_probe = &mut self.free_space_probe;
         let written = cx.store.written_bytes();
@@ -65,7 +66,7 @@ impl Health {
             .map_or(Duration::ZERO, |since| cx.now - since)
     }
 
-    /// The free space, or `None` until it has been measured.
+    /// The disk's free space in bytes, or `None` until it has been measured.
     pub fn free_bytes(&self) -> Option<u64> {
         self.free_bytes
     }

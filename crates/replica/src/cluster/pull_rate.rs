@@ -23,7 +23,8 @@ pub(crate) struct PullRate {
 }
 
 impl PullRate {
-    /// Records a pull from a backup.
+    /// Records that a backup has had to pull batches from this primary in the current gossip
+    /// period.
     pub fn on_pull(&mut self, from: ReplicaId) {
         self.pulling.insert(from);
     }

@@ -52,7 +52,8 @@ pub(crate) struct Served {
 }
 
 impl BlockServer {
-    /// Queues a request for blocks by name.
+    /// Queues a peer's request for blocks, each given by its address and hash. Blocks beyond the
+    /// first [`MAX_RESPONSE_BLOCKS`] are ignored.
     pub fn on_request_blocks(&mut self, from: ReplicaId, mut request: RequestBlocks) {
         request.blocks.truncate(MAX_RESPONSE_BLOCKS);
         self.enqueue(from, Request::Blocks(request));
@@ -111,7 +112,7 @@ impl BlockServer {
         );
     }
 
-    /// Starts jobs for the waiting requests.
+    /// Starts a job for each waiting request, until [`MAX_SERVE_JOBS`] are running.
     pub fn poll(&mut self, cx: &mut Context) {
         while self.running < MAX_SERVE_JOBS
             && let Some((to, request)) = self.waiting.pop_front()

@@ -28,7 +28,8 @@ pub(crate) struct Fetch {
     next: BlockRef,
     /// The blocks gathered so far, newest first.
     blocks: Vec<Block>,
-    /// The blocks that could not be read from the local disk, newest first.
+    /// The blocks at which reading from the local disk stopped, so that the peers had to be asked,
+    /// newest first.
     borrowed: Vec<Damage>,
     stage: Stage,
     read_ahead: ReadAhead,
@@ -154,7 +155,8 @@ impl Fetch {
         names.any(|ours| ours.address == theirs.address && ours != theirs)
     }
 
-    /// The blocks that had to come from peers, newest first.
+    /// The blocks that were missing or damaged on the local disk and were requested from peers,
+    /// newest first. Earlier blocks that the peers sent along with them are not listed.
     pub fn borrowed(&self) -> &[Damage] {
         &self.borrowed
     }

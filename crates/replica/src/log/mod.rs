@@ -282,7 +282,8 @@ impl Log {
         })
     }
 
-    /// How much of the log is known to match the current view's.
+    /// How much of the local log is known to match the current view's log. Returns `None` until
+    /// matching has begun and the check at startup has finished.
     pub fn matched(&self) -> Option<Matched> {
         let install = self.install.as_ref().filter(|_| self.is_checked())?;
         Some(Matched {
@@ -418,7 +419,8 @@ impl Log {
 
     /// Accepts the next batch of the view's log. If the local log has different blocks there, it is
     /// truncated first. Returns false, and does nothing, if the batch does not directly follow the
-    /// matched prefix.
+    /// matched prefix, or if the local log is known to have forked. It also returns false if the
+    /// batch raises the level to one that this process does not offer, and the replica then stops.
     pub fn accept(&mut self, cx: &mut Context, batch: &Batch) -> bool {
         let Some(parent) = self
             .matched()
@@ -528,9 +530,10 @@ impl Log {
         self.advance(cx);
     }
 
-    /// Starts a write if one is due. `recorded_truncations` is the truncation count in the
-    /// superblock on the disk. It is `None` until this process has written a superblock, and while
-    /// a superblock is being written. `applied` is how many blocks the state machine has applied.
+    /// Drops old batches from memory, and starts a write of the unflushed batches if one may start
+    /// now. `recorded_truncations` is the truncation count in the superblock on the disk. It is
+    /// `None` until this process has written a superblock, and while a superblock is being written.
+    /// `applied` is how many blocks the state machine has applied.
     pub fn poll(&mut self, cx: &mut Context, recorded_truncations: Option<u64>, applied: u64) {
         // Drop the applied batches from memory. If the state machine is far behind, drop old
         // unapplied batches too. The state machine will read those from the disk.
@@ -583,7 +586,7 @@ impl Log {
         });
     }
 
-    /// Handles the result of a write. A failed one is retried after a pause.
+    /// Handles the result of a write to the log. A failed write is retried after a pause.
     pub fn on_appended(&mut self, cx: &mut Context, result: io::Result<Vec<Hash>>) {
         self.writing = false;
         let took = cx.now - self.writing_since;

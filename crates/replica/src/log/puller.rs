@@ -52,7 +52,8 @@ impl LogPuller {
         }
     }
 
-    /// Handles the response to a pull.
+    /// Handles the response to a pull, by accepting its batches into the log. If none is accepted,
+    /// the next pull follows after a short pause.
     pub fn on_pulled(
         &mut self,
         cx: &mut Context,

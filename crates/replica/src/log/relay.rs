@@ -78,8 +78,9 @@ impl RelayPicker {
         });
     }
 
-    /// Picks the next relay in rotation. Returns the relay and the backups that can hear it, or
-    /// `None` if the batch should be sent directly.
+    /// Picks the next relay in rotation, among the backups that are caught up and recently heard
+    /// from. Returns the relay and the backups that can hear it, or `None` if the batch should be
+    /// sent directly.
     fn choose(
         &mut self,
         cx: &Context,
@@ -153,7 +154,8 @@ impl PendingRelays {
             .split_off(&start.saturating_sub(cx.tuning.max_lag_blocks()));
     }
 
-    /// Records that a relayed batch has arrived.
+    /// Records that the batch that starts at block `start` has arrived from `relay`, and updates
+    /// the estimate of how long relaying takes.
     pub fn on_passed(&mut self, cx: &Context, start: u64, relay: ReplicaId) {
         self.failed = self.failed.without(relay);
         if let Some((_, announced_at)) = self.batches.remove(&start) {

@@ -63,7 +63,8 @@ impl Tail {
             .filter_map(|index| self.name(index))
     }
 
-    /// Whether the log that ends at `head` is known to be a prefix of this log.
+    /// Whether the log that ends at `head` is known to be a prefix of this log. It is false if
+    /// `head` is at or before the checkpoint, since the tail has no hashes there.
     pub fn has(&self, head: Head) -> bool {
         head.blocks > 0 && self.name(head.blocks - 1) == Some(last_block(head))
     }

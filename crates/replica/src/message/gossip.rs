@@ -61,7 +61,7 @@ pub(crate) struct Alarms {
     /// The sender has found archived entries to be lost, and the operator has not accepted the
     /// loss.
     pub archive_lost: bool,
-    /// The sender's disk is full.
+    /// The sender's free disk space is below its reserve.
     pub full: bool,
     /// The sender is replaying the log to recreate a table that no replica has.
     pub recomputing: bool,
@@ -86,7 +86,7 @@ impl Alarms {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ClockSample {
     pub ping: Ping,
-    /// The sender's wall clock.
+    /// The time on the sender's wall clock when it sent the gossip.
     pub wall: Timestamp,
     /// For each peer: the last [`Ping`] received from that peer, and the sender's wall clock at the
     /// time that it arrived.

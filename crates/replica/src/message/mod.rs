@@ -49,7 +49,7 @@ pub struct Message {
 pub(crate) enum Body {
     /// A message of the VSR protocol.
     Protocol(mendlog_vsr::Message) = 0,
-    /// The sender's condition.
+    /// The sender's periodic report of its own condition.
     Gossip(Box<Gossip>) = 1,
 
     /// Clients' writes, from a frontend to the primary. `frontend` is the sender's boot ID.

@@ -353,7 +353,8 @@ fn check_commits(
     }
 }
 
-/// The committed blocks that no disk appears to hold intact.
+/// The committed blocks that no disk appears to hold intact. Blocks that some disk has pruned are
+/// not included, since the archive has them.
 fn missing_blocks(
     disks: &[&Evidence],
     prefixes: &BTreeMap<u64, Hash>,

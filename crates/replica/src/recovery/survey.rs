@@ -70,8 +70,8 @@ pub struct Survey {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct Evidence {
     pub metadata: Metadata,
-    /// The ranges of log blocks before the commit point that the disk appears to hold. For blocks
-    /// before the checkpoint, only the presence of the files is checked.
+    /// The ranges of log blocks before the commit point that the disk appears to hold, or has
+    /// pruned. For blocks before the checkpoint, only the presence of the files is checked.
     pub held: Vec<Range<u64>>,
     /// The intact blocks from the commit point on, in order. They need not form one chain.
     pub links: Vec<Link>,
@@ -86,7 +86,8 @@ pub(super) struct Metadata {
     /// The superblock state that a starting replica would find.
     pub state: State,
     pub has_superblock: bool,
-    /// The superblock's sequence number, which rises every time the replica starts.
+    /// The superblock's sequence number, or 0 if there is no superblock. The number rises with each
+    /// write of the superblock, so it shows whether the replica has run since the survey.
     pub sequence: u64,
     /// The ledger ID, from the superblock or else from the log's blocks.
     pub ledger: LedgerId,
@@ -103,7 +104,8 @@ pub(super) struct Metadata {
     /// the superblock names no founding, and otherwise leaves it 0. [`Evidence::scan`] could miss
     /// those blocks, since it does not scan the log before the checkpoint.
     pub logged_view: View,
-    /// [`Assignment::label`], if there is no superblock.
+    /// The value that identifies the directory ([`Assignment::label`]) if the disk has no
+    /// superblock, and otherwise 0.
     pub label: u64,
 }
 

@@ -49,7 +49,7 @@ pub(super) struct BlockRepair {
     /// How many of the preceding log blocks to request along with this one.
     pub ancestors: u16,
     pub stage: Stage,
-    /// The peers that have been asked in the current phase.
+    /// The peers that have been asked in the current [`RepairPhase`] of this round.
     pub tried: ReplicaSet,
     /// The peers that have answered in this round that they lack the block.
     pub denied: ReplicaSet,
@@ -101,7 +101,8 @@ pub(super) enum Stage {
     Paused(Instant),
     /// The block has been found, and is being written.
     Writing,
-    /// The block and its ancestors have been found, and wait in memory to be collected.
+    /// The block and the preceding blocks that were requested with it have been found, and wait in
+    /// memory to be collected.
     Fetched(Vec<Block>),
 }
 
@@ -326,7 +327,8 @@ impl BlockRepair {
         self.chain.clone()
     }
 
-    /// Adds fetched bytes to the counter for this search's cause.
+    /// Adds fetched bytes to the counter of repair bytes if the block was damaged, and otherwise to
+    /// the counter of catch-up bytes.
     pub fn count_bytes(&self, cx: &mut Context, bytes: usize) {
         let counter = if self.cause == Cause::Damage {
             &mut cx.counters.repair_bytes

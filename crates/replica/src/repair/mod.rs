@@ -87,7 +87,8 @@ impl StepId {
 /// A summary of the repairs, as of the last time that they were polled.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Summary {
-    /// How many blocks are damaged.
+    /// How many damaged blocks are being repaired. Blocks that a state transfer has yet to fetch
+    /// are not counted.
     pub damaged: u64,
     /// The first lost log block, and the position of its first lost entry.
     pub loss: Option<(Loss, Option<Position>)>,
@@ -112,7 +113,7 @@ impl Summary {
 pub(crate) enum Collected {
     /// Some peer has yet to answer.
     Pending,
-    /// The block and any ancestors, newest first.
+    /// The block, and any preceding log blocks that came with it, newest first.
     Found(Vec<Block>),
     /// No peer could supply the block.
     Failed,
@@ -284,13 +285,13 @@ impl Repairer {
             .is_some_and(BlockRepair::is_lost_everywhere)
     }
 
-    /// Whether a block is lost, and no table can be recomputed at present. Recomputing needs every
-    /// log entry and some free disk space.
+    /// Whether a block is lost, and replaying the log could not recreate it at present. Recomputing
+    /// needs every log entry and some free disk space.
     pub fn is_beyond_repair(&self, block: &BlockRef) -> bool {
         self.is_lost(block) && (self.summary.lacks_entries() || self.cannot_recompute)
     }
 
-    /// The counts and losses, for the status and the superblock.
+    /// How many blocks are damaged and which are lost, for the status and the superblock.
     pub fn summary(&self) -> &Summary {
         &self.summary
     }

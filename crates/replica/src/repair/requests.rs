@@ -98,7 +98,8 @@ impl Kind {
         })
     }
 
-    /// The most blocks in one request.
+    /// The most blocks that one request of this kind may name. A request that also asks for
+    /// preceding log blocks names only one.
     fn limit(self) -> usize {
         match self {
             Self { ancestors: 1.., .. } => 1,

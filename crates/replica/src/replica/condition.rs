@@ -139,7 +139,8 @@ impl Replica {
         }
     }
 
-    /// Brings this replica's levels up to date with its state machine.
+    /// Learns the ledger's level from the checkpoint and the state machine. Also lowers the level
+    /// that the disk requires, once the log can hold no unapplied raise.
     fn track_level(&mut self) {
         if let Some(manifest) = self.applier.checkpoints.manifest() {
             self.learn_level(manifest.level);
@@ -298,7 +299,8 @@ impl Replica {
         );
     }
 
-    /// Makes the decisions that are needed only once in each gossip period.
+    /// Runs the checks that are needed only about once in each gossip period: the extra timeout,
+    /// pruning, what to do about lost or diverged tables, and whether to resign.
     fn run_periodic_checks(&mut self) {
         self.adjust_extra_timeout();
         self.prune();

@@ -115,7 +115,7 @@ impl Divergence {
             .collect()
     }
 
-    /// Whether a peer's committed log differs from this replica's.
+    /// Whether a peer's committed log has been seen to fork from this replica's.
     pub fn has_diverged(&self, peer: ReplicaId) -> bool {
         self.peers[peer.index()].differs.is_some()
     }
@@ -179,8 +179,8 @@ impl Divergence {
             .min()
     }
 
-    /// Handles the result of a job that read history. `ours` is `None` if the hash could not be
-    /// read.
+    /// Handles the result of a job that read the hash of an old local log block, to compare it with
+    /// a peer's. `ours` is `None` if the hash could not be read.
     pub fn on_looked_up(
         &mut self,
         cx: &mut Context,

@@ -191,7 +191,8 @@ impl Replica {
         }
     }
 
-    /// Prepares for a clean shutdown: resigns as primary, and never campaigns again.
+    /// Prepares for a clean shutdown: resigns as primary, and never campaigns again. The only
+    /// replica of a one-replica cluster keeps leading, since no other could take over.
     pub fn retire(&mut self, now: Now) {
         self.tick(now);
         self.retiring = true;

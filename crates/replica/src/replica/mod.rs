@@ -351,7 +351,8 @@ impl Replica {
         self.cx.levels.recorded().required
     }
 
-    /// Passes the current time to every module that keeps time.
+    /// Passes the current time to every module that keeps time, and gives the protocol the failure
+    /// detector's latest suspicion timeout.
     fn tick(&mut self, now: Now) {
         let due = self.cx.wake.max(self.cx.now);
         self.cx.now = self.cx.now.max(now.instant);
@@ -439,7 +440,9 @@ impl Replica {
     /// Reloads the state machine from another checkpoint, and resets the queries and the scrub that
     /// used the old state.
     fn start_over(&mut self, reload_action: ReloadAction) {
-        // The superblock that names a peer's checkpoint must also record that checkpoint's level.
+        // Learn the ledger's level from the peers that offer this checkpoint. The superblock that
+        // names the checkpoint must also record the checkpoint's level, so that an older release
+        // refuses to start on this disk.
         let offers_it = |gossip: &Gossip| {
             let mut checkpoints = gossip.checkpoints.iter().flatten();
             checkpoints.any(|checkpoint| checkpoint.head == reload_action.head())
@@ -550,7 +553,8 @@ impl Replica {
         }
     }
 
-    /// Whether some peer has pruned an epoch that ends after this replica's newest checkpoint.
+    /// Whether some peer's latest gossip says that it has pruned an epoch that ends after this
+    /// replica's newest checkpoint.
     fn has_peer_pruned_past_checkpoint(&self) -> bool {
         let ended = self.applier.checkpoints.segments() / self.cx.store.geometry().epoch_segments();
         self.peers.most_pruned_epochs() > ended

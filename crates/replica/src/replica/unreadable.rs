@@ -38,13 +38,13 @@ use crate::{Config, Event, Lane, Message, Now, OpenError, StopReason};
 pub(super) struct Unreadable {
     config: Config,
     disk: Arc<dyn Disk>,
-    /// Why the last attempt failed.
+    /// Why the last attempt to read the disk failed.
     cause: String,
     /// How long sectors have stayed unreadable while the files themselves could be opened.
     bad_for: Duration,
-    /// When the last attempt ended.
+    /// When the last attempt to read the disk ended.
     attempted_at: Instant,
-    /// When the next attempt is due, or `None` while one is under way.
+    /// When the next attempt to read the disk is due, or `None` while one is under way.
     retry_at: Option<Instant>,
     peers: [Option<Peer>; ReplicaId::LIMIT as usize],
 }
@@ -81,7 +81,7 @@ impl Unreadable {
         }
     }
 
-    /// Starts an attempt if one is due.
+    /// Starts another attempt to read the disk, if one is due.
     pub fn poll(&mut self, cx: &mut Context) {
         if self.retry_at.take_if(|&mut at| cx.due(at)).is_none() {
             return;

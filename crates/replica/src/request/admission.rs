@@ -101,7 +101,8 @@ struct Flow {
 }
 
 impl Admission {
-    /// Admits a write if its bank has room and no backlog, and otherwise queues it.
+    /// Admits a write and returns its share of the limit, if its bank has room and no backlog.
+    /// Otherwise queues the write and returns `None`.
     pub fn offer(
         &mut self,
         now: Instant,
@@ -149,7 +150,8 @@ impl Admission {
         }
     }
 
-    /// The most transfers that may be in flight, in requests of both sizes.
+    /// The sum of the two pools' limits on transfers in flight. Light banks may go somewhat beyond
+    /// it.
     pub fn limit(&self, now: Instant, tuning: &Tuning) -> usize {
         self.small.limit(now, tuning) + self.large.limit(now, tuning)
     }
@@ -163,7 +165,7 @@ impl Admission {
 }
 
 impl Pool {
-    /// The most transfers that may be in flight: a fixed minimum, plus those answered in the last
+    /// The pool's limit on transfers in flight: a fixed minimum, plus those answered in the last
     /// `admission_period`. Each answer both frees room and raises the limit. So under load the
     /// limit doubles with each round trip, until answers take a whole `admission_period`.
     fn limit(&self, now: Instant, tuning: &Tuning) -> usize {

@@ -13,12 +13,12 @@ use mendlog_state::{Receipt, RequestResult};
 use crate::config::MAX_TRACKED_BATCHES;
 use crate::message::{CallId, SlotList};
 
-/// The announced batches that have not been applied yet, oldest first.
+/// The unapplied batches that the primary has said contain this frontend's writes, oldest first.
 #[derive(Default)]
 pub(super) struct BatchSlots(VecDeque<(Head, SlotList)>);
 
 impl BatchSlots {
-    /// Whether every announced batch has been applied.
+    /// Whether no batch that is known to contain this frontend's writes is waiting to be applied.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -75,7 +75,7 @@ impl BatchTimer {
         self.sealed_at + self.gap(tuning, disk, is_saturated)
     }
 
-    /// Records a batch's time and padding.
+    /// Records when a batch was sealed, and adds its padding to the moving average.
     pub fn on_sealed(&mut self, now: Instant, batch: &Batch) {
         let used = batch
             .blocks()

@@ -46,7 +46,7 @@ impl Tenant {
     /// bank's number, which has 32 bits.
     const OPERATOR: u64 = 1 << 63;
 
-    /// The sender of a write.
+    /// The tenant that a write is charged to: its bank, or its client if the operator sent it.
     pub fn of(request: &Request) -> Self {
         Self::new(request.id().caller, request.id().client)
     }
@@ -121,7 +121,8 @@ struct Flow<T> {
     large: VecDeque<Waiting<T>>,
     /// The total number of items in `small` and `large`.
     items: usize,
-    /// The virtual time at which the next request starts.
+    /// The virtual time at which the ideal fair server would start to serve this tenant's next
+    /// request.
     start: u64,
     /// How many items of small requests have been served ahead of the first large request.
     overtaken: usize,
@@ -241,7 +242,8 @@ impl<T> FairQueue<T> {
         (!self.is_empty()).then_some(at)
     }
 
-    /// Takes the requests that have waited for `max_delay`.
+    /// Removes and returns the requests that have waited for at least `max_delay`. It returns
+    /// nothing before [`shed_at`](Self::shed_at), which limits how often the queue is scanned.
     pub fn shed(&mut self, now: Instant, max_delay: Duration) -> Vec<T> {
         if self.shed_at(max_delay).is_none_or(|at| now < at) {
             return Vec::new();

@@ -46,7 +46,7 @@ struct Open {
     token: CallToken,
     deadline: Instant,
     write: Option<Write>,
-    /// Whether the caller has gone.
+    /// Whether the caller has disconnected or given up on the call.
     is_cancelled: bool,
 }
 
@@ -69,7 +69,8 @@ impl Frontend {
         self.admission.status(now)
     }
 
-    /// The most transfers that may be in flight to the primary at present.
+    /// The current admission limit on transfers in flight to the primary, summed over small and
+    /// large requests.
     pub fn admission_limit(&self, cx: &Context) -> usize {
         self.admission.limit(cx.now, &cx.tuning)
     }
@@ -248,7 +249,7 @@ impl Frontend {
         Some(lookup)
     }
 
-    /// The number of the next call.
+    /// The number that the next new call will get.
     fn end(&self) -> u64 {
         self.first + self.calls.len() as u64
     }

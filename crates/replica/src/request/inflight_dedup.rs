@@ -18,8 +18,8 @@ use crate::config::MAX_INFLIGHT_DUPLICATES;
 pub(super) struct InflightDedup(BTreeMap<RequestId, (Request, Vec<Origin>)>);
 
 impl InflightDedup {
-    /// Tracks a request, so that copies of it wait for its answer until it is
-    /// [concluded](Self::conclude).
+    /// Tracks a large request, so that copies of it wait for its answer until it is
+    /// [concluded](Self::conclude). A small request is ignored.
     pub fn expect(&mut self, request: &Request) {
         if Size::of(request.count()) == Size::Large {
             self.0

@@ -76,7 +76,7 @@ struct Waiting {
     is_old: bool,
 }
 
-/// The look-ups that are queued, running, or waiting for a repair.
+/// The look-ups that are queued, running, or waiting for a repair or for signatures.
 #[derive(Default)]
 pub(crate) struct QueryScheduler {
     points: Queue,
@@ -198,7 +198,7 @@ impl Lookup {
 }
 
 impl QueryScheduler {
-    /// Queues a look-up.
+    /// Queues a look-up, with a deadline of one call timeout from now.
     pub fn submit(&mut self, cx: &Context, lookup: Lookup) {
         self.enqueue(
             cx.now,
@@ -240,7 +240,8 @@ impl QueryScheduler {
         }
     }
 
-    /// Starts as many jobs as the limits allow.
+    /// Requeues the look-ups whose repairs or signatures have arrived, rejects those that are
+    /// overdue or cannot succeed, and starts as many jobs as the limits allow.
     pub fn poll(
         &mut self,
         cx: &mut Context,

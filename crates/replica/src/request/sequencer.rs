@@ -88,7 +88,8 @@ pub(crate) struct PrimaryState<'a> {
     pub controls_only: Option<Rejection>,
     /// The ID window that this replica was formatted with.
     pub id_window: Option<IdWindow>,
-    /// The backups, which must all offer a level before it is raised.
+    /// What is known of the backups. Every backup must offer a level before the ledger is raised to
+    /// that level.
     pub peers: &'a Peers,
 }
 
@@ -291,7 +292,8 @@ impl Sequencer {
         answers.send(cx);
     }
 
-    /// Seals the next batch, if one is due.
+    /// Seals and returns the next batch, if one is due. A control entry of the primary's own goes
+    /// first, then a request to raise the level, and then queued requests and expiries.
     pub fn seal(&mut self, cx: &mut Context, primary: &PrimaryState) -> Option<Batch> {
         self.time = self
             .time

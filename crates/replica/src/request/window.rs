@@ -213,7 +213,7 @@ impl ReplicationWindow {
         }
     }
 
-    /// Frees a request's room.
+    /// Frees the room in the window that was reserved for a request.
     pub fn release(&mut self, request: &Request) {
         self.in_flight -= request.count();
         if Size::of(request.count()) == Size::Small {
@@ -226,7 +226,8 @@ impl ReplicationWindow {
         }
     }
 
-    /// Frees the room of a batch's requests, and counts them toward the rate.
+    /// Frees the room of a batch's requests, and counts their transfers toward the measured
+    /// throughput.
     pub fn on_applied(&mut self, now: Instant, requests: &[Request]) {
         for request in requests {
             self.release(request);

@@ -314,7 +314,8 @@ impl Plan {
     }
 }
 
-/// Copies a checkpoint's tables and history, and returns the log blocks that could not be found.
+/// Copies a checkpoint's tables and history to each of `stores`, and returns the indexes of the log
+/// blocks that could not be found.
 fn copy_checkpoint(
     source: &Source,
     host: &dyn Host,

@@ -82,7 +82,7 @@ pub enum Stage {
     CopyingLog,
     /// Reading back and verifying all that a bucket holds.
     Verifying,
-    /// Applying the log again.
+    /// Replaying the archived log, to check that it gives the archived state.
     Replaying,
 }
 

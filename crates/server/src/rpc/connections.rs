@@ -29,9 +29,11 @@ use crate::config::{
 use crate::metrics::CallerMetrics;
 use crate::quota::{MemoryPool, MemoryQuota, Reservation};
 
-/// The memory that a connection's TLS and HTTP buffers typically use.
+/// The memory that a connection's TLS and HTTP buffers typically use. Each of a bank's first
+/// [`USUAL_CONNECTIONS`] connections is charged this much.
 const USUAL_CONNECTION_BYTES: usize = 64 << 10;
-/// The most memory that a connection's TLS and HTTP buffers can use.
+/// The most memory that a connection's TLS and HTTP buffers can use. Each of a bank's connections
+/// beyond the first [`USUAL_CONNECTIONS`] is charged this much.
 const FULL_CONNECTION_BYTES: usize = 192 << 10;
 
 /// The fixed memory charge for a bank's call. It covers the call's task, its state in the
@@ -133,9 +135,10 @@ impl Connections {
 
     /// Admits a connection, or counts its refusal and returns `None`.
     ///
-    /// When a limit on the number of connections is reached, the oldest connection is closed
-    /// instead of the new one being refused. The oldest may well be dead, because a crashed machine
-    /// leaves connections behind that still look open.
+    /// When a limit on the number of connections is reached, an old connection is closed instead of
+    /// the new one being refused: the bank's own oldest at the bank's limit, and at the replica's
+    /// limit the oldest of the caller that has the most. An old connection may well be dead,
+    /// because a crashed machine leaves connections behind that still look open.
     pub(super) fn register(
         self: &Arc<Self>,
         caller: Caller,
@@ -207,7 +210,8 @@ impl Connections {
         })
     }
 
-    /// Closes all of a caller's connections, and counts a refusal for `reason`.
+    /// Closes all of a caller's connections, and counts a refusal for `reason`. A bank may not
+    /// connect again for [`RECONNECT_DELAY`].
     pub(super) fn disconnect(&self, caller: Caller, reason: &'static str) {
         self.register.lock().close_all(caller, reason);
     }

@@ -23,8 +23,8 @@ use crate::inbox::{Answered, ReplyTo, Waiter};
 use crate::metrics::CallKind;
 use crate::quota::Reservation;
 
-/// The memory that a call uses besides its items, in the server and in the replica. This is an
-/// estimate.
+/// An estimate of the memory, in bytes, that a call uses in the server and in the replica, besides
+/// its items.
 const OVERHEAD: usize = 512;
 
 /// An estimate of the memory, in bytes, that a receipt or a consistency proof takes with its
@@ -227,7 +227,8 @@ impl Dispatcher {
     }
 }
 
-/// The kind of a call, and the memory that it needs: a write's items, or a read's future answer.
+/// The kind of a call, and the bytes of memory that it needs: a write's items, or a read's future
+/// answer.
 fn kind_and_size(call: &Call) -> (CallKind, usize) {
     let entries = |count: usize| count * size_of::<Entry>();
     match call {

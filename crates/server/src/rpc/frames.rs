@@ -38,7 +38,7 @@ const FIRST_DYNAMIC_INDEX: usize = 62;
 
 /// An incremental parser of the frame headers on one connection.
 pub struct FrameScanner {
-    /// The bytes left of the preface, or of the current frame's payload.
+    /// How many bytes are left of the connection preface, or of the current frame's payload.
     remaining: usize,
     /// The bytes of the next frame's header that have arrived so far.
     head: Vec<u8>,

@@ -46,7 +46,8 @@ const ANSWER_BYTES: usize = 4096;
 /// encoded too.
 const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
 
-/// Whether this fast path can serve `request`.
+/// Whether `request` is an uncompressed `StreamTransfers` call in gRPC with protobuf, which this
+/// fast path can serve.
 pub fn can_serve<B>(request: &hyper::Request<B>) -> bool {
     let header = |name| request.headers().get(name).map(HeaderValue::as_bytes);
     request.uri().path() == PATH

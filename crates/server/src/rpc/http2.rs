@@ -33,7 +33,8 @@ use crate::config::{
 };
 use crate::quota::{MemoryQuota, Reservation};
 
-/// The memory needed to keep a chunk of a body, besides its bytes.
+/// The bytes of bookkeeping that are charged for each buffered chunk of a request body, in addition
+/// to the chunk's own length.
 const CHUNK_OVERHEAD: usize = 128;
 
 /// How many chunks a call's queue keeps capacity for. The call's fixed memory charge covers this

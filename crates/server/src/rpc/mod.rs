@@ -96,7 +96,7 @@ pub struct Shared {
 }
 
 impl Shared {
-    /// Bundles what the client threads need.
+    /// Creates the state that all the client threads share.
     pub fn new(
         config: Config,
         replica: Handle,

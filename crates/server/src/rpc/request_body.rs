@@ -28,7 +28,8 @@ const JSON_COST: usize = 2;
 /// [`JSON_COST`], because protobuf is denser and its unknown fields are kept.
 const PROTOBUF_COST: usize = 4;
 
-/// The memory needed to keep a chunk of a body, besides its bytes.
+/// The bytes of bookkeeping that are charged for each chunk of a request body, in addition to the
+/// chunk's own length.
 const CHUNK_OVERHEAD: usize = 64;
 
 /// How many messages of a stream the RPC library holds in memory: it reads two messages ahead, and
@@ -135,7 +136,8 @@ impl BodyAccount {
         self.0.lock().large
     }
 
-    /// Marks a small request whose response will be large.
+    /// Records that the call's response will be large, so that the call moves to the offload thread
+    /// even if its request is small.
     pub fn expect_large_response(&self) {
         self.0.lock().large = true;
     }

@@ -58,7 +58,8 @@ impl Session {
         time_slicer.run(task, check_quota).await
     }
 
-    /// Counts a call against its caller's limits. This is done as soon as its headers have arrived.
+    /// Counts a call against its caller's limits, and returns whether it is admitted or refused.
+    /// This is done as soon as the call's headers have arrived.
     pub fn admit<B>(&self, request: &mut Request<B>) -> Admission {
         if self.caller_context.is_bank() {
             // Copy the URI. The original is a slice of one of the connection's read buffers, and

@@ -34,7 +34,8 @@ pub struct WriteStall {
 }
 
 impl WriteStall {
-    /// Starts the timers, and charges `quota` for what the libraries queue meanwhile.
+    /// Starts timing a blocked write, and charges `quota` [`STALLED_BYTES`] for what TLS, HTTP/2
+    /// and the kernel queue meanwhile.
     pub fn new(quota: Arc<MemoryQuota>) -> Self {
         Self {
             last_progress: Instant::now(),
@@ -45,7 +46,7 @@ impl WriteStall {
         }
     }
 
-    /// Restarts the timers, because the socket has accepted some bytes.
+    /// Restarts the write timeout, because the socket has accepted some bytes.
     pub fn on_progress(&mut self) {
         self.last_progress = Instant::now();
         self.refusals = self.quota.refusals();

@@ -39,7 +39,7 @@ const MAX_UNSEEN_POSITIONS: u64 = Tail::CAPACITY as u64 / 2;
 
 /// The shared state of all subscribers on one replica.
 pub struct Subscribers {
-    /// Where feeds are counted.
+    /// The metrics in which feeds, their pages and the tail's size are recorded.
     pub metrics: Arc<Metrics>,
     /// Synchronizes the feeds that are reading the stored log to catch up.
     pub shared_scan: SharedScan,
@@ -68,7 +68,8 @@ struct FollowedFeed {
     signal: watch::Sender<Option<Rejection>>,
     /// The last position in the in-memory tail when this feed was last put in the wake queue.
     queued_at: Position,
-    /// Whether this feed has been queued for a wake-up since the last health check.
+    /// Whether this feed has been created or queued for a wake-up since the last health check, or
+    /// was woken by that check.
     active: bool,
 }
 

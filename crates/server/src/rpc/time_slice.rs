@@ -18,8 +18,8 @@ use crate::metrics::CallerMetrics;
 
 /// Accounts for one bank's time on one thread.
 pub struct TimeSlicer {
-    /// The processor time that the bank's tasks have used and not yet paid for by yielding. Each
-    /// yield subtracts one [`TIME_SLICE`].
+    /// The time that the bank's tasks have spent being polled, and have not yet paid for by
+    /// yielding. Each yield subtracts one [`TIME_SLICE`].
     used: FifoMutex<Duration>,
     longest_step: Duration,
     metrics: Arc<CallerMetrics>,

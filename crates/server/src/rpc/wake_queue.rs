@@ -52,7 +52,8 @@ impl<Feed: Copy + Eq + Hash> WakeQueue<Feed> {
         }
     }
 
-    /// Removes and returns the feeds to wake on this tick.
+    /// Removes and returns the feeds to wake on this tick: the oldest [`WAKES_PER_TICK`], and any
+    /// others that have waited for [`FEED_MAX_WAKE_DELAY`].
     pub fn take_due(&mut self, now: Instant) -> Vec<Feed> {
         let overdue = self
             .waiting
