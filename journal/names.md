@@ -123,6 +123,6 @@ Two more draws followed that pass, each with a new reader. Both missed the aim b
 
 The earlier passes had read comments without their code. What remained shows only beside the code: a comment that omits a case or says
 "every" when the code does less, and one that leaves a unit or a referent to be guessed. So the next pass read the two together. It covered
-the newly added code (levels, golden files and receipts) and part of the replica, server and state crates. It also renamed the
+the newly added code (levels, golden files and receipts) and the replica, server and state crates, apart from their tests. It also renamed the
 superblock's `Copy` to `SuperblockCopy`, and `FrameCounts::control_frames` to `rate_limited`. Whoever rewrites a comment cannot judge it,
 so this page claims no score for that pass.

@@ -52,12 +52,13 @@ pub const LISTEN_BACKLOG: u32 = 4096;
 /// then stalls for 200 ms (`journal/packets.md`).
 pub const CLIENT_MAX_SEGMENT: u32 = 16 << 10;
 
-/// The size of the client port's handshake queue. It is enough for every bank to reconnect at once
-/// after a replica fails.
+/// How many connections the client port's handshake queue holds. It is enough for every bank to
+/// reconnect at once after a replica fails.
 pub const CLIENT_HANDSHAKE_QUEUE: usize = 2048;
 
-/// The size of the peer port's handshake queue. Each peer needs two entries. The remaining entries
-/// absorb a flood of connections, so that peers are not evicted before they authenticate.
+/// How many connections the peer port's handshake queue holds. Each peer needs two entries. The
+/// remaining entries absorb a flood of connections, so that peers are not evicted before they
+/// authenticate.
 pub const PEER_HANDSHAKE_QUEUE: usize = 512;
 
 // -------------------------------------------------------------------------------------------------
@@ -141,7 +142,8 @@ pub const PEER_OUTBOX_AGE: Duration = Duration::from_secs(1);
 // Clients' connections and calls
 // -------------------------------------------------------------------------------------------------
 
-/// The most client connections, over all callers.
+/// The most client connections, over all callers. The server lowers it to a third of its limit on
+/// open files, if that is less.
 pub const MAX_CONNECTIONS: u64 = 16_384;
 
 /// The most connections that one bank may have to a replica. One connection can carry a bank's
@@ -174,8 +176,8 @@ pub const USUAL_HEADERS: usize = 32;
 /// connection is pinged instead, and is closed if the ping is unanswered after the same time again.
 pub const CLIENT_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The largest request message. A request of 10,000 transfers has 1.6 MB, or about twice that as
-/// JSON.
+/// The largest request message, in bytes. A request of 10,000 transfers has 1.6 MB, or about twice
+/// that as JSON.
 pub const MAX_MESSAGE: usize = 4 << 20;
 
 /// The most memory that a message's repeated fields may use once decoded. The limit on a message's
@@ -199,11 +201,11 @@ pub const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
 /// The size of an HTTP/1 connection's buffer in each direction. A request's head must fit in it.
 pub const HTTP1_BUFFER: usize = 4 * MAX_HEADER_BYTES;
 
-/// The HTTP/2 receive window of a stream. The largest request fits in it, and so needs one round
-/// trip.
+/// The HTTP/2 receive window of a stream, in bytes. The largest request fits in it, and so needs
+/// one round trip.
 pub const STREAM_WINDOW: u32 = 2 << 20;
 
-/// The HTTP/2 receive window of a connection.
+/// The HTTP/2 receive window of a connection, in bytes.
 pub const CONNECTION_WINDOW: u32 = 8 << 20;
 
 /// The largest HTTP/2 frame from a bank, in bytes. The HTTP/2 library buffers whole frames, so to
@@ -211,7 +213,7 @@ pub const CONNECTION_WINDOW: u32 = 8 << 20;
 /// record.
 pub const BANK_MAX_FRAME: u32 = 16 << 10;
 
-/// The largest HTTP/2 frame from the operator.
+/// The largest HTTP/2 frame from the operator, in bytes.
 pub const OPERATOR_MAX_FRAME: u32 = 256 << 10;
 
 /// The most concurrent calls on one connection of a bank. gRPC clients queue further calls
@@ -327,7 +329,7 @@ pub const OFFLOAD_LONGEST_POLL: Duration = Duration::from_millis(30);
 /// A request with more bytes than this is decoded on the offload thread.
 pub const OFFLOAD_BYTES: usize = 16 << 10;
 
-/// A response with more items than this is encoded on the offload thread.
+/// If a read may return more items than this, its response is encoded on the offload thread.
 pub const OFFLOAD_ITEMS: usize = 256;
 
 /// A `StreamTransfers` call yields to its thread's other connections after taking this many bytes
@@ -545,8 +547,8 @@ pub const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(10);
 const _: () = {
     assert!(MINIMUM_QUOTA < NEVER_RECLAIMED && NEVER_RECLAIMED < REDUCED_QUOTA);
     assert!(REDUCED_QUOTA < FULL_QUOTA && FULL_QUOTA < OVERDRAFT_LIMIT);
-    // The largest message must fit in the reduced memory quota. A request is charged at twice its
-    // size, and a large reservation may use only three quarters of a quota.
+    // The largest message must fit in the reduced memory quota. A JSON request, the largest kind,
+    // is charged at twice its size, and a large reservation may use only three quarters of a quota.
     assert!(2 * MAX_MESSAGE <= REDUCED_QUOTA / 4 * 3);
     assert!(STREAM_MAX_IN_FLIGHT < FULL_QUOTA / 2);
     assert!(MAX_HEADER_BLOCK <= HTTP1_BUFFER);

@@ -83,9 +83,9 @@ impl Handle {
         self.ask(Input::Status).await
     }
 
-    /// Asks the replica to hand over the primary's role before shutting down. Completes once
-    /// another replica is the primary and no call is waiting here. This may never happen, so the
-    /// caller needs a timeout.
+    /// Asks the replica to hand over the primary's role before shutting down. Completes once no
+    /// call is waiting here, and either another replica is the primary or too few replicas are
+    /// reachable to form a view. This may never happen, so the caller needs a timeout.
     pub(crate) async fn retire(&self) {
         self.ask(Input::Retire).await;
     }

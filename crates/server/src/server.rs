@@ -244,9 +244,9 @@ impl Server {
             .ok();
         let send_last_sample = async {
             (self.send_last_sample)(&self.handle.status().await);
-            // Wait for one more round trip to the driver. The live peer links share the driver's
-            // thread, so by the time the driver answers, they have had a chance to send the last
-            // console sample.
+            // Ask for the status again, only to wait for one more round trip to the driver. The
+            // live peer links share the driver's thread, so by the time the driver answers, they
+            // have had a chance to send the last console sample.
             self.handle.status().await;
         };
         tokio::time::timeout(HANDOVER_TIMEOUT, send_last_sample)
@@ -275,8 +275,8 @@ async fn bind(
     runtime.spawn(listen).await.map_err(io::Error::from)?
 }
 
-/// Raises the limit on open files to the maximum, and returns the new limit. The usual limit of
-/// 1,024 is too low for every bank to connect.
+/// Tries to raise the soft limit on open files to the hard limit, and returns the limit that is
+/// then in force. The usual limit of 1,024 is too low for every bank to connect.
 fn raise_open_file_limit() -> u64 {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(

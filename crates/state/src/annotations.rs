@@ -161,7 +161,8 @@ impl StoredAnnotations {
     }
 }
 
-/// Decodes a leaf, which must have at least one row.
+/// Decodes a leaf's annotations, as pairs of a key and a value. Returns `None` if the leaf is empty
+/// or malformed.
 fn decode(mut bytes: &[u8]) -> Option<Vec<(u64, i64)>> {
     let mut rows = Vec::new();
     let mut key = 0u64;

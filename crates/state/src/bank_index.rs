@@ -69,7 +69,8 @@ impl Recipients {
 pub(crate) struct BankKey(u64);
 
 impl BankKey {
-    /// The highest offset that fits. A segment has under a million entries.
+    /// The highest offset of an entry that fits in a key. It is ample, since a segment has under a
+    /// million entries.
     pub const MAX_OFFSET: u64 = (1 << 31) - 1;
 
     /// Creates a key. `offset` counts entries from the start of the segment or chunk. The key also

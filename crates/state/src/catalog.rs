@@ -46,9 +46,9 @@ pub(crate) struct IndexPart<'a> {
 }
 
 impl IndexPart<'_> {
-    /// The in-memory segments that are full and waiting to be written. This assumes that the last
-    /// of `open_segments` is still being appended to, so the `IndexPart` must extend to the end of
-    /// the log.
+    /// The in-memory segments that are full and waiting to be written to the disk. This assumes
+    /// that the last of `open_segments` is still being appended to, so the `IndexPart` must extend
+    /// to the end of the log.
     fn finished(&self) -> &[Arc<OpenSegment>] {
         &self.open_segments[..self.open_segments.len() - 1]
     }

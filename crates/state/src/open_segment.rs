@@ -25,7 +25,7 @@ use crate::work::{self, BoxedWork, STEP_BLOCKS};
 const KEYS_PER_TURN: usize = 1024;
 /// How many entries a reader scans for one bank's feed before it releases the lock for `apply`.
 const ENTRIES_PER_TURN: usize = 8192;
-/// How many keys are prefetched at once.
+/// How many keys have their memtable buckets prefetched into the processor's cache at once.
 const PREFETCH_KEYS: usize = 48;
 
 /// The in-memory form of a [`SegmentIndex`], together with the memtable of its keys.
@@ -100,17 +100,19 @@ impl OpenSegment {
         self.contents.write().annotations.extend(annotations);
     }
 
-    /// Appends nodes of the receipt tree.
+    /// Appends hashes of receipt tree nodes to the list that this segment stores.
     pub fn append_tree_nodes(&self, nodes: &[TreeHash]) {
         self.tree_nodes.write().extend_from_slice(nodes);
     }
 
-    /// As [`SegmentIndex::tree_node`].
+    /// Returns the hash at `offset` among this segment's nodes of the receipt tree. Panics if that
+    /// node has not been appended yet.
     pub fn tree_node(&self, offset: u64) -> TreeHash {
         self.tree_nodes.read()[offset as usize]
     }
 
-    /// Returns the balance after a transfer, if it is annotated.
+    /// Returns the account's balance after the transfer at `link`, if this segment has an
+    /// annotation with that balance.
     pub fn balance(&self, link: Link) -> Option<i64> {
         self.contents.read().annotations.balance(link)
     }

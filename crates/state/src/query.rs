@@ -13,7 +13,8 @@ use mendlog_receipt::{Consistency, Receipt};
 
 use crate::Entry;
 
-/// How many entries a proof reads at most, in order to recompute the tree's lowest levels.
+/// The most entries that a receipt or a consistency proof reads. They are read to recompute the
+/// lowest nodes of the receipt tree, which are not stored.
 const PROOF_ITEMS: usize = 64;
 
 /// A read request. Its sizes must already have been checked against the API's limits.
@@ -39,7 +40,7 @@ pub enum Query {
     },
     /// One page of an account's accepted transfers, newest first.
     Statement {
-        /// The account.
+        /// The account whose statement is wanted.
         account: AccountId,
         /// Only transfers below this position are returned.
         before: Option<Position>,
@@ -48,7 +49,7 @@ pub enum Query {
     },
     /// Like `Statement`, but only the transfers that were logged within a time range.
     StatementDuring {
-        /// The account.
+        /// The account whose statement is wanted.
         account: AccountId,
         /// Only transfers below this position are returned.
         before: Option<Position>,
@@ -63,7 +64,7 @@ pub enum Query {
     /// One page of the open holds that debit a bank's accounts. A bank that asks about another bank
     /// gets none.
     OpenHolds {
-        /// The bank.
+        /// The bank whose accounts the holds debit.
         bank: BankId,
         /// The page starts after the hold with this deadline and log position.
         after: (Timestamp, Position),
@@ -111,7 +112,7 @@ pub enum Query {
     Restores,
     /// An entry, with the proof that it is in a tree that a majority of the replicas has signed.
     Receipt {
-        /// The entry.
+        /// The entry for which a receipt is wanted.
         of: ReceiptOf,
         /// Whether the receipt should also reveal the entry's request. This is ignored unless the
         /// caller sent the entry or is the operator.
@@ -156,8 +157,10 @@ pub enum NoProof {
 }
 
 impl Query {
-    /// Returns an upper bound on the items in the answer. The exception is a look-up of an ID that
-    /// several senders have used, which may return an item for each sender.
+    /// Estimates the query's cost in items, for queueing. For most queries it is the most items
+    /// that the answer can have, although an ID that several senders have used may return an item
+    /// for each sender. A query about limits or settlement counts as one item, and a proof as
+    /// `PROOF_ITEMS`.
     pub fn items(&self) -> usize {
         match self {
             Self::Accounts(ids) => ids.len(),
@@ -232,7 +235,7 @@ pub enum Found {
     Receipt(Box<(Entry, Receipt)>),
     /// The answer to [`Query::Consistency`].
     Consistency(Box<Consistency>),
-    /// A [`Query::Receipt`] or [`Query::Consistency`] has no answer.
+    /// The reason why a [`Query::Receipt`] or a [`Query::Consistency`] has no proof to return.
     NoProof(NoProof),
 }
 
@@ -272,7 +275,7 @@ pub struct BankLimits {
 /// The value of a limit, and whether the operator set it explicitly.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LimitValue {
-    /// Which limit.
+    /// The kind of limit that `value` is for.
     pub limit: Limit,
     /// The value that is in force.
     pub value: u64,

@@ -53,7 +53,7 @@ impl Row {
         }
     }
 
-    /// Returns the name of the block, which has this `index` in the log.
+    /// Returns the address and hash of this row's log block, given the block's `index` in the log.
     pub fn name(&self, index: u64) -> BlockRef {
         BlockRef {
             address: Address::Log(index),

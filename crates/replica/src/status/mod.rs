@@ -92,7 +92,7 @@ pub struct Status {
     pub clock: Option<ClockBounds>,
     /// The clock of each peer that has answered this replica's gossip.
     pub peer_clocks: Vec<PeerClockStatus>,
-    /// Every other replica that has been heard from since this one started.
+    /// Every other replica whose gossip has arrived since this one started.
     pub peers: Vec<PeerStatus>,
     /// The founding (ledger ID and incarnation) that this replica belongs to, or `None` until it
     /// has joined a cluster.
@@ -177,7 +177,8 @@ pub struct ClockBounds {
     /// The lower bound on the time. A hold expires when this bound reaches the hold's deadline.
     pub earliest: f64,
     /// The upper bound on the time, which is used as the timestamp of new batches. It is `None`
-    /// while the clocks disagree too much, and holds are then rejected.
+    /// while the clocks disagree too much, and new holds then wait, and are rejected if the
+    /// disagreement lasts.
     pub latest: Option<f64>,
 }
 

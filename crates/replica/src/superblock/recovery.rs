@@ -34,7 +34,7 @@ use crate::{Cluster, Config, Founding};
 /// The most log blocks that can have been written but not yet recorded in a superblock when a
 /// replica crashes. It is the size of the largest single log write.
 const UNRECORDED_BLOCKS: u64 = (MAX_WRITE_BLOCKS + MAX_BATCH_BLOCKS) as u64;
-/// How many blocks are read at a time.
+/// How many log blocks are read at a time when searching for the end of the log.
 const STRIDE: u64 = 256;
 /// The most times that the disk is read at startup. If the newest superblock may have been lost,
 /// the disk is reread until two passes in a row give the same state.

@@ -192,7 +192,7 @@ impl SuperblockWriter {
         }
     }
 
-    /// Handles the result of a write. A failed one is retried after a pause.
+    /// Handles the result of a superblock write. A failed write is retried after a pause.
     pub fn on_written(&mut self, cx: &mut Context, writer: Writer, result: io::Result<()>) {
         cx.counters
             .superblock_flushes

@@ -16,8 +16,8 @@ use rustix::fs::{FallocateFlags, OFlags};
 use super::directory::Directory;
 use crate::config::BALLAST_DIVISOR;
 
-/// The extra ballast that is released for a write, beyond the write's own size. It covers the zeros
-/// that are written ahead of the log, and file system metadata.
+/// The bytes of ballast that are released for a write, beyond the write's own size. It covers the
+/// zeros that are written ahead of the log, and file system metadata.
 const MARGIN: u64 = 1 << 20;
 
 /// The ballast file and its length. `None` until the file has been created.

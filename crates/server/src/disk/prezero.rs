@@ -16,9 +16,10 @@ const LARGE: u64 = 32 * BLOCK_SIZE as u64;
 /// twice this.
 const SHORTEST_BLOCKS: u64 = 64;
 
-/// How many bytes of zeros should follow an append of `bytes` bytes. The length is random, so that
-/// replicas extend their files at different batches, and a quorum can commit without waiting for
-/// the replica that is extending its file.
+/// How many bytes of zeros should follow an append of `bytes` bytes. It is 0 for an append of
+/// `LARGE` bytes or more. Otherwise the length is random, so that replicas extend their files at
+/// different batches, and a quorum can commit without waiting for the replica that is extending its
+/// file.
 pub fn length_after(bytes: u64) -> usize {
     let blocks = SHORTEST_BLOCKS + RandomState::new().hash_one(bytes) % SHORTEST_BLOCKS;
     if bytes < LARGE {

@@ -24,7 +24,7 @@ type Label = [(&'static str, &'static str); 1];
 pub enum CallKind {
     /// A request that adds entries to the log.
     Write,
-    /// A query of accounts, transfers, statements or limits.
+    /// A query other than a read of the log, such as one for accounts, transfers or receipts.
     Read,
     /// A read of a page of the log, or a wait for new entries.
     Feed,

@@ -83,7 +83,8 @@ impl Pools {
         }
     }
 
-    /// Queues a job, and wakes or starts a thread for it.
+    /// Queues a job in its lane's pool. An idle thread is woken for it, or else a new thread is
+    /// started if the pool is not yet at its full size.
     pub fn run(&mut self, job: Job) {
         let lane = job.lane();
         let pool = self.lanes.entry(lane).or_default();

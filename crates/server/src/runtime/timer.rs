@@ -41,7 +41,8 @@ impl Timer {
     }
 
     /// Waits until `deadline` at the latest, and may return earlier. Setting the timer costs a
-    /// system call, so the timer is left alone if it is already set for an earlier time.
+    /// system call, so the timer is left alone if it is already set for the same time or an earlier
+    /// one.
     pub async fn wait_until(&mut self, deadline: Instant) {
         if self.set_for.is_none_or(|set_for| deadline < set_for) {
             // Wait at least a nanosecond, because zero would disarm the timer.

@@ -36,9 +36,9 @@ pub fn spawn_runtime_with(
     Ok(handle)
 }
 
-/// The default number of client threads, which is at most two. Two threads can carry a replica's
-/// share of the peak load. With more threads, each would be woken for less work, and wake-ups are
-/// most of the cost.
+/// The default number of client threads: half the cores, rounded up, and at most two. Two threads
+/// can carry a replica's share of the peak load. With more threads, each would be woken for less
+/// work, and wake-ups are most of the cost.
 pub fn default_client_threads() -> usize {
     thread::available_parallelism()
         .map_or(1, usize::from)
@@ -46,7 +46,8 @@ pub fn default_client_threads() -> usize {
         .min(2)
 }
 
-/// Starts the threads that prefault memory for the account table, before it is loaded or grows.
+/// Starts the threads that prefault memory for the ledger's in-memory accounts, before they are
+/// loaded or grow in number.
 pub fn spawn_prefaulters() -> io::Result<()> {
     for number in 0..2 {
         thread::Builder::new()

@@ -21,9 +21,10 @@ const ARCHIVE_NICENESS: i32 = 5;
 pub enum ThreadPriority {
     /// Every payment waits for this thread.
     Commit,
-    /// Some calls wait for this thread.
+    /// Some calls, such as reads, wait for this thread. It is scheduled in the same way as
+    /// `Commit`.
     Live,
-    /// No call normally waits for this thread.
+    /// A single payment on an open connection does not normally wait for this thread.
     Background,
     /// Only archive uploads and reads wait for this thread.
     Archive,

@@ -159,7 +159,7 @@ impl Cursor {
         self.page_size = fits.clamp(1, self.page_size as u128) as usize;
     }
 
-    /// Reduces the next page to the minimum size. Call this when memory for queries is short.
+    /// Limits the next page to `MIN_PAGE` entries. Call this when memory for queries is short.
     pub fn shrink_pages(&mut self) {
         self.page_size = self.page_size.min(MIN_PAGE);
     }

@@ -120,7 +120,8 @@ impl Tail {
     /// at 150,000 transfers a second.
     pub const CAPACITY: usize = 1 << 17;
 
-    /// Creates an empty tail that keeps at most `capacity` entries, but always at least one chunk.
+    /// Creates an empty tail that keeps at most `capacity` entries. The newest chunk is kept even
+    /// if it alone has more.
     pub fn with_capacity(capacity: usize) -> Self {
         Self {
             capacity,

@@ -12,7 +12,8 @@ use super::key::{Key, scale};
 use super::ribbon::{self, Row, Tile, tiles_for};
 
 const SHARD_KEYS: usize = 32_768;
-/// How many keys are prefetched before the first of them is tested.
+/// How many keys have their tiles of the filter prefetched into the processor's cache before the
+/// first of those keys is tested.
 const PROBES_IN_FLIGHT: usize = 256;
 
 /// The first key and the hash seed of one shard.

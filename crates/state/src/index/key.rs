@@ -24,7 +24,8 @@ const BANK_BITS: u64 = u32::MAX as u64;
 pub struct Key {
     pub(super) high: u64,
     pub(super) low: u64,
-    /// The kind of key, from 0 to 3.
+    /// The kind of key: 0 for the operator's transfer ID, 1 for a request ID, 2 for a skip key or
+    /// the closing of a hold, and 3 for a bank's transfer ID.
     pub(super) kind: u8,
 }
 
@@ -160,7 +161,8 @@ pub(super) struct Pair {
 }
 
 impl Pair {
-    /// The highest position that fits: 70,000 years of entries at two million a second.
+    /// The highest position that fits in a pair, which allows for 70,000 years of entries at two
+    /// million a second.
     pub(super) const LAST_POSITION: u64 = u64::MAX >> 2;
 
     /// Packs a key and a position.

@@ -87,8 +87,8 @@ impl Shape {
         .ok_or(garbled(leaf))
     }
 
-    /// Returns the encoded size of a pair: the key's 128 bits, and the fewest bytes that hold its
-    /// kind and its position relative to `earliest`.
+    /// Returns the encoded size of a pair, in bytes: the key's 128 bits, and the fewest bytes that
+    /// hold its kind and its position relative to `earliest`.
     fn pair_bytes(self) -> usize {
         KEY_BYTES + (((self.latest - self.earliest) << 2 | 3).ilog2() / 8 + 1) as usize
     }

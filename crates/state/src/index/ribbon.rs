@@ -11,7 +11,7 @@
 
 use super::key::{mix, scale};
 
-/// The most planes in a filter.
+/// The most planes (groups of four columns) in a filter.
 pub(super) const MAX_PLANES: usize = 4;
 const COLUMNS: usize = 4;
 const TILE_SLOTS: usize = 64;

@@ -148,8 +148,8 @@ impl Group {
     fn start(self) -> u64 {
         let end = self.first + self.size;
         // Delay the compactions that produce long runs, so that their extra memory is small
-        // compared with the whole index. After the first, they start at twice the usual rate, until
-        // the delay has shrunk to zero.
+        // compared with the whole index. After the first, one starts each time the log grows by
+        // half of such a run. So each is delayed less than the one before, until the delay is zero.
         if self.size > MAX_UNDELAYED_COMPACTION_SEGMENTS {
             end.max(FIRST_DELAYED_COMPACTION_AFTER * self.size + self.first / 2)
         } else {

@@ -8,7 +8,7 @@ use mendlog_store::{Block, Damage, Store};
 
 use super::{AnyBankKey, Key, Run};
 
-/// How many leaves are held in memory at once.
+/// How many leaves one look-up reads in parallel, and so holds in memory at once.
 const LEAVES_PER_STEP: usize = 64;
 
 /// Returns each key's position in the first run that has it. `runs` must be ordered oldest first.

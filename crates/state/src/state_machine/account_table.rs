@@ -12,7 +12,8 @@ use super::Shared;
 use crate::manifest::account_table_name;
 use crate::work::{self, BoxedWork, STEP_BLOCKS};
 
-/// How many leaves are filled each time the ledger's lock is taken: about 2,000 accounts.
+/// How many leaves of an account table are filled each time the ledger's lock is taken. Together
+/// they hold about 2,000 accounts.
 const SLICE_LEAVES: usize = 8;
 
 /// How many account tables the ledger has enough accounts to fill completely.

@@ -41,7 +41,8 @@ const FRESH_RUN_BYTES: usize = 16;
 /// requests. For a request with at least this many operations, the ledger does its own prefetching.
 const PREFETCH_WINDOW: usize = 32;
 
-/// The answer to a write request: where its entries are in the log, and their outcomes.
+/// The answer to a write request: where its entries are in the log, and their outcomes. It is not a
+/// signed receipt, which is [`mendlog_receipt::Receipt`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     /// The position of the request's first entry. The others follow it.
@@ -392,8 +393,9 @@ impl StateMachine {
         }
     }
 
-    /// Opens the next segment, and begins a checkpoint if one is due. A checkpoint is always due at
-    /// the end of an epoch.
+    /// Opens the next segment, and begins a checkpoint if one is due and
+    /// [`admit_checkpoint`](super::maintenance::Maintenance::admit_checkpoint) does not skip it. A
+    /// checkpoint is always due at the end of an epoch.
     fn end_segment(&self, segments: u32, head: Head, account_tables: u32) {
         let mut state = self.0.state.write();
         let now = CheckpointMark::new(head, &state.ledger, &self.0.clients.read());

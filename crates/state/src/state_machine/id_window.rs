@@ -15,7 +15,8 @@ use crate::catalog::Catalog;
 use crate::index::{Key, schedule};
 use crate::{ArchiveMarks, StateMachine};
 
-/// How many open holds are prefetched at a time.
+/// How many transfer IDs at a time have their look-ups in the table of open holds prefetched into
+/// the processor's cache.
 const PREFETCH_HOLDS: usize = 32;
 
 impl StateMachine {

@@ -202,8 +202,8 @@ impl StateMachine {
             .max(usize::from(late) + usize::from(must_wait))
     }
 
-    /// Returns the segments, and the runs and account tables, that are complete on disk and in use.
-    /// This is for the scrubber, and does not block.
+    /// Returns the segments, and separately the runs, account tables and client tables, that are
+    /// complete on disk and in use. This is for the scrubber, and does not block.
     pub fn tables(&self) -> (Vec<SegmentIndex>, Vec<Table>) {
         let maintenance = self.0.maintenance.lock();
         let segments = maintenance.catalog.segments.clone();
@@ -251,7 +251,8 @@ impl StateMachine {
         })
     }
 
-    /// Returns the task that hashes the next applied batches into the receipt tree.
+    /// Returns the task that hashes the next applied batches into the receipt tree. Returns `None`
+    /// if too little is queued, or if such a task is already running.
     fn tree_task(&self, maintenance: &mut Maintenance) -> Option<MaintenanceTask> {
         let mut task = Some(maintenance.tree.next_task()?);
         let hashing = work::steps(move || Ok(task.take().map(|task| task.run())));

@@ -137,7 +137,8 @@ impl StateMachine {
         ))
     }
 
-    /// Keeps the entries that name one of the caller's accounts, redacted for the caller.
+    /// For a bank, keeps only the entries that name one of its accounts, and redacts them for that
+    /// bank. For the operator, returns all the entries unchanged.
     pub(crate) fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
         let Caller::Bank(bank) = caller else {
             return entries;

@@ -357,7 +357,8 @@ impl Decoded {
             .for_each(|[(before, _), (id, nth)]| repeated[*nth] |= id == before);
     }
 
-    /// The position, sender and ID of each transfer in a request, in order.
+    /// The position, sender and ID of each transfer in the batch's requests, in order. Expiries are
+    /// left out, since they belong to no request.
     pub fn transfer_ids(&self) -> impl Iterator<Item = (Position, Caller, TransferId)> {
         self.groups.iter().flat_map(|group| {
             let operations = self.operations[group.operations.clone()].iter().zip(0..);

@@ -166,7 +166,8 @@ impl Scan {
         false
     }
 
-    /// Scans one more slice. Returns which stream it was from, and whether that stream has ended.
+    /// Scans one more slice into `self.bytes`. Returns which part of the snapshot the slice is from
+    /// ([`LEDGER`] or [`CLIENTS`]), and whether that part has ended.
     fn slice(&mut self) -> (u8, bool) {
         let Some(id) = self.ledger else {
             return (CLIENTS, self.clients.scan(&mut self.bytes, SLICE_BYTES));
