@@ -74,10 +74,11 @@ fn clusters_of_six_keep_every_guarantee_through_every_kind_of_fault() {
     ] {
         assert!(coverage.reached(mark) > 0, "never reached: {mark:?}");
     }
-    assert!(
-        coverage.outcomes().all(|(_, count)| count > 0),
-        "some outcome never came up"
-    );
+    let unseen: Vec<_> = coverage
+        .outcomes()
+        .filter(|&(_, count)| count == 0)
+        .collect();
+    assert!(unseen.is_empty(), "never came up: {unseen:?}");
 }
 
 #[test]
