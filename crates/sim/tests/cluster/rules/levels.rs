@@ -219,8 +219,13 @@ fn rule_18_a_raise_that_is_truncated_stops_nobody_and_its_primary_can_go_back() 
 fn rule_18_a_raise_reaches_the_log_only_after_the_superblock_requires_its_level() {
     let mut cluster = ready_to_raise(Setup::of(6));
     let backup = (cluster.primary() + 1) % 6;
-    let before = contents(cluster.run_for(seconds(1)), backup);
-    raise(cluster.stall([backup], Lane::Superblock)).unwrap();
+    // Hold up the backup's periodic check of its superblock. The log may be written during a check,
+    // but the superblock may not.
+    cluster
+        .run_for(seconds(1))
+        .stall([backup], Lane::Superblock);
+    let before = contents(cluster.run_for(seconds(6)), backup);
+    raise(&mut cluster).unwrap();
     assert!(
         contents(&cluster, backup) == before,
         "the raise was written first"
