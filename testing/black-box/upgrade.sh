@@ -38,7 +38,8 @@ await_spare() { "$new" status --wait 60s >"$home/status" || { cat "$home/status"
 # Prints the highest value of a numeric field in the replicas' statuses.
 highest() { "$new" status --json | grep -o "\"$1\":[0-9]*" | cut -d: -f2 | sort -n | tail -1; }
 
-primary() { "$new" status --json | awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1; exit }'; }
+# Prints the number of the replica that was the primary when `await_spare` last returned.
+primary() { awk '$3 == "primary" { print $2; exit }' "$home/status"; }
 
 # Kills the primary, and damages the disk of a replica that keeps running.
 inject_faults() {
@@ -64,6 +65,7 @@ roll() {
         act "$replica" start
     done
     await_spare
+    rounds=$((rounds + 1))
 }
 
 # The old binary must refuse a stopped replica's directory, say why, and change nothing in it.
@@ -96,9 +98,12 @@ recorder=$!
 bench=$!
 sleep 4
 
+rounds=0
 roll "$new"
 roll "$old"
 roll "$new"
+# An error in an expansion ends a function without ending the script.
+((rounds == 3)) || fail "a round of restarts was cut short"
 level=$(highest offeredLevel)
 (($(highest level) < level)) || fail "the new binary offers no higher level"
 say "$("$new" level raise "$level")"
