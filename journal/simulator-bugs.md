@@ -331,3 +331,27 @@ The test is `a_replica_that_lacks_history_which_its_peers_have_pruned_leaves_the
 **A candidate whose disk hung was not always seen to hang.** This failed no seed either, but 4160000009259, 4160000011696 and 4160000012402, at e628539, took 19 to 23 s to recover.
 Before it fetches the log, a candidate compares each voter's commit point with its own log, and that may need a disk job. Only the fetch's own reads were timed, so a hung job kept the voters
 for 16 timeouts instead of two. Those jobs are now timed too. The test is `a_candidate_whose_disk_hangs_while_it_checks_the_voters_commit_points_soon_gives_up`.
+
+## Three more, with receipts
+
+These were found on a merge of the receipts work, before it reached the main branch.
+
+**A replica started from another ledger's superblock.** Seed 4200013005833. A disk had been formatted by mistake, and one of its superblock's slots then got the contents of an earlier founding's.
+During an outage of reads, that slot was the only one that could be read. It named the right cluster and replica, and no other slot was there to disagree, so the replica started with the earlier
+ledger's commit point. Its peers would have ignored it, but it would have overwritten its own superblock. A start now waits while only one slot is readable, as it does when slots disagree.
+The test is `a_slot_from_an_earlier_founding_is_not_believed_while_it_is_the_only_one_that_can_be_read`.
+
+**A restore was planned from an incarnation that an earlier restore had replaced.** Seed 4200001005700. Every listing during the planning was stale. The check before publishing then saw the newer
+incarnation and refused, which was safe. But had those listings been stale too, the restore would have dropped all that the newer incarnation had committed. The plan now also reads each
+incarnation's `superseded` marker, which needs no listing. The test is `a_stale_listing_does_not_hide_an_earlier_restore_from_the_next_plan`.
+
+**An emptied bucket took too long to fill.** Seed 4180000006284 had 275 epochs in objects of one block. The upload took 98 s, and the read-back had not finished when the 120 s allowed were over.
+Each pass had three jobs, and the other pass's three were idle. A pass that runs alone now uses all six. In the scripted test, that cut the upload from 656 round trips to 386.
+The time still grows with the history, so a longer run could miss the same limit. The test is `a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_may_use`.
+
+## What the slowest passing seeds still show
+
+- A candidate whose links lose or delay messages asks its peers one after another, and may keep the voters for 16 timeouts. If its requests are answered after being repeated, none times out, and
+  it does not suspect its links. Seed 4200002003543 took 19 s of the 30 allowed. Asking all peers at once would shorten this, and was not tried.
+- A primary whose log writes fail is kept for 16 timeouts while its state machine works. Seed 4200014000040 took 15 s.
+- With segments of two blocks and distant sites, fetching a long history took 32 s in seed 4200007002912, where 60 are allowed.
