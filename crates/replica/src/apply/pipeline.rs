@@ -311,6 +311,11 @@ impl ApplyPipeline {
             if resolved.unknown_entry().is_some() {
                 break;
             }
+            // A batch that was in the log at startup has not been admitted by this process. It may
+            // raise the level beyond this process's offer if the superblock has been rolled back.
+            if !cx.levels.admit(&slot.batch) {
+                break;
+            }
             blocks += slot.batch.blocks().len();
             batches.push(Arc::clone(resolved));
         }

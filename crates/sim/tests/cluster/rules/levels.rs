@@ -5,7 +5,7 @@ use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{Control, Operation, Outcome};
 use mendlog_replica::restore::{Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, Release, Reply, StopReason};
-use mendlog_sim::{Cluster, Messages, Setup, account, replicas, seconds, transfer};
+use mendlog_sim::{Cluster, Messages, Setup, account, is_superblock, replicas, seconds, transfer};
 use mendlog_store::FileName;
 
 const OLD: Release = Release::ALL[Release::ALL.len() - 2];
@@ -230,6 +230,24 @@ fn rule_18_a_raise_reaches_the_log_only_after_the_superblock_requires_its_level(
         contents(&cluster, backup) == before,
         "the raise was written first"
     );
+}
+
+#[test]
+fn rule_18_an_old_release_does_not_apply_a_raise_that_its_superblock_has_forgotten() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let primary = cluster.primary();
+    let backup = (primary + 1) % 6;
+    let before = cluster.run_for(seconds(1)).disk_image(backup).medium;
+    // No replica applies the raise, so no peer's message can tell the old release to stop.
+    let call = raise_call(&mut cluster);
+    cluster.stall(0..6, Lane::Apply).call(primary, call);
+
+    cluster.settle().crash([backup]).tamper([backup], |drive| {
+        drive.medium.roll_back(&before, is_superblock)
+    });
+    cluster.unstall([backup], Lane::Apply);
+    run_until_outdated(cluster.install([backup], OLD).start([backup]), backup);
+    assert_eq!(cluster.status(backup).level, OLD.level);
 }
 
 #[test]
