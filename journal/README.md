@@ -51,6 +51,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 | [catch-up-budget.md](catch-up-budget.md) | How fast a late replica may fetch |
 | [overload.md](overload.md) | Too much work, greedy neighbours and slow replicas |
 | [flow-control.md](flow-control.md) | Sharing throughput between banks, and keeping the pipeline full for any mix of sizes |
+| [traffic-cliffs.md](traffic-cliffs.md) | Unary calls on few connections, small requests behind large ones, and the relay between sites |
 | [bank-limits.md](bank-limits.md) | One bank's holds, which could exhaust memory and delay everyone's expiries |
 | [hold-floods.md](hold-floods.md) | Why floods of holds delayed honest banks, and cheaper expiry queues |
 | [large-reads.md](large-reads.md) | A flood of large look-ups, and the statement that waited behind it |
