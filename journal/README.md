@@ -10,6 +10,7 @@ Many things have since been renamed. [names.md](names.md) has the old and new na
 |---|---|
 | [one-record.md](one-record.md) | Telling a torn write from damage, with one record for the whole log |
 | [upgrades.md](upgrades.md) | The first stable release, wire versions, levels, and how an old binary is kept out |
+| [checking-at-the-peak.md](checking-at-the-peak.md) | Replaying 90 million entries in the black-box checker, and checking receipts and restores from outside |
 | [foundings.md](foundings.md) | Telling a disk of a rehearsal, a copy or a mistaken `format` from the cluster's own |
 | [judging-a-disk.md](judging-a-disk.md) | Failed reads, stray sectors, missing files and destroyed writes, as a start sees them |
 | [mixed-disks.md](mixed-disks.md) | A review of those rules against restored files, copied clusters and faults in pairs |
