@@ -98,6 +98,18 @@ impl Contents {
             return Err(RestoreError::MixedLedgers);
         }
         let mut incarnations: Vec<_> = listed.into_values().collect();
+        // A ledger's first incarnation has no parent, so it can be restored without its origin
+        // object. Any later restore would have left a `superseded` object, which would be listed.
+        for bucket in buckets {
+            let first = Archive::new(bucket.clone(), identity.ledger, 0, identity.geometry);
+            if incarnations.is_empty() && first.last_listed(0..1)? > 0 {
+                incarnations.push(Incarnation {
+                    ledger: identity.ledger,
+                    incarnation: 0,
+                    is_superseded: false,
+                });
+            }
+        }
         while let Some(hidden) = unlisted_successor(buckets, &identity, &incarnations) {
             incarnations.push(hidden);
         }

@@ -688,15 +688,20 @@ fn a_store_that_lost_its_identity_does_not_keep_a_restore_from_using_the_other()
 }
 
 #[test]
-fn the_only_store_is_restored_from_after_losing_its_identity() {
-    for is_removed in [true, false] {
+fn the_only_store_is_restored_from_after_losing_its_identity_or_its_origin() {
+    for (key, is_removed) in [
+        ("identity", true),
+        ("identity", false),
+        ("incarnations/", true),
+        ("incarnations/", false),
+    ] {
         let mut cluster = with_epochs(1);
         let paid = pay(&mut cluster, 30);
         cluster.assert_archived().destroy_all_disks();
         if is_removed {
-            cluster.bucket(0).remove("identity");
+            cluster.bucket(0).remove(key);
         } else {
-            cluster.bucket(0).corrupt("identity");
+            cluster.bucket(0).corrupt(key);
         }
 
         assert_eq!(cluster.verify_archive(0), []);
