@@ -109,6 +109,15 @@ impl Cache {
         }
     }
 
+    /// Evicts the blocks for which `is_unwanted` returns true, unless they are pinned.
+    pub(crate) fn evict_if(&self, is_unwanted: impl Fn(&Block) -> bool) {
+        for shard in &self.shards {
+            let mut shard = shard.lock();
+            shard.young.retain(|_, block| !is_unwanted(block));
+            shard.old.retain(|_, block| !is_unwanted(block));
+        }
+    }
+
     /// Caches a block, and protects it from eviction until [`unpin`](Self::unpin).
     pub(crate) fn pin(&self, block: Block) {
         self.shard(block.hash())

@@ -1,6 +1,7 @@
 //! The [`Store`]: reads blocks by address and hash, verifies and caches them, and writes them to
 //! their files.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,8 +11,8 @@ use parking_lot::Mutex;
 
 use crate::cache::Cache;
 use crate::{
-    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, Flaw,
-    Geometry, LedgerId, PruneFloor, TableKind, TableName,
+    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, FileName,
+    Flaw, Geometry, LedgerId, PruneFloor, TableKind, TableName,
 };
 
 /// The most blocks in one read or write call to the disk.
@@ -132,6 +133,15 @@ impl Store {
     /// Sets how many bytes of the newest index runs are kept in memory.
     pub fn keep_fresh_runs(&self, bytes: usize) {
         self.0.fresh_runs.resize(bytes / BLOCK_SIZE);
+    }
+
+    /// Evicts the cached blocks of tables whose files have been removed. Otherwise those blocks
+    /// would hold memory until the caches filled, which on a quiet replica takes hours.
+    pub fn evict_tables(&self, removed: &BTreeSet<FileName>) {
+        let is_removed =
+            |block: &Block| removed.contains(&self.0.geometry.place(block.address()).0);
+        self.0.leaves.evict_if(is_removed);
+        self.0.directories.evict_if(is_removed);
     }
 
     /// Returns the underlying disk.

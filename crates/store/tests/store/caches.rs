@@ -1,7 +1,7 @@
 //! Tests that the caches save reads of the device, and never cause a wrong block to be returned.
 
 use mendlog_base::Head;
-use mendlog_store::{Block, BlockRef, Damage, Flaw};
+use mendlog_store::{Block, BlockRef, Damage, FileName, Flaw, TableWriter};
 
 use crate::{SNAPSHOT, TestStore, batch, blocks_of, flip};
 
@@ -117,4 +117,20 @@ fn neither_the_log_nor_a_flood_of_leaves_evicts_a_tree() {
     let before = test_store.disk.memory.blocks_read();
     table.names(&test_store.store, 0..1000).unwrap();
     assert_eq!(test_store.disk.memory.blocks_read(), before);
+}
+
+#[test]
+fn the_blocks_of_a_removed_table_leave_the_cache() {
+    let small = TestStore::new().store;
+    let store = &small.for_ledger(small.ledger(), 4096);
+    let mut writer = TableWriter::new(store, SNAPSHOT);
+    (0..3).for_each(|leaf| writer.push(&[leaf]));
+    writer.finish().unwrap().block(store, 1).unwrap();
+    let cached = store.cached_bytes();
+    assert!(cached > 0);
+
+    store.evict_tables(&[FileName::LogFile(0)].into());
+    assert_eq!(store.cached_bytes(), cached);
+    store.evict_tables(&[FileName::Table(SNAPSHOT)].into());
+    assert_eq!(store.cached_bytes(), 0);
 }
