@@ -262,10 +262,12 @@ fn receipts(reports: &[Report]) -> Option<String> {
 fn archive_lines(reports: &[Report]) -> Vec<String> {
     let mut stores = BTreeMap::<&str, Vec<(u32, &StoreStatus)>>::new();
     let mut without = BTreeSet::new();
+    let mut with = BTreeSet::new();
     for status in reports.iter().flat_map(|report| &report.status) {
-        if status.archive.stores.is_empty() {
-            without.insert(status.replica);
-        }
+        match status.archive.stores.is_empty() {
+            true => without.insert(status.replica),
+            false => with.insert(status.replica),
+        };
         for store in &status.archive.stores {
             stores
                 .entry(&store.url)
@@ -286,6 +288,13 @@ fn archive_lines(reports: &[Report]) -> Vec<String> {
                 store.uploaded_position
             )
         }));
+        let users = views.iter().map(|&(replica, _)| replica).collect();
+        let others: BTreeSet<_> = with.difference(&users).collect();
+        if !others.is_empty() {
+            lines.push(format!(
+                "archive {url}: replicas {others:?} were started without this store; give all the same --archive"
+            ));
+        }
         let mut failures = BTreeMap::<_, BTreeSet<u32>>::new();
         for (replica, store) in views.iter().filter(|(_, store)| !store.detail.is_empty()) {
             failures

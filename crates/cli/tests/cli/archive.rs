@@ -1,14 +1,17 @@
 //! Tests of the archive on real stores, of `mendlog restore`, and of `mendlog archive verify`.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::os::unix::fs::FileExt;
+use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mendlog_client::api::StoreStatus;
 use mendlog_client::{AccountId, Client, Entry, Error, Options, Transfer};
 use parking_lot::Mutex;
+use rustix::pty;
 use serde_json::Value;
 
 use crate::cluster::{Cluster, Ran, eventually, host, ports};
@@ -376,6 +379,72 @@ async fn a_restore_to_a_position_is_closed_at_first_and_stops_the_old_cluster() 
         plan["incarnation"]
     );
     new.run(&late).assert_fails(1, "already logged");
+}
+
+#[tokio::test]
+async fn a_restore_that_is_run_by_mistake_leaves_a_running_cluster_alone() {
+    let archive = tempfile::tempdir().unwrap();
+    let url = format!("file://{}", archive.path().display());
+    let cluster = Cluster::archiving(1, &url).await;
+    let client = cluster.client();
+    open_accounts(&client).await;
+    let pay = async || {
+        let receipts = client.submit(payments(1)).await.unwrap();
+        cluster.until_archived(receipts.first_position).await;
+    };
+    pay().await;
+    let restore = format!("restore --archive {url} --data new");
+
+    let drill = cluster.run(&format!("{restore} --replicas 1 --yes"));
+    let drill = drill.assert_fails(1, "warnings");
+    assert!(drill.stdout.contains("add --rehearsal"), "{drill:?}");
+    cluster
+        .run(&format!("{restore} --replica 4 --confirm 1234"))
+        .assert_fails(1, "confirm it there first");
+
+    // Make a payment between the plan and its confirmation at the prompt.
+    let (mut keyboard, terminal) = pseudo_terminal();
+    let mut command = cluster.command();
+    command.args(restore.split(' ')).stdin(terminal);
+    let command = command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut prompting = command.spawn().unwrap();
+    let mut plan = BufReader::new(prompting.stdout.take().unwrap()).lines();
+    let incarnation = plan
+        .find_map(|line| Some(line.ok()?.split_once("New incarnation")?.1.to_owned()))
+        .unwrap();
+    pay().await;
+    writeln!(keyboard, "{incarnation}").unwrap();
+    let refusal = prompting.wait_with_output().unwrap().stderr;
+    let refusal = String::from_utf8_lossy(&refusal);
+    assert!(refusal.contains("the archive has changed"), "{refusal}");
+
+    assert!(!cluster.root().join("new").exists());
+    pay().await;
+}
+
+/// Opens a pseudo-terminal. Returns the end to type into, and the end for a process to read.
+fn pseudo_terminal() -> (fs::File, fs::File) {
+    let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
+    let keyboard = pty::openpt(flags).unwrap();
+    pty::unlockpt(&keyboard).unwrap();
+    let name = pty::ptsname(&keyboard, []).unwrap();
+    let terminal = rustix::fs::open(name, flags.into(), rustix::fs::Mode::empty()).unwrap();
+    (keyboard.into(), terminal.into())
+}
+
+#[tokio::test]
+async fn the_status_names_a_replica_that_was_given_another_store() {
+    let root = tempfile::tempdir().unwrap();
+    let [right, wrong] =
+        ["right", "wrong"].map(|it| format!("file://{}/{it}", root.path().display()));
+    let mut cluster = Cluster::formatted(3);
+    let urls = [right.clone(), right.clone(), wrong];
+    cluster.flags =
+        Box::new(move |replica| vec!["--insecure".into(), format!("--archive={}", urls[replica])]);
+    cluster.start(cluster.all()).settle().await;
+    let status = cluster.run("status --wait 2m").assert_ok();
+    let line = format!("archive {right}: replicas {{2}} were started without this store");
+    assert!(status.contains(&line), "{status}");
 }
 
 #[tokio::test]

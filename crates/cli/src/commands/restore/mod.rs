@@ -107,6 +107,15 @@ enum HistoryFlag {
     All,
 }
 
+/// Whether, and how, the operator has confirmed a plan.
+enum Confirmation {
+    Withheld,
+    /// By `--confirm` or `--yes`, in this run or in the interrupted run that it resumes.
+    ByFlag,
+    /// By typing the incarnation, which may be long after the plan was made.
+    AtPrompt,
+}
+
 fn parse_time(text: &str) -> Result<Timestamp, String> {
     let time = humantime::parse_rfc3339(text).map_err(|error| error.to_string())?;
     let since_1970 = time.duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -147,14 +156,24 @@ pub fn run(args: Args) -> Result {
         None => Plan::new(&sources, &args.settings(), &progress).map_err(explain)?,
     };
     progress.clear();
+    args.check_confirms(&plan)?;
     let replicas = args.replica_numbers(&plan)?;
-    let concerns = report::concerns(&plan, &sources).map_err(explain)?;
+    let mut concerns = report::concerns(&plan, &sources).map_err(explain)?;
+    concerns.extend(args.drill_concern(&plan));
     args.format
         .print_one(&report::to_json(&plan, &concerns), || {
             report::describe(&plan, &concerns)
         })?;
-    if !args.is_confirmed(&plan, is_resumed, &concerns)? {
-        return Ok(());
+    match args.confirmation(&plan, is_resumed, &concerns)? {
+        Confirmation::Withheld => return Ok(()),
+        Confirmation::ByFlag => {}
+        // A rehearsal is expected to lag the real cluster, and stops nothing.
+        Confirmation::AtPrompt if plan.is_rehearsal => {}
+        Confirmation::AtPrompt => {
+            let now = Plan::new(&sources, &args.settings(), &progress).map_err(explain)?;
+            progress.clear();
+            check_unchanged(&plan, &now)?;
+        }
     }
 
     let mut destinations = Vec::new();
@@ -186,6 +205,19 @@ pub fn run(args: Args) -> Result {
         &report::installed_json(&plan, &directories, &installed),
         || report::describe_installed(&plan, &directories, &installed),
     )
+}
+
+/// Fails if the plan that was `shown` at the prompt differs from the plan as it would be made `now`.
+/// Carrying out the older plan would drop the entries that were archived while the prompt waited.
+fn check_unchanged(shown: &Plan, now: &Plan) -> Result {
+    if shown.founding == now.founding {
+        return Ok(());
+    }
+    Err(Error::new(format!(
+        "the archive has changed since this plan was made, and now ends at position {}, so nothing was changed",
+        now.kept.position
+    ))
+    .help("the old cluster is probably still running: stop it, or add --rehearsal if this is a drill"))
 }
 
 fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {
@@ -339,19 +371,41 @@ impl Args {
             .exit(Exit::Usage))
     }
 
-    /// Gets confirmation of the plan, from the flags or at a prompt. If it returns false, it has
-    /// printed what to do next.
-    fn is_confirmed(&self, plan: &Plan, is_resumed: bool, concerns: &[String]) -> Result<bool> {
+    /// Fails if `--confirm` names another plan.
+    fn check_confirms(&self, plan: &Plan) -> Result {
         let incarnation = plan.founding.incarnation;
         if let Some(given) = self.confirm.filter(|&given| given != incarnation) {
             return Err(Error::new(format!(
                 "this plan makes incarnation {incarnation} and not {given}, so nothing was changed"
             ))
             .help("give the same flags as when the plan was shown")
+            .help("if it was shown on another machine, confirm it there first")
             .help("if the archive has grown since, the old cluster is still running: stop it"));
         }
+        Ok(())
+    }
+
+    /// A warning for a command that has the flags of a drill, but lacks `--rehearsal`.
+    fn drill_concern(&self, plan: &Plan) -> Option<String> {
+        let stops_the_cluster = plan.has_archive && !plan.is_rehearsal;
+        (stops_the_cluster && self.replicas == Some(1) && self.salvage.is_empty()).then(|| {
+            "this plan stops the real cluster and replaces it with one replica; if this is a drill, add \
+             --rehearsal"
+                .to_owned()
+        })
+    }
+
+    /// Gets confirmation of the plan, from the flags or at a prompt. If confirmation is withheld,
+    /// this function has printed what to do next.
+    fn confirmation(
+        &self,
+        plan: &Plan,
+        is_resumed: bool,
+        concerns: &[String],
+    ) -> Result<Confirmation> {
+        let incarnation = plan.founding.incarnation;
         if is_resumed || self.confirm.is_some() || self.yes && concerns.is_empty() {
-            return Ok(true);
+            return Ok(Confirmation::ByFlag);
         }
         let again = format!("run this command again with --confirm {incarnation}");
         if self.yes {
@@ -362,7 +416,7 @@ impl Args {
         }
         if self.format.json || self.data.is_empty() || !std::io::stdin().is_terminal() {
             eprintln!("\nNothing was changed. To carry out the plan, {again}");
-            return Ok(false);
+            return Ok(Confirmation::Withheld);
         }
         eprint!(
             "\nTo carry out this plan, type its new incarnation. Anything else changes nothing: "
@@ -372,7 +426,7 @@ impl Args {
             .read_line(&mut answer)
             .context("cannot read the answer")?;
         if answer.trim() == incarnation.to_string() {
-            Ok(true)
+            Ok(Confirmation::AtPrompt)
         } else {
             Err(Error::new(
                 "that is not the incarnation, so nothing was changed",
