@@ -13,8 +13,9 @@ use crate::output::{self, Format};
 pub struct Controlling {
     #[command(flatten)]
     format: Format,
+    /// The cluster that the controls are sent to.
     #[command(flatten)]
-    cluster: Cluster,
+    pub cluster: Cluster,
 }
 
 #[derive(Serialize)]

@@ -4,7 +4,8 @@ use clap::Subcommand;
 use mendlog_client::Control;
 
 use super::controls::Controlling;
-use crate::error::Result;
+use super::status;
+use crate::error::{Error, Result};
 
 /// Finish an upgrade by raising the ledger's level; only the operator may
 ///
@@ -38,5 +39,16 @@ Examples:
 pub async fn run(args: Args) -> Result {
     let Action::Raise { level, controlling } = args.action;
     let level = level.into();
+    // The ledger accepts a raise to a lower level and ignores it. Refuse it here, so that an
+    // operator who is trying to go back to the old release does not see a success.
+    let reports = status::ask(&controlling.cluster.replicas()?).await;
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    let members = statuses.filter(|status| !status.founding.is_empty());
+    if let Some(current) = members.map(|it| it.level).max().filter(|&it| it > level) {
+        return Err(Error::new(format!(
+            "the ledger is at level {current}, and a level cannot be lowered"
+        ))
+        .help("docs/operations.md says how to go back, under \"Upgrading\""));
+    }
     controlling.send([Control::RaiseLevel { level }]).await
 }

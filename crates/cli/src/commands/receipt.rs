@@ -247,11 +247,23 @@ async fn checkpoint(args: GetCheckpoint) -> Result {
 async fn keys(args: GetKeys) -> Result {
     let replicas = args.cluster.replicas()?;
     let mut first_error = None;
+    let mut lines = Vec::new();
     for key in join_all(replicas.iter().map(key_of)).await {
         match key {
-            Ok(key) => output::print(key)?,
+            Ok(key) => lines.push(key.to_string()),
             Err(error) => _ = first_error.get_or_insert(error),
         }
+    }
+    if !lines.is_empty() {
+        // Print nothing if verifiers would refuse these keys. The output is usually appended to a
+        // list, and a refused list verifies no receipt, not even an old one.
+        let list = lines.join("\n");
+        list.parse::<ReceiptKeys>().map_err(|error| {
+            Error::new(format!("no keys were printed, because {error}")).help(
+                "each replica needs a --receipt-key of its own, and --addresses must name only one cluster",
+            )
+        })?;
+        output::print(list)?;
     }
     first_error.map_or(Ok(()), |error| Err(error.during("the list is incomplete")))
 }

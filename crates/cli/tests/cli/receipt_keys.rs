@@ -102,6 +102,27 @@ async fn an_archived_entry_has_a_receipt_that_a_replica_with_a_new_disk_signs_wi
 }
 
 #[tokio::test]
+async fn no_keys_are_printed_while_two_replicas_share_one() {
+    let mut cluster = Cluster::formatted(3);
+    let key = cluster.root().join("shared.pem");
+    let mut openssl = std::process::Command::new("openssl");
+    openssl.args(["genpkey", "-algorithm", "ed25519", "-out"]);
+    Ran::of(openssl.arg(&key)).assert_ok();
+    cluster.add_flags([format!("--receipt-key={}", key.display())]);
+    cluster.start(0..3).settle().await;
+    open_accounts(&cluster);
+    let refusal = eventually(async || match cluster.run("receipt keys") {
+        ran if ran.stderr.contains("the same key for two replicas") => Ok(ran),
+        ran => Err(format!("{ran:?}")),
+    })
+    .await;
+    assert_eq!(
+        refusal.assert_fails(1, "a --receipt-key of its own").stdout,
+        ""
+    );
+}
+
+#[tokio::test]
 async fn receipts_begin_when_the_level_is_raised_and_nothing_of_them_is_written_before() {
     let mut cluster = Cluster::formatted(3);
     cluster.flags = Box::new(|_| vec!["--insecure".into(), "--max-level=1".into()]);

@@ -260,6 +260,7 @@ async fn mistaken_directories_and_surveys_are_refused() {
         ),
         ("--survey cut.survey", 1, "not an intact survey"),
         ("--data 1 --save 0.survey", 1, "cannot write 0.survey"),
+        ("--data 0 --save 0.survey", 1, "move its old survey"),
     ] {
         cluster
             .run(&format!("recover {arguments}"))

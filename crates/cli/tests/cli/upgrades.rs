@@ -60,6 +60,9 @@ async fn a_cluster_goes_forward_and_back_until_its_level_is_raised() {
     cluster.assert_converges().await;
     let status = cluster.run("status").assert_ok();
     assert!(status.contains(&format!("level: {NEW}\n")), "{status}");
+    cluster
+        .run(&format!("level raise {OLD}"))
+        .assert_fails(1, "cannot be lowered");
 
     cluster.stop([2]);
     cluster

@@ -148,7 +148,12 @@ fn save(directory: &Directory, path: &Path, format: Format) -> Result {
         file.write_all(&directory.survey.encode())?;
         file.sync_all()
     };
-    write().context(format!("cannot write {}", path.display()))?;
+    write()
+        .context(format!("cannot write {}", path.display()))
+        .map_err(|error| match path.exists() {
+            true => error.help("to survey a disk again, first move its old survey out of the way, on every machine"),
+            false => error,
+        })?;
     let replica = directory.survey.replica();
     let cluster = &directory.survey.cluster().name;
     format.print_one(

@@ -157,7 +157,7 @@ impl CertReloader {
             if let (Err(error), 2) = (result, failures % 600) {
                 tracing::error!(
                     event = "TlsFileUnusable",
-                    "{error}; carrying on with what it held before"
+                    "{error}; until it is fixed, the keys in use are kept, and nothing is removed from the deny list"
                 );
             }
             self.check_grants();
