@@ -278,10 +278,8 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
         (Outcome::HoldIdInUse, _) => {
             format!("`mendlog statement {debit}` shows that hold; use another ID")
         }
-        (Outcome::HoldNotOpen, _) => {
-            format!(
-                "it was refused, posted, voided or has expired: see `mendlog statement {debit}`"
-            )
+        (Outcome::HoldNotOpen, Some(hold)) => {
+            format!("the hold may already have been posted: see `mendlog lookup {hold}`")
         }
         (Outcome::HoldMismatch, Some(hold)) => {
             format!("`mendlog lookup {hold}` shows how much is held")

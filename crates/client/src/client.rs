@@ -283,7 +283,7 @@ impl Client {
 
     /// Finds out the outcome of a write by resending the identical request. If the write has
     /// already run, this returns its original answer. Otherwise the write runs now. After another
-    /// [`Error::Unknown`], call this again.
+    /// [`Error::Unknown`], call this again. A refusal is not an error here, so check each receipt.
     pub async fn resolve(&self, write: &Unresolved) -> Result<Receipts> {
         let due = self.due();
         // Resend on the stream if possible. An outage can leave thousands of writes to resolve, and

@@ -10,7 +10,7 @@ use serde::Serialize;
 use uuid::Uuid;
 
 use crate::transfer::id_from_wire;
-use crate::{Account, Control, Transfer};
+use crate::{Account, Control, Transfer, TransferKind};
 
 /// The ledger's final decision on one account or transfer. `Display` gives a short explanation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
@@ -243,6 +243,17 @@ impl Entry {
             Some(Operation::Transfer(transfer)) => Some(transfer),
             _ => None,
         }
+    }
+
+    /// The entry's transfer, if it moved money: an accepted immediate transfer, post or return. An
+    /// accepted hold, void or expiry also has two accounts and an amount, but moves nothing.
+    pub fn payment(&self) -> Option<&Transfer> {
+        let transfer = self.transfer()?;
+        let moves_money = matches!(
+            transfer.kind,
+            TransferKind::Immediate | TransferKind::Post { .. } | TransferKind::Return { .. }
+        );
+        (moves_money && self.outcome == Some(Outcome::Accepted)).then_some(transfer)
     }
 
     pub(crate) fn from_wire(wire: &api::EntryView) -> Option<Self> {

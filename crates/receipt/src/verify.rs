@@ -38,6 +38,15 @@ pub struct VerifiedLeaf {
     pub checkpoint: VerifiedCheckpoint,
 }
 
+impl Receipt {
+    /// Whether the proof leads from the leaf to the root in the receipt's checkpoint. This checks no
+    /// signature, so use [`Keys::verify_receipt`] unless the checkpoint is verified in another way.
+    pub fn is_included(&self) -> bool {
+        let Checkpoint { size, root, .. } = self.signed.checkpoint;
+        is_included(leaf_hash(&self.leaf), self.index, &self.proof, size, &root)
+    }
+}
+
 impl Keys {
     /// Checks that the list is not empty, and that its keys agree with each other.
     pub fn new(keys: Vec<PublicKey>) -> Result<Self, Error> {
@@ -55,9 +64,7 @@ impl Keys {
     /// Verifies the text of a receipt.
     pub fn verify_receipt(&self, receipt: &str) -> Result<VerifiedLeaf, Error> {
         let receipt: Receipt = receipt.parse()?;
-        let Checkpoint { size, root, .. } = receipt.signed.checkpoint;
-        let hash = leaf_hash(&receipt.leaf);
-        if !is_included(hash, receipt.index, &receipt.proof, size, &root) {
+        if !receipt.is_included() {
             return Err(Error::NotIncluded);
         }
         let (commitment, entry) = split_leaf(&receipt.leaf).ok_or(Error::Malformed("the leaf"))?;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use mendlog_client::{
-    Account, AccountId, Client, Entry, MAX_ITEMS, Outcome, Period, Totals, Transfer, TransferKind,
+    Account, AccountId, Client, Entry, MAX_ITEMS, Period, Totals, Transfer, TransferKind,
 };
 use serde::Serialize;
 
@@ -94,7 +94,7 @@ pub async fn run(args: Args) -> Result {
         let payments: Vec<_> = entries
             .iter()
             .filter(|entry| entry.position >= cycle.first_position)
-            .filter_map(payment)
+            .filter_map(|entry| Some((entry, entry.payment()?)))
             .collect();
         let own = own_accounts(&client, bank, &payments).await?;
         let mut lines = csv::WriterBuilder::new()
@@ -134,16 +134,6 @@ async fn only_bank(client: &Client) -> Result<u32> {
             .help("name it with --bank")
             .exit(Exit::Usage)),
     }
-}
-
-/// Returns `entry` with its transfer if it moved money, and otherwise `None`.
-fn payment(entry: &Entry) -> Option<(&Entry, &Transfer)> {
-    let transfer = entry.transfer()?;
-    let moves_money = matches!(
-        transfer.kind,
-        TransferKind::Immediate | TransferKind::Post { .. } | TransferKind::Return { .. }
-    );
-    (moves_money && entry.outcome == Some(Outcome::Accepted)).then_some((entry, transfer))
 }
 
 /// Finds which of the accounts in `payments` belong to `bank`. An account's bank and currency never

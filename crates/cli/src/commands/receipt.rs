@@ -67,11 +67,12 @@ struct Get {
 /// Verify a receipt or a consistency proof, with no cluster, and show what it proves
 #[derive(clap::Args)]
 #[command(after_help = "\
-Refused payments have receipts too, so read the outcome.
+Refusals, holds and voids have receipts too, so read the outcome and the kind.
+Only an accepted pay, post or return moved money.
 
 Examples:
   mendlog receipt verify invoice-88.tlog-proof --keys keys.txt
-  mendlog receipt verify invoice-88.tlog-proof --keys keys.txt --json | jq -r .entry.outcome
+  mendlog receipt verify invoice-88.tlog-proof --keys keys.txt --json | jq .entry
   mendlog receipt verify tuesday.txt --trusted monday.txt --keys keys.txt")]
 struct Verify {
     /// A file that `mendlog receipt get` or `mendlog receipt checkpoint` saved
@@ -136,10 +137,16 @@ impl Trust {
             return Ok(None);
         };
         let text = read(path)?;
-        let signed = (text.parse().map(|receipt: Receipt| receipt.signed))
+        let flag = format!("--trusted {}", path.display());
+        let receipt = text.parse::<Receipt>();
+        // A consistency proof covers only the checkpoint of a receipt, so the entry is checked here.
+        if receipt.as_ref().is_ok_and(|it| !it.is_included()) {
+            return Err(not_verified(VerifyError::NotIncluded).during(flag));
+        }
+        let signed = (receipt.map(|receipt| receipt.signed))
             .or_else(|_| text.parse().map(|proof: Consistency| proof.signed))
             .or_else(|_| text.parse())
-            .context(format!("--trusted {}", path.display()))?;
+            .context(flag)?;
         Ok(Some(signed.to_string()))
     }
 }
@@ -163,7 +170,14 @@ async fn get(args: Get) -> Result {
     if args.with_request {
         query = query.with_request();
     }
-    let receipt = args.cluster.client()?.signed_receipt(&query).await?;
+    let receipt = match args.cluster.client()?.signed_receipt(&query).await {
+        Err(error @ mendlog_client::Error::NotFound(_)) if args.id.is_some() => {
+            return Err(Error::from(error).help(
+                "give --sender if another bank sent the transfer, or --position if the transfer is older than the ID window",
+            ));
+        }
+        receipt => receipt?,
+    };
     if let Some(keys) = keys {
         let verified = keys.verify_receipt(&receipt).map_err(not_verified)?;
         if !args.names(&verified.entry) {
@@ -216,6 +230,7 @@ fn verify(args: Verify) -> Result {
             args.file.display()
         ))
         .help("give that checkpoint with --trusted")
+        .help("a file that `mendlog receipt checkpoint` saves without --trusted can be verified by itself")
         .exit(Exit::Usage)),
         (_, trusted) => {
             let verified = keys.verify_consistency(trusted.as_deref(), &text);
@@ -286,6 +301,10 @@ fn describe(
     }: &VerifiedReceipt,
 ) -> String {
     let mut text = super::lookup::card(entry, None).unwrap_or_else(|| super::log::line(entry));
+    if entry.transfer().is_some() {
+        let moved = (entry.payment()).map_or("nothing".to_owned(), |it| it.amount.to_string());
+        text += &format!("\n{}", output::card([("moved", moved)]));
+    }
     if !entry.client_id.is_nil() {
         let request = format!("{} of client {}", entry.request_number, entry.client_id);
         text += &format!("\n{}", output::card([("request", request)]));

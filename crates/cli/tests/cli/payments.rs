@@ -49,7 +49,8 @@ async fn holds_are_posted_and_voided_and_a_statement_pages_through_them() {
     cluster.run(&format!("void {dropped}")).assert_ok();
     cluster
         .run(&format!("post {dropped}"))
-        .assert_fails(3, "the hold is not open");
+        .assert_fails(3, "the hold is not open")
+        .assert_fails(3, &format!("`mendlog lookup {dropped}`"));
 
     let newest = json_of(&cluster, "statement 1 --limit 3");
     assert_eq!(

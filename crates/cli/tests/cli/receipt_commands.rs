@@ -31,6 +31,7 @@ async fn a_receipt_verifies_with_no_cluster_unless_it_is_changed_or_has_three_si
     cluster.run(&get).assert_ok();
     let unknown = "receipt get 00000000-0000-4000-8000-000000000001";
     cluster.run(unknown).assert_fails(4, "no such entry");
+    cluster.run(unknown).assert_fails(4, "give --sender");
     cluster.kill(cluster.all());
     cluster.run("receipt keys").assert_fails(5, "incomplete");
 
@@ -81,4 +82,40 @@ async fn a_trusted_checkpoint_is_replaced_only_by_one_that_extends_it() {
     let from_fork = "receipt checkpoint --keys keys --trusted forked --output forked";
     cluster.run(from_fork).assert_fails(1, "does not extend");
     assert_eq!(read("forked"), forked.to_string());
+}
+
+#[tokio::test]
+async fn a_trusted_receipt_whose_entry_was_changed_is_refused() {
+    let cluster = with_a_payment(1).await;
+    let genuine = cluster.run(&format!("receipt get {ID}")).assert_ok();
+    let check = |text: &str| {
+        fs::write(cluster.root().join("receipt"), text).unwrap();
+        cluster.run("receipt checkpoint --keys keys --trusted receipt")
+    };
+    check(&genuine).assert_ok();
+
+    let mut forged: mendlog_receipt::Receipt = genuine.parse().unwrap();
+    let reference = forged.leaf.windows(4).position(|bytes| bytes == b"Rent");
+    forged.leaf[reference.unwrap()] = b'L';
+    check(&forged.to_string()).assert_fails(1, "not in the log");
+}
+
+#[tokio::test]
+async fn verifying_a_hold_or_a_void_says_that_no_money_moved() {
+    const HOLD: &str = "0b6e3a52-8d1c-4f0e-b1d7-5c2a9e7f4d13";
+    const VOID: &str = "c2a4e8f0-31d7-4b9e-8c15-6e0f7a9d3b24";
+    let cluster = with_a_payment(1).await;
+    let hold = format!("hold --from 1 --to 2 --amount 20 --id {HOLD}");
+    cluster.run(&hold).assert_ok();
+    cluster.run(&format!("void {HOLD} --id {VOID}")).assert_ok();
+
+    for (id, moved) in [(ID, "70"), (HOLD, "nothing"), (VOID, "nothing")] {
+        let get = format!("receipt get {id} --output receipt");
+        cluster.run(&get).assert_ok();
+        let shown = cluster
+            .run("receipt verify receipt --keys keys")
+            .assert_ok();
+        let line = shown.lines().find_map(|line| line.strip_prefix("moved"));
+        assert_eq!(line.map(str::trim), Some(moved), "{shown}");
+    }
 }
