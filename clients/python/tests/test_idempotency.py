@@ -131,6 +131,12 @@ class IdempotencyTest(unittest.TestCase):
 
 
 class DatesTest(unittest.TestCase):
+    def test_a_date_in_seconds_milliseconds_or_microseconds_is_invalid(self) -> None:
+        seconds = 1_800_000_000
+        for per_second in (1, 10**3, 10**6):
+            self.assertRaises(mendlog.Invalid, mendlog.transfer, 1, 2, 5, created_at=seconds * per_second)
+        self.assertEqual(mendlog.transfer(1, 2, 5, created_at=seconds * 10**9).created_at, seconds * 10**9)
+
     def test_only_a_new_id_gets_todays_date_and_a_search_can_name_a_time(self) -> None:
         today = datetime.now(timezone.utc)
         self.assertAlmostEqual(mendlog.transfer(1, 2, 5).created_at / 1e9, today.timestamp(), delta=600)

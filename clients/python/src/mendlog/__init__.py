@@ -29,7 +29,7 @@ from mendlog._errors import (
 from mendlog._idempotency import Receipt
 from mendlog._receipts import Checkpoint, ReceiptKeys, VerifiedReceipt
 from mendlog._tls import Tls
-from mendlog._transfers import hold, pay_back, post, transfer, void
+from mendlog._transfers import hold, pay_back, payment_in, post, transfer, void
 from mendlog.v1.ledger_pb2 import (
     Account,
     AccountState,
@@ -83,6 +83,7 @@ __all__ = [
     "hold",
     "open_ledger",
     "pay_back",
+    "payment_in",
     "post",
     "set_bank_status",
     "set_limit",

@@ -114,7 +114,10 @@ class Client:
         return self._write(request, sent_before=False)
 
     def resolve(self, unknown: OutcomeUnknown) -> list[Receipt]:
-        """Resends the identical request. If it ran, this returns its original answer. If not, it runs now."""
+        """Resends the identical request. If it ran, this returns its original answer. If not, it runs now.
+
+        Unlike `pay`, this does not raise `Refused`, so check each receipt.
+        """
         return self._write(unknown.request, sent_before=True)
 
     def accounts(self, ids: Iterable[int]) -> list[api.AccountState]:

@@ -54,7 +54,7 @@ class Checkpoint(NamedTuple):
 
 
 class VerifiedReceipt(NamedTuple):
-    """What a receipt proves. Refusals have receipts too, so check the entry's outcome, accounts and amount."""
+    """What a receipt proves. Refusals, holds and voids have receipts too, so check `payment_in(entry)`."""
 
     entry: api.Entry
     checkpoint: Checkpoint

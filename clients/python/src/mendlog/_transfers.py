@@ -1,6 +1,6 @@
-"""Constructors of the five kinds of transfer.
+"""Constructors of the five kinds of transfer, and the test of whether a logged transfer moved money.
 
-Each gets a random ID and today's date, unless it is given an ID. If a payment must survive a crash of your own
+Each transfer gets a random ID and today's date, unless it is given an ID. If a payment must survive a crash of your own
 process, give it an ID and a `created_at` that you have stored: sent again with the same ID and contents, it runs
 once and gets its first outcome. With no date, it is paid again once its ID has left the ledger's ID window.
 That goes for a post, a void or a return too, which has an ID of its own.
@@ -10,11 +10,14 @@ import time
 from datetime import datetime, timedelta, timezone
 from uuid import UUID, uuid4
 
+from mendlog._errors import Error, Invalid
 from mendlog.v1 import ledger_pb2 as api
 
 Id = UUID | str
 # A moment: a `datetime`, or nanoseconds since 1970 as in the API.
 Time = datetime | int
+# As nanoseconds this is in 1973. Any present-day time in seconds, milliseconds or microseconds is below it.
+EARLIEST_DATE = 10**17
 
 
 def nanoseconds(moment: Time) -> int:
@@ -39,6 +42,9 @@ def transfer(
         # Date a transfer only if its ID is new, since a stored ID may be older. Whole seconds take the least
         # log space.
         created_at = int(time.time()) * 10**9 if id is None else 0
+    elif not isinstance(created_at, datetime) and 0 < created_at < EARLIEST_DATE:
+        # A new ledger would accept such a date, and would refuse it only once history had left its ID window.
+        raise Invalid("created_at must be a datetime, or nanoseconds since 1970")
     return api.Transfer(
         id=str(uuid4() if id is None else id),
         debit_account=debit,
@@ -125,3 +131,17 @@ def pay_back(
     made.original.CopyFrom(payment.original)
     made.reason = reason
     return made
+
+
+def payment_in(entry: api.Entry) -> api.Transfer | None:
+    """The entry's transfer, if it moved money: an accepted immediate transfer, post or return.
+
+    An accepted hold, void or expiry also has two accounts and an amount, but moves nothing. An accepted transfer of a
+    kind that is newer than this client raises `Error`, because it may have moved money.
+    """
+    if not entry.HasField("transfer") or entry.outcome != api.OUTCOME_ACCEPTED:
+        return None
+    if entry.transfer.kind not in api.TransferKind.values():
+        raise Error("the transfer's kind is newer than this client")
+    moves_money = entry.transfer.kind in (api.TRANSFER_KIND_IMMEDIATE, api.TRANSFER_KIND_POST, api.TRANSFER_KIND_RETURN)
+    return entry.transfer if moves_money else None

@@ -143,6 +143,7 @@ public final class Client implements AutoCloseable {
   /**
    * Finds out the outcome of a write by sending the identical request again. If it ran, you get its
    * original receipts. If not, it runs now. After another {@code OutcomeUnknown}, call this again.
+   * A refusal does not fail the future, so check each receipt, or call {@link Receipt#orThrow}.
    */
   public CompletableFuture<List<Receipt>> resolve(MendlogException.OutcomeUnknown unknown) {
     // The exception has no request if it was deserialized.

@@ -40,4 +40,24 @@ public record Entry(
   public boolean accepted() {
     return outcome.equals(Optional.of(Outcome.ACCEPTED));
   }
+
+  /**
+   * The entry's transfer, if it moved money: an accepted immediate transfer, post or return. An
+   * accepted hold, void or expiry also has two accounts and an amount, but moves nothing.
+   *
+   * @throws IllegalStateException if the transfer was accepted and its kind is newer than this
+   *     client, because it may have moved money
+   */
+  public Optional<Transfer> payment() {
+    return transfer.filter(made -> accepted() && movesMoney(made.kind()));
+  }
+
+  private static boolean movesMoney(Transfer.Kind kind) {
+    return switch (kind) {
+      case IMMEDIATE, POST, RETURN -> true;
+      case HOLD, VOID, EXPIRE -> false;
+      case UNRECOGNIZED ->
+          throw new IllegalStateException("the transfer's kind is newer than this client");
+    };
+  }
 }

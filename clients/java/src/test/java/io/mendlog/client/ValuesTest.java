@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,35 @@ class ValuesTest {
                   .filter(value -> !value.name().endsWith("_UNSPECIFIED"));
           assertEquals(named.count(), own.getEnumConstants().length, own.getName());
         });
+  }
+
+  @Test
+  void onlyAnAcceptedTransferPostOrReturnIsAPayment() {
+    Transfer hold = Transfer.hold(1, 2, 5, Duration.ofMinutes(1));
+    var original = new Returnable.Original(hold.id(), 1, Instant.EPOCH, 5, 0);
+    Transfer paidBack = new Returnable(original, 2, 1, 5).payBack(5);
+    for (Transfer payment : List.of(Transfer.of(1, 2, 5), hold.post(), paidBack)) {
+      assertEquals(Optional.of(payment), entry(payment, Outcome.ACCEPTED).payment());
+      assertEquals(Optional.empty(), entry(payment, Outcome.INSUFFICIENT_FUNDS).payment());
+    }
+    assertEquals(Optional.empty(), entry(hold, Outcome.ACCEPTED).payment());
+    assertEquals(Optional.empty(), entry(hold.voidHold(), Outcome.ACCEPTED).payment());
+    Transfer newer = Transfer.create(Transfer.Kind.UNRECOGNIZED, 1, 2, 5, null, null, null);
+    assertThrows(IllegalStateException.class, entry(newer, Outcome.ACCEPTED)::payment);
+  }
+
+  private static Entry entry(Transfer transfer, Outcome outcome) {
+    return new Entry(
+        1,
+        Instant.EPOCH,
+        OptionalInt.empty(),
+        Optional.empty(),
+        0,
+        Optional.of(outcome),
+        Optional.empty(),
+        Optional.of(transfer),
+        Optional.empty(),
+        Optional.empty());
   }
 
   @Test
