@@ -1,6 +1,7 @@
 //! `mendlog receipt`: fetches and verifies signed receipts and checkpoints, and prints the keys
 //! that verify them.
 
+use std::fmt::Display;
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -10,7 +11,7 @@ use mendlog_client::{
     Checkpoint, Entry, ReceiptKeys, ReceiptQuery, Replica, Sender, Uuid, VerifiedReceipt,
     VerifyError,
 };
-use mendlog_receipt::{Consistency, MAX_TEXT_SIZE, Receipt};
+use mendlog_receipt::{Consistency, MAX_TEXT_SIZE, PublicKey, Receipt};
 
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
@@ -262,28 +263,44 @@ async fn checkpoint(args: GetCheckpoint) -> Result {
 async fn keys(args: GetKeys) -> Result {
     let replicas = args.cluster.replicas()?;
     let mut first_error = None;
-    let mut lines = Vec::new();
+    let mut keys = Vec::new();
     for key in join_all(replicas.iter().map(key_of)).await {
         match key {
-            Ok(key) => lines.push(key.to_string()),
+            Ok(key) => keys.push(key),
             Err(error) => _ = first_error.get_or_insert(error),
         }
     }
-    if !lines.is_empty() {
-        // Print nothing if verifiers would refuse these keys. The output is usually appended to a
-        // list, and a refused list verifies no receipt, not even an old one.
-        let list = lines.join("\n");
-        list.parse::<ReceiptKeys>().map_err(|error| {
-            Error::new(format!("no keys were printed, because {error}")).help(
-                "each replica needs a --receipt-key of its own, and --addresses must name only one cluster",
-            )
-        })?;
-        output::print(list)?;
+    if !keys.is_empty() {
+        output::print(list_of(&keys)?)?;
     }
     first_error.map_or(Ok(()), |error| Err(error.during("the list is incomplete")))
 }
 
-async fn key_of(replica: &Replica) -> Result<mendlog_receipt::PublicKey> {
+/// Formats the keys of one cluster's replicas, one to a line, unless it would be unsafe to append
+/// them to a verifier's list.
+fn list_of(keys: &[PublicKey]) -> Result<String> {
+    let refuse = |why: &dyn Display| {
+        Error::new(format!("no keys were printed, because {why}")).help(
+            "each replica needs a --receipt-key of its own, and --addresses must name only one cluster",
+        )
+    };
+    // Verifiers accept keys of several origins, so one replica that claimed to be a restored
+    // cluster of one could sign receipts by itself.
+    if keys
+        .iter()
+        .any(|key| key.name.origin != keys[0].name.origin)
+    {
+        return Err(refuse(&"the replicas disagree about the log's origin"));
+    }
+    let lines: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
+    let list = lines.join("\n");
+    // A list that verifiers refuse verifies no receipt, not even an old one.
+    list.parse::<ReceiptKeys>()
+        .map_err(|error| refuse(&error))?;
+    Ok(list)
+}
+
+async fn key_of(replica: &Replica) -> Result<PublicKey> {
     let key = replica.status().await?.receipt_key;
     if key.is_empty() {
         return Err(
@@ -376,5 +393,24 @@ fn save(path: &Path, text: &str) -> Result {
         std::fs::write(path, text).context(format!("cannot write {}", path.display()))
     } else {
         output::replace_file(path, text, 0o666)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keys_of_two_origins_are_not_printed_together() {
+        let first: PublicKey =
+            "mendlog/01cff82c43a071dd/replica-0-of-6+a7154d98+AbIgGFVfRi+ybmddMy2WnjNDkNub8YqVF2iWNjehTiI4"
+                .parse()
+                .unwrap();
+        let mut second = first;
+        second.name.replica = 1;
+        second.bytes[0] ^= 1;
+        assert!(list_of(&[first, second]).is_ok());
+        second.name.origin.incarnation = 1;
+        assert!(list_of(&[first, second]).is_err());
     }
 }
