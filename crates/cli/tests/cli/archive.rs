@@ -11,10 +11,11 @@ use std::time::{Duration, Instant};
 use mendlog_client::api::StoreStatus;
 use mendlog_client::{AccountId, Client, Entry, Error, Options, Transfer};
 use parking_lot::Mutex;
+use rustix::process::Signal;
 use rustix::pty;
 use serde_json::Value;
 
-use crate::cluster::{Cluster, Ran, eventually, host, ports};
+use crate::cluster::{Cluster, Ran, eventually, host, ports, signal};
 use crate::load::{Load, open_accounts, pay_all};
 use crate::s3::{ACCESS_KEY, S3Server, SECRET_KEY, files_under};
 
@@ -402,21 +403,25 @@ async fn a_restore_that_is_run_by_mistake_leaves_a_running_cluster_alone() {
         .run(&format!("{restore} --replica 4 --confirm 1234"))
         .assert_fails(1, "confirm it there first");
 
-    // Make a payment between the plan and its confirmation at the prompt.
-    let (mut keyboard, terminal) = pseudo_terminal();
-    let mut command = cluster.command();
-    command.args(restore.split(' ')).stdin(terminal);
-    let command = command.stdout(Stdio::piped()).stderr(Stdio::piped());
-    let mut prompting = command.spawn().unwrap();
-    let mut plan = BufReader::new(prompting.stdout.take().unwrap()).lines();
-    let incarnation = plan
-        .find_map(|line| Some(line.ok()?.split_once("New incarnation")?.1.to_owned()))
-        .unwrap();
-    pay().await;
-    writeln!(keyboard, "{incarnation}").unwrap();
-    let refusal = prompting.wait_with_output().unwrap().stderr;
-    let refusal = String::from_utf8_lossy(&refusal);
-    assert!(refusal.contains("the archive has changed"), "{refusal}");
+    // Make a payment between the plan and its confirmation, at the prompt and by `--yes`.
+    for flags in ["", "--yes"] {
+        let (mut keyboard, terminal) = pseudo_terminal();
+        let mut command = cluster.command();
+        command.args(format!("{restore} {flags}").split_whitespace());
+        let command = command.stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut restoring = command.stdin(terminal).spawn().unwrap();
+        let mut plan = BufReader::new(restoring.stdout.take().unwrap()).lines();
+        let incarnation = plan
+            .find_map(|line| Some(line.ok()?.split_once("New incarnation")?.1.to_owned()))
+            .unwrap();
+        signal(&restoring, Signal::STOP);
+        pay().await;
+        writeln!(keyboard, "{incarnation}").unwrap();
+        signal(&restoring, Signal::CONT);
+        let refusal = restoring.wait_with_output().unwrap().stderr;
+        let refusal = String::from_utf8_lossy(&refusal);
+        assert!(refusal.contains("the archive has changed"), "{refusal}");
+    }
 
     assert!(!cluster.root().join("new").exists());
     pay().await;

@@ -9,7 +9,7 @@ mod report;
 use std::io::{ErrorKind, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_replica::restore::{
@@ -22,6 +22,13 @@ use crate::archive::{ArchiveFlags, Progress, explain};
 use crate::data;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::Format;
+
+/// If the last entry of a plan is younger than this, the old cluster may still be running.
+const RECENT_ENTRY: Duration = Duration::from_secs(60);
+
+/// How long to watch the archive for new entries in that case. A running cluster uploads several
+/// times in this period.
+const WATCH_ARCHIVE: Duration = Duration::from_secs(3);
 
 /// Make a new cluster from the archive, and from any disks that survive
 ///
@@ -108,6 +115,7 @@ enum HistoryFlag {
 }
 
 /// Whether, and how, the operator has confirmed a plan.
+#[derive(PartialEq)]
 enum Confirmation {
     Withheld,
     /// By `--confirm` or `--yes`, in this run or in the interrupted run that it resumes.
@@ -148,10 +156,11 @@ pub fn run(args: Args) -> Result {
         args.confirm
             .map_or(Ok(None), |it| Plan::published(&sources, it))
     };
-    let plan = match begun
+    let existing = begun
         .map_or_else(published, |plan| Ok(Some(plan)))
-        .map_err(explain)?
-    {
+        .map_err(explain)?;
+    let is_new = existing.is_none();
+    let plan = match existing {
         Some(plan) => args.check_matches(&plan).map(|()| plan)?,
         None => Plan::new(&sources, &args.settings(), &progress).map_err(explain)?,
     };
@@ -164,12 +173,17 @@ pub fn run(args: Args) -> Result {
         .print_one(&report::to_json(&plan, &concerns), || {
             report::describe(&plan, &concerns)
         })?;
-    match args.confirmation(&plan, is_resumed, &concerns)? {
-        Confirmation::Withheld => return Ok(()),
-        Confirmation::ByFlag => {}
-        // A rehearsal is expected to lag the real cluster, and stops nothing.
-        Confirmation::AtPrompt if plan.is_rehearsal => {}
-        Confirmation::AtPrompt => {
+    let confirmation = args.confirmation(&plan, is_resumed, &concerns)?;
+    if confirmation == Confirmation::Withheld {
+        return Ok(());
+    }
+    // A rehearsal is expected to lag the real cluster, and stops nothing.
+    if is_new && plan.has_archive && !plan.is_rehearsal {
+        let may_be_running = ends_recently(&plan);
+        if may_be_running {
+            std::thread::sleep(WATCH_ARCHIVE);
+        }
+        if may_be_running || confirmation == Confirmation::AtPrompt {
             let now = Plan::new(&sources, &args.settings(), &progress).map_err(explain)?;
             progress.clear();
             check_unchanged(&plan, &now)?;
@@ -207,8 +221,14 @@ pub fn run(args: Args) -> Result {
     )
 }
 
-/// Fails if the plan that was `shown` at the prompt differs from the plan as it would be made `now`.
-/// Carrying out the older plan would drop the entries that were archived while the prompt waited.
+/// Whether the last entry that `plan` keeps is within [`RECENT_ENTRY`] of this machine's time, or
+/// later.
+fn ends_recently(plan: &Plan) -> bool {
+    UNIX_EPOCH + Duration::from_nanos(plan.kept.time.0) + RECENT_ENTRY > SystemTime::now()
+}
+
+/// Fails if the plan that was `shown` differs from the plan as it would be made `now`. Carrying out
+/// the older plan would drop the entries that were archived in between.
 fn check_unchanged(shown: &Plan, now: &Plan) -> Result {
     if shown.founding == now.founding {
         return Ok(());
