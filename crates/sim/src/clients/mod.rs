@@ -4,6 +4,7 @@
 mod enquiries;
 mod late_traffic;
 mod limits;
+mod rare_refusals;
 mod scheme;
 mod workload;
 
@@ -18,6 +19,7 @@ use mendlog_state::{Found, Query};
 use crate::{Clock, Fault, Response, Rng, World, micros, millis, seconds};
 pub(crate) use late_traffic::LateTraffic;
 use limits::LimitChanges;
+use rare_refusals::RareRefusals;
 use scheme::SchemeTraffic;
 use workload::Workload;
 
@@ -43,6 +45,8 @@ pub(crate) struct Clients {
     /// The operator and banks that send controls, close settlement cycles and return payments.
     /// `None` in runs without that traffic.
     scheme: Option<SchemeTraffic>,
+    /// The bank that runs into rare refusals. It takes part in the runs that have scheme traffic.
+    rare_refusals: Option<RareRefusals>,
 }
 
 /// A call, and what to do once it is answered.
@@ -55,6 +59,8 @@ enum ClientTask {
     Limits(Request),
     /// A call drawn by [`SchemeTraffic`]. If it is a write, it is retried until it is answered.
     Scheme(Call),
+    /// A call made by [`RareRefusals`]. It is retried until it is answered.
+    RareRefusal(Call),
     /// A call that is made once, and not retried.
     Once(Call),
     /// A call by a client that follows the log, and has read it up to the given position. The call
@@ -74,6 +80,7 @@ impl Clients {
             tasks: 0,
             limits: None,
             scheme: None,
+            rare_refusals: None,
             rng,
         };
         if clients.rng.one_in(2) {
@@ -93,6 +100,12 @@ impl Clients {
     pub(crate) fn run_scheme(&mut self, rng: Rng) {
         self.scheme = Some(SchemeTraffic::new(rng));
         self.plan_next_of_scheme(Duration::ZERO);
+    }
+
+    /// Adds a bank that runs into the refusals that random calls seldom reach.
+    pub(crate) fn provoke_rare_refusals(&mut self, rng: Rng) {
+        self.rare_refusals = Some(RareRefusals::new(rng));
+        self.plan_next_rare_refusal(Duration::ZERO);
     }
 
     /// Adds the traffic that tests the ID window.
@@ -179,9 +192,10 @@ impl Clients {
                 ClientTask::Write(request) | ClientTask::Limits(request) => {
                     Call::Write(request.clone())
                 }
-                ClientTask::Once(call) | ClientTask::Scheme(call) | ClientTask::Feed(call, _) => {
-                    call.clone()
-                }
+                ClientTask::Once(call)
+                | ClientTask::Scheme(call)
+                | ClientTask::RareRefusal(call)
+                | ClientTask::Feed(call, _) => call.clone(),
             };
             let replica = frontend.unwrap_or(ReplicaId(self.rng.below(world.machines.len()) as u8));
             let token = world.call(replica, call);
@@ -260,6 +274,13 @@ impl Clients {
         }
     }
 
+    fn plan_next_rare_refusal(&mut self, now: Duration) {
+        let bank = self.rare_refusals.as_mut().filter(|_| self.next.is_some());
+        if let Some(call) = bank.and_then(RareRefusals::next_call) {
+            self.plan(now, ClientTask::RareRefusal(call));
+        }
+    }
+
     fn page_after(after: Position) -> ClientTask {
         ClientTask::Feed(
             Call::Read(Caller::Operator, Query::Log { after, limit: 500 }),
@@ -306,6 +327,14 @@ impl Clients {
                 }
                 self.plan_next_of_scheme(now);
             }
+            (ClientTask::RareRefusal(_), Ok(reply)) => {
+                if let Some(bank) = &mut self.rare_refusals {
+                    bank.observe(&reply);
+                }
+                self.plan_next_rare_refusal(now);
+            }
+            (ClientTask::RareRefusal(_), Err(Rejection::NumberUsed)) => {}
+            (task @ ClientTask::RareRefusal(_), Err(_)) => self.plan(later, task),
             (ClientTask::Feed(..), _) if self.next.is_none() => {}
             (ClientTask::Feed(_, after), Ok(Reply::Read(answer))) => match answer.found {
                 Found::Log { through, .. } if through > after => {

@@ -63,19 +63,6 @@ impl SchemeTraffic {
 
     /// Draws the next call.
     pub(super) fn next_call(&mut self) -> Call {
-        // A limit that is set for a random bank at a random time is seldom in force at that bank's next
-        // return. So a third of the runs begin by forbidding all banks' returns.
-        if self.requests == 0 && self.client.0.is_multiple_of(3) {
-            let limit = SetLimit {
-                bank: None,
-                limit: Limit::ReturnedPayments,
-                value: Some(0),
-            };
-            return self.write(
-                Caller::Operator,
-                &[Operation::Control(Control::SetLimit(limit))],
-            );
-        }
         match self.rng.below(12) {
             0..=2 => {
                 let mut controls = Vec::new();

@@ -111,6 +111,7 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     }
     if seed % 11 < 4 {
         clients.run_scheme(Rng::new(seed.rotate_left(16) ^ (u64::from(replicas) << 8)));
+        clients.provoke_rare_refusals(Rng::new(seed.rotate_left(23)));
     }
     if let Some(window) = setup.id_window {
         cluster.world.trace(format_args!("{window:?}"));
