@@ -93,12 +93,14 @@ impl World {
         }
     }
 
-    /// Checks what a job has just made durable: `blocks`, and perhaps a superblock.
+    /// Checks what a job has just made durable: `blocks`, and perhaps a superblock. `is_by_replica`
+    /// is false if no replica was running, so that the writes were an offline tool's.
     pub(super) fn check_durable_levels(
         &mut self,
         me: ReplicaId,
         blocks: &[Bytes],
         superblock: Option<&Bytes>,
+        is_by_replica: bool,
     ) {
         let seen = &mut self.levels.machines[me.index()];
         if let Some(recorded) = superblock.and_then(|block| RecordedLog::decode(block)) {
@@ -107,7 +109,7 @@ impl World {
         // Check only a replica's own writes. A restore writes the superblock last, so a disk on
         // which a restore was interrupted has none, and counts as empty.
         let machine = &self.machines[me.index()];
-        if !self.levels.rolls_forward || !machine.is_up() || machine.disk.drive().medium.tampered {
+        if !self.levels.rolls_forward || !is_by_replica || machine.disk.drive().medium.tampered {
             return;
         }
         let blocks = blocks.iter().cloned().filter_map(parse);

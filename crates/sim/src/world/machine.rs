@@ -293,6 +293,7 @@ impl World {
     /// of a replica that is already down.
     pub fn end(&mut self, me: ReplicaId, crash_kind: CrashKind) {
         let process = self.machine(me).process.take();
+        let was_up = process.is_some();
         if let Some(process) = process {
             self.trace(format_args!("r{me} ends: {crash_kind:?}"));
             let counters = process.replica.status().counters;
@@ -348,7 +349,7 @@ impl World {
                 drive.medium.lose_power(&mut drive.rng);
             }
         }
-        self.observe_disk(me);
+        self.observe_disk(me, was_up);
     }
 
     /// Makes operations on a replica's disk fail, until [`Drive::outage`] is cleared or the outage

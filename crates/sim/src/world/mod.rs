@@ -693,7 +693,7 @@ impl World {
         self.detail(format_args!(
             "r{me} runs {name}, with {calls} calls to the disk"
         ));
-        self.observe_disk(me);
+        self.observe_disk(me, true);
         if dead {
             self.inject(Fault::CrashMidWrite, format_args!("r{me}, in {name}"));
             return self.end(me, crash_kind);
@@ -707,7 +707,8 @@ impl World {
     }
 
     /// Passes a disk's newly durable blocks to the checkers, and its faults to the trace.
-    fn observe_disk(&mut self, me: ReplicaId) {
+    /// `is_by_replica` tells whether a replica, and not an offline tool, wrote the blocks.
+    fn observe_disk(&mut self, me: ReplicaId, is_by_replica: bool) {
         let mut drive = self.machines[me.index()].disk.drive();
         let settled = std::mem::take(&mut drive.medium.settled);
         let superblock = drive.medium.flushed_superblock.take();
@@ -721,7 +722,7 @@ impl World {
         let struck = std::mem::take(&mut drive.medium.struck);
         let removed = std::mem::take(&mut drive.medium.unchecked_removals);
         drop(drive);
-        self.check_durable_levels(me, &settled, superblock.as_ref());
+        self.check_durable_levels(me, &settled, superblock.as_ref(), is_by_replica);
         removed
             .into_iter()
             .for_each(|file| self.check_removal(me, file));
