@@ -149,7 +149,16 @@ fn judge(mut cluster: Cluster) -> Verdict {
         }
         cluster.write(&request);
     }
-    cluster.assert_repairs().assert_guarantees_hold();
+    cluster.assert_repairs();
+    for replica in cluster.world.setup.everyone().minus(readable).iter() {
+        let answer = cluster.ask(replica.0, Call::Write(request.clone()));
+        ensure!(
+            answer.is_ok(),
+            Guarantee::Live,
+            "replica {replica} could not read its superblock, and answers {answer:?} after its repair"
+        );
+    }
+    cluster.assert_guarantees_hold();
     if response.is_ok() {
         Verdict::Recovered
     } else {
