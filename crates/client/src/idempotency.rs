@@ -150,3 +150,38 @@ pub(crate) fn chains(transfers: &[Transfer]) -> impl Iterator<Item = Range<usize
             Some(start..*end)
         })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::AccountId;
+
+    /// A transfer with no date runs again once its ID has left the ID window, so one transfer can
+    /// have several outcomes. A caller who was told of a refusal although money moved would pay again.
+    #[test]
+    fn of_several_earlier_outcomes_an_acceptance_is_reported_first_and_too_old_last() {
+        let ranked = [
+            Outcome::Accepted,
+            Outcome::InsufficientFunds,
+            Outcome::TooOld,
+        ];
+        let transfer = Transfer::new(AccountId(1), AccountId(2), 5);
+        for history in (0..27).map(|digits| [digits / 9, digits / 3 % 3, digits % 3]) {
+            let receipts = (1..).zip(history).map(|(position, rank)| Receipt {
+                position,
+                outcome: ranked[rank],
+                earlier: true,
+            });
+            let receipts: Vec<_> = receipts.collect();
+            let uses = receipts.iter().map(|&it| (transfer.clone(), it)).collect();
+            let owners = Owners(HashMap::from([(transfer.id, uses)]));
+
+            let first_with = |&outcome| receipts.iter().find(|it| it.outcome == outcome);
+            assert_eq!(
+                owners.first_receipts(std::slice::from_ref(&transfer)),
+                [ranked.iter().find_map(first_with).copied()],
+                "{receipts:?}"
+            );
+        }
+    }
+}

@@ -226,6 +226,46 @@ fn an_incarnation_inherits_its_parents_log_and_epoch_markers_only_up_to_the_fork
 }
 
 #[test]
+fn after_two_restores_only_the_history_that_both_kept_is_inherited() {
+    const FIRST_FORK: usize = 9;
+    for second_fork in 1..=12 {
+        let bucket = claimed_bucket();
+        let restored = |incarnation: u64, blocks: usize| {
+            let fork = Fork {
+                incarnation: incarnation - 1,
+                head: Head {
+                    blocks: blocks as u64,
+                    ..Head::GENESIS
+                },
+            };
+            open(&bucket, incarnation, Some(fork))
+        };
+        let upload = |archive: &Archive, blocks: &[Block]| {
+            for block in blocks.chunks(1) {
+                archive.put_blocks(block).unwrap();
+            }
+        };
+        let founded = open(&bucket, 0, None);
+        let first_log = log(&[], 12, b"a");
+        upload(&founded, &first_log);
+        for blocks in [4, 8, 12] {
+            let marker = marker(blocks, blocks as u32);
+            founded.put_epoch_marker(marker).unwrap();
+        }
+        let second_log = log(&first_log[..FIRST_FORK], 12, b"b");
+        upload(&restored(1, FIRST_FORK), &second_log[FIRST_FORK..]);
+
+        let newest = restored(2, second_fork);
+        let parts = (0..3).flat_map(|part| names(&newest.log_part(part).unwrap()));
+        assert_eq!(parts.collect::<Vec<_>>(), names(&second_log[..second_fork]));
+        assert_eq!(newest.log_end(0), Ok(second_fork as u64));
+        assert_eq!(newest.last_listed(0..12), Ok(second_fork as u64));
+        let markers = newest.epoch_markers(0).unwrap();
+        assert_eq!(markers.len(), second_fork.min(FIRST_FORK) / 4);
+    }
+}
+
+#[test]
 fn a_block_is_missing_only_if_every_bucket_shows_its_identity() {
     let blocks = log(&[], 1, b"a");
     let unmounted = Archive::new(Arc::new(MemoryBucket::default()), LEDGER, 0, geometry());

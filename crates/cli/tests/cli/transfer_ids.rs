@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use mendlog_client::{Account, AccountId, Client, Entry, Error, Outcome, Sender, Transfer, Uuid};
+use mendlog_client::{
+    Account, AccountId, Client, Entry, Error, Outcome, ReceiptQuery, Sender, Transfer, Uuid,
+};
 
 use crate::cluster::{Cluster, Ran};
 use crate::load::pay_all;
@@ -104,6 +106,34 @@ async fn a_bank_can_neither_spoil_nor_detect_nor_shadow_another_banks_id() {
             .unwrap(),
         []
     );
+}
+
+#[tokio::test]
+async fn a_receipt_that_is_asked_for_by_id_is_of_the_named_senders_transfer() {
+    let cluster = Cluster::secure(1).await;
+    let [payer, payee, _] = banks(&cluster);
+    let id = Uuid::new_v4();
+    let sent = [
+        (Sender::Operator, cluster.client(), pay(1, 2, 10)),
+        (Sender::Bank(1), payer, pay(1, 2, 20)),
+        (Sender::Own, payee.clone(), pay(2, 1, 5)),
+    ];
+    let mut positions = Vec::new();
+    for (sender, client, transfer) in sent {
+        positions.push((sender, client.pay(transfer.with_id(id)).await.unwrap()));
+    }
+
+    let leaf = async |query| {
+        let text = payee.signed_receipt(&query).await.unwrap();
+        text.parse::<mendlog_receipt::Receipt>().unwrap().leaf
+    };
+    for (sender, position) in positions {
+        assert_eq!(
+            leaf(ReceiptQuery::transfer(sender, id)).await,
+            leaf(ReceiptQuery::position(position)).await,
+            "{sender:?}"
+        );
+    }
 }
 
 #[tokio::test]

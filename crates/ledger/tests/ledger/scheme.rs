@@ -211,6 +211,33 @@ fn a_payment_that_a_restore_gave_up_cannot_be_returned() {
 }
 
 #[test]
+fn after_several_restores_only_the_payments_that_were_kept_can_be_returned() {
+    let mut world = World::with_limits([100, 100]);
+    let mut payments = Vec::new();
+    for incarnation in 1..=3 {
+        let (kept, original) = paid(&mut world, 1, 2, 5);
+        payments.push((kept, original, Accepted));
+        // The lost payment had the position that the `Restored` entry takes, or a later position.
+        for ahead in [0, 1, 1000] {
+            let lost = pay(1, 2, 5);
+            let original = world.ledger.original(&lost, world.next + ahead, world.time);
+            payments.push((lost, original, OriginalNotFound));
+        }
+        world.control(Control::Restored(Restored {
+            incarnation,
+            parent: incarnation - 1,
+            parent_hash: Hash([0; _]),
+        }));
+        world.control(Control::Open { incarnation });
+        reload(&mut world);
+        for &(payment, original, expected) in &payments {
+            let outcomes = world.request([return_of(payment, original, 1)]);
+            assert_eq!(outcomes, [expected], "{original:?} in {incarnation}");
+        }
+    }
+}
+
+#[test]
 fn a_total_is_forgotten_only_when_its_payment_is_too_old_to_return() {
     let mut world = World::with_limits([100, 100]);
     world.set_limit(2, Limit::ReturnedPayments, 1);

@@ -216,6 +216,24 @@ fn rule_18_a_raise_that_is_truncated_stops_nobody_and_its_primary_can_go_back() 
 }
 
 #[test]
+fn rule_18_a_disk_with_an_uncommitted_raise_requires_its_level_through_restarts() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let primary = cluster.primary();
+    let call = raise_call(&mut cluster);
+    cluster.partition([primary]).call(primary, call);
+    cluster.settle();
+    for _ in 0..2 {
+        cluster.crash([primary]).start([primary]);
+        let status = cluster.run_for(seconds(5)).status(primary);
+        assert_eq!(
+            (status.level, status.required_level),
+            (OLD.level, NEW.level)
+        );
+    }
+    assert_old_is_refused(cluster.crash([primary]), primary);
+}
+
+#[test]
 fn rule_18_a_raise_reaches_the_log_only_after_the_superblock_requires_its_level() {
     let mut cluster = ready_to_raise(Setup::of(6));
     let backup = (cluster.primary() + 1) % 6;
