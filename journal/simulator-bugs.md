@@ -349,6 +349,12 @@ incarnation's `superseded` marker, which needs no listing. The test is `a_stale_
 Each pass had three jobs, and the other pass's three were idle. A pass that runs alone now uses all six. In the scripted test, that cut the upload from 656 round trips to 386.
 The time still grows with the history, so a longer run could miss the same limit. The test is `a_pass_that_runs_alone_fills_an_emptied_bucket_with_all_the_jobs_that_passes_may_use`.
 
+## A raise that the superblock had forgotten
+
+Seed 4300009005689. A replica logged a raise of the level, but its disk lost the superblock writes that required the new level. It was then started as an old release, found the raise
+in its log, and applied it. A build that does not know the level would have stopped at an unknown entry, but a newer build that offers a lower level did not. Each batch is now checked
+before it is applied. The test is `rule_18_an_old_release_does_not_apply_a_raise_that_its_superblock_has_forgotten`.
+
 ## What the slowest passing seeds still show
 
 - A candidate whose links lose or delay messages asks its peers one after another, and may keep the voters for 16 timeouts. If its requests are answered after being repeated, none times out, and
