@@ -21,8 +21,8 @@ use crate::{
     Bucket, BucketError, EpochMarker, Identity, Object, Origin, Outage, OutageCause, PutMode, Task,
 };
 
-/// The most keys to keep in cached listings. This many take about 10 MB. The cache is emptied when
-/// it exceeds the limit.
+/// The most keys to keep in cached listings. This many take about 10 MB. Once the cache has
+/// exceeded the limit, the next new listing empties it.
 const CACHED_KEYS: usize = 50_000;
 
 /// How many requests to the bucket one read may have in flight at once.
@@ -173,7 +173,8 @@ impl Archive {
         metadata::read(self.bucket(), &self.prefix.plan())
     }
 
-    /// Tells this incarnation's cluster to stop, because incarnation `by` replaces it.
+    /// Tells this incarnation's cluster to stop, by writing an object which says that incarnation
+    /// `by` replaces it.
     pub fn supersede(&self, by: u64) -> Result<(), Outage> {
         metadata::write(self.bucket(), &self.prefix.superseded(), &by).map(drop)
     }
@@ -273,10 +274,10 @@ impl Archive {
         results
     }
 
-    /// Reads whatever blocks with valid checksums are stored at these addresses, under this
-    /// incarnation or else another, without comparing them with expected hashes. This is for
-    /// prefetching, so errors are ignored: the caller will later [`read`](Self::read) the blocks by
-    /// hash.
+    /// Reads self-consistent blocks at these addresses, without comparing them with expected
+    /// hashes. Each run of consecutive blocks is read from only the first object that covers any of
+    /// it, so some blocks may be left out. This is for prefetching, so errors are ignored: the
+    /// caller will later [`read`](Self::read) the blocks by hash.
     pub fn read_unverified(&self, addresses: &[Address]) -> Vec<Block> {
         let mut found = Vec::new();
         let others = self.cache.lock().others.clone();
@@ -410,8 +411,8 @@ impl Archive {
         Ok(())
     }
 
-    /// Downloads the blocks at `indexes` from an object. Returns only those that match their own
-    /// checksum, belong to this ledger, and have the expected index.
+    /// Downloads the blocks at `indexes` from an object. Returns only those that match the hash in
+    /// their own header, belong to this ledger, and have the expected index.
     fn get_blocks(&self, object: &Object, indexes: Range<u64>) -> Result<Vec<Block>, Outage> {
         let offset = |index: u64| (index - object.blocks.start) * BLOCK_SIZE as u64;
         let bytes = match self.bucket.get(
@@ -464,9 +465,9 @@ impl Archive {
         Ok(found.iter().map(Option::is_some).collect())
     }
 
-    /// The blocks of this incarnation's log in one part that have valid checksums, in order, with
-    /// no duplicates. They have not been compared with trusted hashes, so the caller must check
-    /// that each block follows the one before.
+    /// The blocks of this incarnation's log in one part that match the hashes in their own headers,
+    /// in order, with no duplicates. They have not been compared with trusted hashes, so the caller
+    /// must check that each block follows the one before.
     pub fn log_part(&self, part: u64) -> Result<Vec<Block>, Outage> {
         let mut blocks = Vec::new();
         for object in
@@ -629,7 +630,7 @@ impl Archive {
     }
 
     /// Reads a listed epoch marker. Each read-back statement holds a copy of the epoch marker,
-    /// which is used if the epoch marker itself is damaged.
+    /// which is used if the epoch marker itself is damaged or absent.
     pub fn read_epoch_marker(
         &self,
         listed: &ListedEpochMarker,
@@ -659,7 +660,8 @@ impl Archive {
     }
 
     /// This incarnation of the ledger, followed by the earlier incarnations that it was restored or
-    /// recovered from, newest first.
+    /// recovered from, newest first. The list ends early at an incarnation whose origin object is
+    /// lost.
     fn ancestry(&self) -> Result<Vec<Ancestor>, Outage> {
         if let Some(known) = &self.cache.lock().ancestry {
             return Ok(known.clone());

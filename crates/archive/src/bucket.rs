@@ -83,8 +83,8 @@ impl BucketError {
     }
 }
 
-/// A failure that says nothing about what the bucket holds. It is never a reason to think that data
-/// is lost.
+/// A failure to use a bucket, which does not show whether an object exists. It is never a reason to
+/// think that data is lost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{}: {detail}", cause.label())]
 pub struct Outage {
@@ -116,7 +116,7 @@ pub enum OutageCause {
     /// The bucket contradicted itself, for example by acknowledging a put and then not having the
     /// object.
     Unreliable,
-    /// The bucket holds another ledger.
+    /// The bucket holds another ledger, or was written in another format version.
     Foreign,
 }
 
@@ -156,8 +156,8 @@ pub(crate) fn list_keys(
             Ok(page) => page,
             Err(error) => return Some(vec![Err(error.into_outage())]),
         };
-        // Stop if a page does not advance past `after`. A faulty bucket could otherwise be asked
-        // for the same page forever.
+        // Stop after a short page, which is the last. Also stop if a page does not advance past
+        // `after`, since a faulty bucket could otherwise be asked for the same page forever.
         next_after = page
             .last()
             .filter(|last| page.len() >= LIST_PAGE && **last > after)

@@ -68,8 +68,9 @@ impl Prefix {
         self.origin() + SUPERSEDED
     }
 
-    /// Parses a key under [`INCARNATIONS`]. The returned flag is true for a `-superseded` key,
-    /// which says that a restore has replaced the incarnation.
+    /// Parses the key of an origin object or a `-superseded` object, under [`INCARNATIONS`]. The
+    /// returned flag is true for the latter, which says that a restore has replaced the
+    /// incarnation.
     pub fn parse(key: &str) -> Option<(Self, bool)> {
         let name = key.strip_prefix(INCARNATIONS)?;
         let unmarked = name.strip_suffix(SUPERSEDED);
@@ -116,8 +117,8 @@ impl Prefix {
         format!("{}/epochs/", self.name())
     }
 
-    /// A key to start a listing after, to get the epoch markers that cover `count` or more
-    /// segments. It sorts before those epoch markers, and after all others.
+    /// Returns the key after which to start a listing, to get the epoch markers that cover `count`
+    /// or more segments. It sorts before those epoch markers, and after the ones that cover fewer.
     pub fn epochs_from(self, count: u32) -> String {
         format!("{}{count:010}", self.epochs())
     }

@@ -69,9 +69,9 @@ impl Identity {
         Ok(None)
     }
 
-    /// Returns the bucket's identity, after writing `self` as the identity if the bucket is unused
-    /// or its identity is damaged. Fails with [`OutageCause::Foreign`], having written nothing, if
-    /// the bucket shows any sign of another ledger.
+    /// Returns the bucket's identity, after writing `self` as the identity if the bucket has no
+    /// identity object or a damaged one. Fails with [`OutageCause::Foreign`], having written
+    /// nothing, if the bucket shows any sign of another ledger.
     pub fn claim(&self, bucket: &dyn Bucket) -> Result<Self, Outage> {
         let found = match Self::read(bucket) {
             Err(error @ (MetadataError::Absent | MetadataError::Damaged)) => {
@@ -147,7 +147,7 @@ pub struct EpochMarker {
     pub manifest: Table,
 }
 
-/// An incarnation that has written to a bucket.
+/// An incarnation that a bucket lists under `incarnations/`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Incarnation {
     /// The ledger that the incarnation belongs to.
@@ -190,13 +190,13 @@ pub enum MetadataError {
     /// The bucket has no such object.
     #[error("an object is missing")]
     Absent,
-    /// The object's bytes do not match their hash.
+    /// The object's bytes do not match their hash, or cannot be decoded.
     #[error("an object is damaged")]
     Damaged,
     /// The object is intact, but was written in another format version. The value is that version.
     #[error("it was written in format version {0}, and this is version {FORMAT_VERSION}")]
     Version(u8),
-    /// The bucket gave no answer.
+    /// The bucket gave no answer, or gave answers that contradict each other.
     #[error(transparent)]
     Unavailable(#[from] Outage),
 }

@@ -10,8 +10,8 @@ use crate::{Archive, Miss};
 /// archived history.
 pub struct Reader {
     archives: Vec<Archive>,
-    /// The index of the bucket to ask first. It changes after an outage, so that one hung bucket
-    /// does not delay every read.
+    /// The index of the bucket to ask first, modulo the number of buckets. After an outage it moves
+    /// to the next bucket, so that one hung bucket does not delay every read.
     preferred: AtomicUsize,
 }
 

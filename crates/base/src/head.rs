@@ -93,8 +93,9 @@ impl fmt::Debug for Hash {
     }
 }
 
-/// Describes the end of a log. A head is always on a batch boundary. Because blocks are
-/// hash-chained, two logs with equal heads have equal contents.
+/// Describes the end of a log, or of a prefix of it. The heads that replicas ack and commit are
+/// always on a batch boundary. Because blocks are hash-chained, two logs with equal heads have
+/// equal contents.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Head {
     /// How many blocks the log has, which is also the index of the next block.
@@ -140,8 +141,8 @@ impl Head {
     }
 }
 
-/// Rejects a head that exceeds the limits, so that arithmetic on a head from a disk or a peer
-/// cannot overflow.
+/// Rejects a head that has too many blocks or too high a position, so that arithmetic on a head
+/// from a disk or a peer cannot overflow.
 impl BorshDeserialize for Head {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (blocks, position, time, hash) = BorshDeserialize::deserialize_reader(reader)?;

@@ -59,7 +59,7 @@ impl ReplicaSet {
         *self = self.with(replica);
     }
 
-    /// Returns whether `replica` is in the set. A number beyond [`ReplicaId::LIMIT`] never is.
+    /// Returns whether `replica` is in the set. A number at or above [`ReplicaId::LIMIT`] never is.
     pub fn contains(self, replica: ReplicaId) -> bool {
         replica.0 < ReplicaId::LIMIT && self.0 >> replica.0 & 1 == 1
     }

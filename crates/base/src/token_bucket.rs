@@ -58,12 +58,13 @@ impl<Time: Copy + Ord + Sub<Output = Duration>> TokenBucket<Time> {
     }
 
     /// Whether `count` tokens may be taken, as of the last refill. A full bucket allows any count,
-    /// because otherwise a request larger than the burst could never pass.
+    /// because otherwise a request larger than the burst could never pass. A burst of zero allows
+    /// nothing.
     pub fn allows(&self, rate: Rate, count: u64) -> bool {
         rate.burst > 0 && self.used + count.min(rate.burst) as f64 <= rate.burst as f64
     }
 
-    /// Whether no tokens are missing, as of the last refill.
+    /// Whether the bucket was full at the last refill, and no tokens have been taken since.
     pub fn is_full(&self) -> bool {
         self.used == 0.0
     }

@@ -318,7 +318,7 @@ fn clients() {
                     };
                     assert_eq!(
                         (clients.check(id), clients.insert(id, 0)),
-                        (Seen::New, TrackedBy::Kept)
+                        (Seen::New, TrackedBy::ClientTable)
                     );
                 }
             });

@@ -24,8 +24,8 @@ pub(crate) struct Record {
     /// The account's attributes, with the overdraft limit that is now in force.
     pub account: Account,
     pub balances: Balances,
-    /// Where to find, in the table of banks, the owning bank's settlement position in this
-    /// account's currency.
+    /// The slot in `Banks::rows` that holds the owning bank's settlement position in this account's
+    /// currency.
     pub row: Slot,
     pub status: AccountStatus,
     /// Whether the operator has changed the account since it was opened, so that it has an
@@ -48,8 +48,9 @@ impl Record {
         }
     }
 
-    /// Returns how much more may be debited or held. The result is at most 2^64 - 2. It is negative
-    /// only if the operator has lowered the overdraft limit below the account's current overdraft.
+    /// Returns how much more may be debited or held: the balance, less the held amount, plus the
+    /// overdraft limit. The result is at most 2^64 - 2. It is negative only if the operator has
+    /// lowered the overdraft limit below what the account already uses.
     pub fn available(&self) -> i128 {
         let Balances { balance, held, .. } = self.balances;
         i128::from(balance) - i128::from(held) + i128::from(self.account.overdraft_limit)

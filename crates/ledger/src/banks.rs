@@ -310,7 +310,7 @@ impl Banks {
         &mut self.rows[slot as usize].position
     }
 
-    /// Whether the bank has any account in this currency.
+    /// Whether the bank has any account in this currency, even a closed one.
     pub fn has_account(&self, bank: BankId, currency: Currency) -> bool {
         let slot = self.ordered.get(&(bank, currency));
         slot.is_some_and(|&slot| self.row(slot).has_account)
@@ -367,6 +367,7 @@ impl Banks {
     }
 
     /// Adds an accepted transfer to the settlement positions of the paying and the receiving bank.
+    /// Only a transfer that moves money is counted as a payment.
     #[inline]
     pub fn add(&mut self, flow: Flow) {
         let count = u64::from(flow.moved > 0);

@@ -35,8 +35,8 @@ pub(crate) struct ChunkBuffer {
 }
 
 impl ChunkBuffer {
-    /// Appends a chunk, and calls `read` for as long as a whole record is certain to be buffered.
-    /// Each call must consume one record.
+    /// Appends a chunk, and calls `read` for as long as more than [`MAX_RECORD_SIZE`] bytes are
+    /// buffered, so that a whole record is certain to be there. Each call must consume one record.
     pub fn push(
         &mut self,
         chunk: &[u8],

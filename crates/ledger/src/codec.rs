@@ -149,8 +149,8 @@ impl Operation {
     }
 
     /// Whether the bytes name a kind of operation, control, limit, bank status or level that this
-    /// version does not know. A newer version may apply such an entry, so a replica that skipped
-    /// the entry would silently diverge from newer replicas.
+    /// version of mendlog does not know. A newer version may apply such an entry, so a replica that
+    /// skipped the entry would silently diverge from newer replicas.
     pub fn is_of_unknown_kind(bytes: &[u8]) -> bool {
         match *bytes {
             [] | [ACCOUNT, ..] | [CONTROL] | [CONTROL, SET_LIMIT] => false,

@@ -1,4 +1,5 @@
-//! Controls: log entries by which the operator changes how the ledger treats banks.
+//! Controls: log entries that change the ledger's settings, or how it treats a bank or an account.
+//! The operator sends most kinds, and the primary logs a few by itself.
 //!
 //! A control is logged, numbered and retried like any other write, so it takes effect at the same
 //! position on every replica. To add a kind, add a variant here, a code in `codec.rs`, its checks
@@ -10,7 +11,7 @@ use mendlog_base::{Hash, Level};
 
 use crate::{AccountId, BankId, Currency, Horizon, IdWindow, SetLimit};
 
-/// One instruction from the operator.
+/// An instruction to the ledger from the operator, or from the cluster itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Control {
     /// Changes one limit.

@@ -105,7 +105,7 @@ impl Holds {
             .map(|slot| &self.records[slot])
     }
 
-    /// Returns the slots of up to `limit` holds that are due at `now`. See [`ExpiryQueues::due`].
+    /// Returns up to `limit` holds that are due at `now`. See [`ExpiryQueues::due`].
     pub fn due(&self, now: Timestamp, limit: usize) -> impl Iterator<Item = &Hold> {
         self.queues
             .due(now, limit)
@@ -126,9 +126,10 @@ impl Holds {
         }
     }
 
-    /// Whether any open hold was placed by the same kind of sender as `sender`: a bank, or the
-    /// operator. A post or void may refer to a hold of either kind, which would take two look-ups.
-    /// Most ledgers have holds of only one kind, so this test avoids half of the look-ups.
+    /// Whether any open hold was placed by any bank, if `sender` is a bank, or by the operator, if
+    /// `sender` is the operator. A post or void may name a hold from either, which would take two
+    /// look-ups. Most ledgers have holds from only one of the two, so this test avoids half of the
+    /// look-ups.
     #[inline]
     pub fn may_have_any_from(&self, sender: Caller) -> bool {
         match sender {

@@ -35,7 +35,8 @@ pub enum Caller {
     /// The operator, who may do and see anything. With authorization off, every caller is the
     /// operator.
     Operator,
-    /// A bank, which may spend from and see only its own accounts.
+    /// A bank, which may spend only from its own accounts, and see only those accounts and the
+    /// entries that concern it.
     Bank(BankId),
 }
 

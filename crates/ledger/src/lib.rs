@@ -6,8 +6,8 @@
 //! on every replica.
 //!
 //! The rules themselves are in `validation.rs`, `ledger/rules.rs` and `ledger/scheme.rs`. The other
-//! modules are data structures that hold forty million accounts without ever pausing to grow or to
-//! write a snapshot.
+//! modules define the operations and their encoding, and the data structures that hold forty
+//! million accounts without ever pausing to grow or to write a snapshot.
 
 #![warn(missing_docs)]
 

@@ -65,7 +65,7 @@ impl Limit {
     ///
     /// Every limit except the two rate limits affects the outcomes of log entries. Changing such a
     /// limit's built-in value would make an existing log replay differently, so it needs a new
-    /// format version.
+    /// level.
     pub const fn built_in(self) -> u64 {
         match self {
             // With this limit, a bank that opens 48,000 holds a second can keep each open for 40 s.

@@ -14,7 +14,8 @@ pub struct Account {
     pub bank: BankId,
     /// Its currency. A transfer needs two accounts of the same currency.
     pub currency: Currency,
-    /// How far below zero its balance, less its held amount, may go.
+    /// How far below zero its balance, less its held amount, may go, in the currency's smallest
+    /// unit.
     pub overdraft_limit: u64,
 }
 
@@ -23,7 +24,7 @@ pub struct Account {
 pub struct AccountState {
     /// The attributes, with the overdraft limit that is now in force.
     pub account: Account,
-    /// Credits less debits, counting only immediate and posted transfers.
+    /// Credits less debits, counting immediate transfers, posts and returns, but not holds.
     pub balance: i64,
     /// The total of the open holds that debit this account.
     pub held: u64,
@@ -216,7 +217,7 @@ impl std::fmt::Debug for Reference {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Transfer {
     /// The sender's ID for the transfer. A second transfer from that sender with the same ID is
-    /// refused.
+    /// refused, as long as the first is in the ID window or is an open hold.
     pub id: TransferId,
     /// Whether the transfer pays at once, places a hold, closes a hold or returns a payment.
     pub kind: TransferKind,
@@ -233,7 +234,8 @@ pub struct Transfer {
     pub reference: Reference,
     /// When the sender first created the transfer, if the sender supplies a date. A dated transfer
     /// is refused if its date is before the ID window, because the ledger can no longer tell
-    /// whether the transfer is a duplicate.
+    /// whether the transfer is a duplicate. It is also refused if its date is more than
+    /// [`MAX_DATE_LEAD`](crate::MAX_DATE_LEAD) in the future.
     pub created_at: Option<Timestamp>,
 }
 
@@ -244,7 +246,7 @@ pub enum Operation {
     Account(Account),
     /// Make a transfer.
     Transfer(Transfer),
-    /// Carry out an instruction from the operator.
+    /// Carry out an instruction from the operator, or from the cluster itself.
     Control(Control),
 }
 
@@ -279,9 +281,10 @@ pub enum Outcome {
     Accepted = 1,
     /// An earlier account, or an earlier transfer from this sender, has the same ID.
     DuplicateId = 2,
-    /// The debit or the credit account does not exist.
+    /// The debit or the credit account, or the account that a control names, does not exist.
     AccountNotFound = 3,
-    /// The caller is not allowed to do this.
+    /// The caller is not allowed to do this, or a control does not apply to the ledger's current
+    /// state.
     NotPermitted = 4,
     /// The two accounts have different currencies.
     CurrencyMismatch = 5,
@@ -302,12 +305,14 @@ pub enum Outcome {
     /// Another sender already has an open hold with this ID between the same two accounts. The two
     /// senders are the operator and the debit account's bank.
     HoldIdInUse = 15,
-    /// One of the caller's own accounts in the transfer is closed.
+    /// One of the caller's own accounts in the transfer, or the account that a control names, is
+    /// closed.
     AccountClosed = 16,
     /// One of the caller's own accounts is frozen for the side, debit or credit, that the transfer
     /// uses.
     AccountFrozen = 17,
-    /// One of the caller's own accounts in the transfer belongs to a suspended bank.
+    /// One of the caller's own accounts in the transfer belongs to a suspended bank, or a suspended
+    /// bank has tried to open an account.
     BankSuspended = 18,
     /// Another bank's account in the transfer is closed or frozen, or that bank is suspended. The
     /// caller is not told which.
@@ -325,7 +330,7 @@ pub enum Outcome {
     TooManyReturns = 24,
     /// The bank has reached its limit on how many accounts it may open for itself.
     TooManyAccounts = 25,
-    /// The account to close has a balance or an open hold.
+    /// The account to close has a nonzero balance, or an open hold that debits it.
     AccountNotEmpty = 26,
     /// The bank's status cannot change yet. The operator has released the bank's holds, and some of
     /// the holds have not expired yet.
@@ -333,8 +338,9 @@ pub enum Outcome {
 }
 
 impl Outcome {
-    /// Returns the outcome to show to a bank that did not send the entry. Refusals that would
-    /// reveal the sender's private state become `CounterpartyUnavailable`.
+    /// Returns the outcome to show to a bank that did not send the entry. Refusals for a closed or
+    /// frozen account, a suspension, a net debit cap or the limit on returns would reveal the
+    /// sender's private state, so they become `CounterpartyUnavailable`.
     pub fn for_counterparty(self) -> Self {
         match self {
             Self::AccountClosed

@@ -35,7 +35,8 @@ pub struct RequestId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertificateSerial(pub [u8; 20]);
 
-/// Upper-case hex with no leading zeros. Receipts' leaves contain this text, so it must not change.
+/// Formats the serial number as upper-case hexadecimal with no leading zeros. Receipts' leaves
+/// contain this text, so it must not change.
 impl fmt::Display for CertificateSerial {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let digits: String = self.0.iter().map(|byte| format!("{byte:02X}")).collect();
@@ -123,7 +124,8 @@ impl Request {
         usize::from(self.count)
     }
 
-    /// The total size in bytes of the request's encoded operations.
+    /// The total size in bytes of the request's encoded operations, including the length byte
+    /// before each.
     pub fn size(&self) -> usize {
         self.items.len()
     }

@@ -79,8 +79,8 @@ pub struct WindowState {
     pub policy: IdWindow,
     /// Where the window begins now.
     pub horizon: Horizon,
-    /// The most by which any transfer's date has been ahead of its entry's time, up to
-    /// [`MAX_DATE_LEAD`].
+    /// The most by which any transfer's date has been ahead of its entry's time. Leads of more than
+    /// [`MAX_DATE_LEAD`] are ignored, since those transfers are refused.
     pub date_lead: Duration,
 }
 
@@ -120,15 +120,16 @@ impl WindowState {
     }
 
     /// Whether a transfer dated `created_at` and logged at `time` must be refused, because its date
-    /// is before the ID window or too far in the future.
+    /// is at or before the horizon's time, or more than [`MAX_DATE_LEAD`] after `time`.
     #[inline]
     pub(crate) fn is_outside(&self, created_at: Timestamp, time: Timestamp) -> bool {
         created_at <= self.horizon.time || created_at - time > MAX_DATE_LEAD
     }
 
-    /// Updates `date_lead` with how far a transfer's date is ahead of its entry's time.
-    /// [`Self::horizon_after`] adds `date_lead` to each new horizon's time, so that any transfer
-    /// that has left the window is refused as too old if it is sent again.
+    /// Updates `date_lead` with how far a transfer's date is ahead of its entry's time, unless that
+    /// exceeds [`MAX_DATE_LEAD`]. [`Self::horizon_after`] adds `date_lead` to each new horizon's
+    /// time, so that any transfer that has left the window is refused as too old if it is sent
+    /// again.
     #[inline]
     pub(crate) fn note_date(&mut self, created_at: Timestamp, time: Timestamp) {
         let lead = created_at - time;

@@ -3,7 +3,7 @@
 use std::fmt;
 
 /// The name of one log, which is the first line of its checkpoints: `mendlog/` and then the
-/// cluster's founding, as `mendlog status` shows it.
+/// ledger's ID, followed by its incarnation unless that is 0, as `mendlog status` shows it.
 ///
 /// A restore gives the log a new origin, because the restored log may put other entries at
 /// positions that have already been signed.

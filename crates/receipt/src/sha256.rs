@@ -17,8 +17,8 @@ const INITIAL_STATE: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 ];
 
-/// Hashes the concatenation of `parts`. This is fastest if the padded input fits in `BLOCKS`
-/// blocks.
+/// Hashes the concatenation of `parts`. If the padded input does not fit in `BLOCKS` blocks of 64
+/// bytes, a slower path that allocates is used.
 #[inline(always)]
 pub fn sha256<const BLOCKS: usize>(parts: &[&[u8]]) -> [u8; 32] {
     let length: usize = parts.iter().map(|part| part.len()).sum();

@@ -134,7 +134,8 @@ pub fn consistency_proof<E>(
         return Ok(Vec::new());
     }
     let (shared, siblings) = consistency_nodes(old_size, size);
-    // A shared node that starts at leaf 0 is the old root, which the verifier already has.
+    // The proof starts with the hash of `shared`, a subtree of both trees. If that subtree starts
+    // at leaf 0, it is the old root, which the verifier already has, so it is left out.
     let nodes = (shared.start > 0)
         .then_some(shared)
         .into_iter()
@@ -262,7 +263,8 @@ mod tests {
         Ok(defined_root(subtree.leaves()))
     }
 
-    /// Copies of `proof` with one hash changed, with one removed, and with one added.
+    /// Returns wrong versions of `proof`: one with a hash appended, and for each of its hashes, one
+    /// with that hash changed and one with it removed.
     fn wrong_proofs(proof: &[TreeHash]) -> Vec<Vec<TreeHash>> {
         let mut wrong = vec![[proof, &[[0; 32]]].concat()];
         for index in 0..proof.len() {

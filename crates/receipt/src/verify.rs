@@ -61,7 +61,8 @@ impl Keys {
         Ok(Self(keys))
     }
 
-    /// Verifies the text of a receipt.
+    /// Verifies the text of a receipt: its inclusion proof, its opening if it has one, and the
+    /// signatures of a majority of the replicas.
     pub fn verify_receipt(&self, receipt: &str) -> Result<VerifiedLeaf, Error> {
         let receipt: Receipt = receipt.parse()?;
         if !receipt.is_included() {

@@ -175,9 +175,10 @@ impl ClientTables {
         Ok(ClientHistory(rows))
     }
 
-    /// Returns the work that writes the oldest pending flush of the in-memory client table to disk,
-    /// compacting it with the newest client tables there. Pass the resulting table to
-    /// [`Self::install`].
+    /// Returns the work that writes the oldest pending flush of request numbers to disk as a new
+    /// table, or `None` if no flush is pending. The work merges the flush with the newest tables on
+    /// disk, for as long as the next one covers fewer than twice as many segments as the output so
+    /// far. Pass the resulting table to [`Self::install`].
     pub fn write_next(&self, store: &Store) -> Option<BoxedWork<Table>> {
         let flush = self.pending.front()?;
         let mut name = TableName {

@@ -14,7 +14,7 @@ pub enum TableKind {
     SegmentIndex = 1,
     /// A sorted run of the ID index, like an SSTable in an LSM tree.
     Run = 2,
-    /// The accounts' balances, the open holds and the client table at a checkpoint.
+    /// The accounts' balances, the open holds and the in-memory client table at a checkpoint.
     Snapshot = 3,
     /// The list of the tables that make up a checkpoint.
     Manifest = 4,
@@ -22,7 +22,7 @@ pub enum TableKind {
     AccountTable = 5,
     /// The list of an epoch's segments.
     Epoch = 6,
-    /// Each client's lowest and highest request number in a range of epochs.
+    /// Each client's lowest and highest request number in each epoch of a range.
     Clients = 8,
 }
 
@@ -109,7 +109,7 @@ pub enum FileName {
     /// A temporary copy of log blocks that are being written over damaged ones, so that a crash
     /// during the repair cannot destroy them.
     Repair {
-        /// 64 bits of the first block's hash.
+        /// The first 64 bits of the hash of the first block in the file.
         first: u64,
         /// The number of blocks in the file.
         blocks: u16,
@@ -119,7 +119,8 @@ pub enum FileName {
     /// The file of one table.
     Table(TableName),
     /// A backup of whatever `mendlog recover` replaced or dropped, named by the incarnation that
-    /// the recovery began. It is never removed.
+    /// the recovery began. `mendlog restore` stores its plan under the same name. The file is never
+    /// removed.
     Recovery(u64),
 }
 

@@ -20,9 +20,10 @@ pub const MAX_BATCH_BLOCKS: usize = 512;
 pub struct Batch(Arc<[LogBlock]>);
 
 impl Batch {
-    /// Groups `blocks` into whole batches, stopping where the hash chain breaks. The caller must
-    /// know that the first block starts a batch, for example by checking that the result
-    /// [`follows`](Self::follows) a head.
+    /// Groups `blocks` into whole batches, stopping at the first block that is malformed, breaks
+    /// the hash chain or makes a batch too long. Blocks after the last whole batch are dropped. The
+    /// caller must know that the first block starts a batch, for example by checking that the
+    /// result [`follows`](Self::follows) a head.
     pub fn split(blocks: impl IntoIterator<Item = Block>) -> Vec<Self> {
         let mut batches = Vec::<Self>::new();
         let mut open = Vec::<LogBlock>::new();
@@ -143,7 +144,7 @@ impl BatchWriter {
         }
     }
 
-    /// Returns whether an entry with a payload of this size would be the first in its block.
+    /// Returns whether an entry with a payload of this many bytes would be the first in its block.
     pub fn would_start_block(&self, payload: usize) -> bool {
         self.body.is_empty() || self.body.len() + Frame::size(self.body.len(), payload) > BODY_SIZE
     }

@@ -22,7 +22,7 @@ pub(crate) const HEADER_SIZE: usize = 64;
 /// The first [`HEADER_SIZE`] bytes of a block.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Header {
-    /// The hash of all the block's other bytes, including padding.
+    /// The hash of the whole block, including padding, computed with this field set to zero.
     pub(crate) hash: Hash,
     pub(crate) parent: Hash,
     ledger: u64,
@@ -112,8 +112,8 @@ impl Block {
         }
     }
 
-    /// Parses and verifies a block. This is the only place where bytes from a disk or a peer become
-    /// a `Block`.
+    /// Parses a block, and verifies it against the hash in its own header. This is the only place
+    /// where a whole block from a disk or a peer becomes a `Block`.
     pub fn verify(bytes: Bytes) -> Result<Self, Flaw> {
         let mut unhashed: [u8; BLOCK_SIZE] = bytes[..].try_into().map_err(|_| Flaw::Absent)?;
         let header = Header::claimed(&unhashed).ok_or(Flaw::Garbled)?;
@@ -255,7 +255,8 @@ pub enum Flaw {
     #[error("it is not on this disk, and the archive cannot be reached")]
     Unreachable,
     /// The block is intact, but belongs to a checkpoint of a level that this build does not
-    /// implement. Only the offline tools meet this, because a replica takes no such checkpoint.
+    /// implement. Only the offline tools get this error, because a replica never accepts such a
+    /// checkpoint.
     #[error("it is at level {0}, which needs a newer mendlog")]
     NewerLevel(Level),
 }

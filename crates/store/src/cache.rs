@@ -57,7 +57,8 @@ impl Cache {
         cache
     }
 
-    /// Changes the capacity. Excess blocks are evicted as new ones are inserted.
+    /// Changes the capacity to about `blocks` blocks. Excess blocks are evicted as new ones are
+    /// inserted.
     pub(crate) fn resize(&self, blocks: usize) {
         self.generation.store(blocks / SHARDS / 2, Relaxed);
     }

@@ -16,7 +16,8 @@ use crate::{Address, BLOCK_SIZE, Block, BlockRef, LedgerId, LogBlock};
 
 /// The most distinct damaged copies that are kept for one block. It bounds the cost of the search.
 const COPIES: usize = 16;
-/// The most parent hashes that are tried for one block body. It bounds the cost of the search.
+/// The most candidate hashes of the previous block that are tried for one block body, besides the
+/// parent hashes in the copies' own headers. It bounds the cost of the search.
 const GUESSES: usize = 16;
 
 /// Collects the damaged copies that replicas hold of a wanted log block and of the blocks before
@@ -62,7 +63,8 @@ impl ChainSplicer {
         Self { known, ..self }
     }
 
-    /// Adds one replica's bytes for log block `index`.
+    /// Adds one replica's bytes for log block `index`. The copy is ignored if it has the wrong
+    /// size, is a duplicate, or would exceed the limit on copies of one block.
     pub fn add(&mut self, index: u64, copy: Bytes) {
         let copies = self.copies.entry(index).or_default();
         if copy.len() == BLOCK_SIZE && copies.len() < COPIES && !copies.contains(&copy) {

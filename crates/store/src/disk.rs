@@ -45,8 +45,8 @@ pub trait Disk: Send + Sync {
     /// Returns the free space in bytes.
     fn free_bytes(&self) -> io::Result<u64>;
 
-    /// Fails if the file exists and cannot be opened. It reads zero blocks, so a bad sector cannot
-    /// cause the failure, and the contents may well be intact.
+    /// Fails if the file exists and cannot be opened. The check reads no blocks, so a failure is
+    /// never caused by a bad sector, and does not mean that the file's contents are damaged.
     fn check_access(&self, file: FileName) -> io::Result<()> {
         let opened = self.read(file, 0, 0).map(drop);
         opened.map_err(|error| io::Error::new(error.kind(), format!("cannot open {file}: {error}")))

@@ -37,7 +37,8 @@ impl DurableWrite {
         self.extents.iter().map(|extent| extent.blocks.len()).sum()
     }
 
-    /// Writes every extent, and then flushes each file once. It blocks.
+    /// Writes every extent, and then flushes each file once. The call blocks until the flushes
+    /// finish.
     pub fn perform(&self, disk: &dyn Disk) -> io::Result<()> {
         self.write_unflushed(disk)?;
         let mut files: Vec<_> = self.extents.iter().map(|extent| extent.file).collect();

@@ -65,7 +65,8 @@ impl<'a> Frame<'a> {
         })
     }
 
-    /// Appends an entry to `body`, and returns its checksum, which seeds the next entry's.
+    /// Appends an entry to `body`, and returns its checksum. `chain` is the previous entry's
+    /// checksum, which seeds this one's. `last` marks the entry as the last of its batch.
     pub(crate) fn write(
         body: &mut Vec<u8>,
         stamp: Stamp,
@@ -127,7 +128,8 @@ impl LogBlock {
     /// An upper limit on positions, which lets them be packed into outcome records and index pairs.
     const POSITION_LIMIT: u64 = 1 << 45;
 
-    /// Parses a block's entries. Returns `None` if no primary could have written the block.
+    /// Parses a block's entries, without verifying their checksums. Returns `None` if the block is
+    /// not a log block, or if its entries are not correctly framed and numbered.
     pub fn parse(block: Block) -> Option<Self> {
         let (Address::Log(_), body) = (block.address(), block.body()) else {
             return None;

@@ -43,7 +43,8 @@ impl Default for Geometry {
 }
 
 impl Geometry {
-    /// The geometry for production. An epoch has about 290 million entries, and takes 36 GB.
+    /// The geometry for production. An epoch has about 290 million entries, and takes about 36 GB
+    /// of storage.
     pub const STANDARD: Self = Self {
         log_file_blocks: 16_384,
         segment_blocks: 12_288,

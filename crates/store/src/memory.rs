@@ -1,5 +1,6 @@
-//! A fault-free in-memory [`Disk`], for tests that inject their own damage. The simulator has a
-//! disk that injects faults by itself.
+//! An in-memory [`Disk`], for tests and for stores that need no real disk. It fails only when a
+//! test makes it full or edits its files. The simulator has a separate disk that injects random
+//! faults.
 
 use std::collections::BTreeMap;
 use std::io;

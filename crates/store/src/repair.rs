@@ -125,8 +125,9 @@ impl Store {
         })
     }
 
-    /// Durably saves `blocks` in a repair file, and returns its name. If the disk is full, the
-    /// repair goes ahead without the copy, since it must not wait for free space.
+    /// Durably saves `blocks` in a repair file, and returns the file's name, or `None` if there are
+    /// no blocks. A full disk is not an error: the repair then goes ahead without the copy, since
+    /// it must not wait for free space.
     fn save(&self, blocks: &[Block]) -> io::Result<Option<FileName>> {
         let Some(first) = blocks.first() else {
             return Ok(None);
@@ -152,8 +153,8 @@ impl Store {
             Ok(()) => Ok(Some(file)),
             Err(error) if error.kind() == io::ErrorKind::StorageFull => Ok(Some(file)),
             Err(error) => {
-                // The flush failed, so remove the repair file. Otherwise a retry could read it back
-                // correctly from a cache, and wrongly take it to be durable.
+                // The write or the flush failed, so remove the repair file. Otherwise a retry could
+                // read it back correctly from a cache, and wrongly take it to be durable.
                 self.disk().remove(file).ok();
                 Err(error)
             }

@@ -63,7 +63,7 @@ struct Shared {
     /// The cache for blocks that point to other blocks: tables' Merkle trees, and segments' block
     /// lists.
     directories: Cache,
-    /// The cache for the newest index runs, filled as they are written.
+    /// The cache for index runs that have been merged at most once, filled as they are written.
     fresh_runs: Cache,
     written: AtomicU64,
     floor: Mutex<PruneFloor>,
@@ -169,7 +169,7 @@ impl Store {
         *self.0.floor.lock() = floor;
     }
 
-    /// Returns the total size of the cached blocks.
+    /// Returns the total size of the cached blocks, in bytes.
     pub fn cached_bytes(&self) -> u64 {
         let caches = [
             &self.0.log,
@@ -183,7 +183,8 @@ impl Store {
             .sum()
     }
 
-    /// Returns the number of bytes submitted for writing since the store was created.
+    /// Returns how many bytes of log and table blocks have been submitted for writing since the
+    /// store was created.
     pub fn written_bytes(&self) -> u64 {
         self.0.written.load(Ordering::Relaxed)
     }
@@ -210,8 +211,8 @@ impl Store {
         Ok(block)
     }
 
-    /// Reads non-adjacent blocks, several in parallel. They are cached only by the operating
-    /// system.
+    /// Reads non-adjacent blocks, several in parallel. Blocks that are read from the disk are not
+    /// added to the store's caches, though the operating system may cache them.
     pub fn read_scattered(&self, names: &[BlockRef]) -> Result<Vec<Block>, Damage> {
         let mut blocks = Vec::with_capacity(names.len());
         let at_once = if self.is_read_through() {
@@ -260,8 +261,8 @@ impl Store {
         }
     }
 
-    /// Tries the page cache first, and then the device. Only a failed read of the device is
-    /// reported as damage.
+    /// Reads a block through the operating system's page cache, and from the device if that fails.
+    /// Only a failed read of the device is reported as damage.
     fn read_prefetched(&self, name: BlockRef) -> Result<Block, Damage> {
         self.read_buffered(name)
             .map_or_else(|| self.check(&[name]).remove(0), Ok)
@@ -323,7 +324,8 @@ impl Store {
         )
     }
 
-    /// Reads and verifies blocks from the device, bypassing the caches.
+    /// Reads and verifies blocks from the device, bypassing the caches. A read-through store asks
+    /// its source for any block that is not intact on the device.
     pub fn check(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
         let mut results = Vec::with_capacity(names.len());
         for run in names.chunk_by(|a, b| is_next(a.address, b.address)) {
@@ -356,7 +358,8 @@ impl Store {
     }
 
     /// Like [`check`](Self::check), but also flushes the blocks' files, because a killed process
-    /// may have written them without flushing.
+    /// may have written them without flushing. A block whose file cannot be flushed is reported as
+    /// unreadable.
     pub fn check_durable(&self, names: &[BlockRef]) -> Vec<Result<Block, Damage>> {
         let mut results = self.check(names);
         let mut flushed = None;
@@ -403,7 +406,8 @@ impl Store {
         found
     }
 
-    /// Like [`survey`](Self::survey), for blocks that are all in one file.
+    /// Like [`survey`](Self::survey), for blocks that are all in one file. It does not read absent
+    /// blocks a second time.
     fn survey_row(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
         let (file, offset) = self.0.geometry.place(first);
         let bytes = self.0.disk.read(file, offset, count);
@@ -432,14 +436,16 @@ impl Store {
         (0..count).map(nth_block).collect()
     }
 
-    /// Returns the raw, unverified bytes at an address, for splicing.
+    /// Returns the raw, unverified bytes at an address, for splicing, or `None` if the read fails.
+    /// A short read is padded with zeros.
     pub fn raw_block(&self, address: Address) -> Option<Bytes> {
         let (file, offset) = self.0.geometry.place(address);
         Some(padded(&self.0.disk.read(file, offset, 1).ok()?))
     }
 
     /// Returns the raw bytes of log block `index` and of the `reach` blocks before it, with their
-    /// indexes. At most `most` blocks are returned, starting from the earliest.
+    /// indexes. At most `most` blocks are returned, starting from the earliest. Blocks that cannot
+    /// be read are left out.
     pub fn raw_blocks_through(
         &self,
         index: u64,
@@ -473,7 +479,8 @@ impl Store {
         self.flush_blocks(blocks)
     }
 
-    /// Flushes the files that hold `blocks`, and caches any that belong to a new index run.
+    /// Flushes the files that hold `blocks`, and caches those that belong to an index run which has
+    /// been merged at most once.
     pub(crate) fn flush_blocks(&self, blocks: &[Block]) -> io::Result<()> {
         let mut files: Vec<_> = blocks
             .iter()
@@ -599,8 +606,8 @@ impl Store {
         }
     }
 
-    /// Returns how many blocks from `address` on can be covered by one disk call without crossing
-    /// into the next file.
+    /// Returns how many blocks from `address` on can be covered by one disk call, which has at most
+    /// [`STRIDE`] blocks and cannot cross into the next file.
     pub(crate) fn stride_from(&self, address: Address) -> usize {
         let log_file = u64::from(self.0.geometry.log_file_blocks);
         match address {

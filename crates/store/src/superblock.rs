@@ -59,10 +59,10 @@ const SPARES: usize = 2;
 /// the disk accepts writes.
 const PROBE: (FileName, u64) = (FileName::Superblock, 128);
 
-/// If some slots were unreadable at startup, they may hide newer superblock versions, so the next
-/// sequence number jumps by this much. Those hidden versions then cannot outrank later writes if
-/// the slots become readable again. The jump is even, so that writes keep alternating between the
-/// two main pairs of slots.
+/// If the pair that would hold a newer superblock version had no intact copy at startup, the next
+/// sequence number jumps by this much. Any versions that are hidden in that pair then cannot
+/// outrank later writes if its slots become readable again. The jump is even, so that writes keep
+/// alternating between the two main pairs of slots.
 const SEQUENCE_SKIP: u64 = 1 << 32;
 
 /// Returns the pair that holds the version with this sequence number.
@@ -301,8 +301,8 @@ pub enum Doubt {
 #[derive(Clone, Debug)]
 pub struct Reading {
     /// The newest copy that belongs to this directory. Sectors from other directories may be
-    /// present, so the directory's own ID (the *owner*) is taken to be the ID with the most intact
-    /// sectors.
+    /// present, so unless the directory's ID is already known, it is taken to be the ID that the
+    /// most intact sectors carry.
     pub newest: Option<SuperblockCopy>,
     /// What a newer version, now destroyed, could have changed.
     pub doubt: Doubt,
@@ -315,8 +315,9 @@ pub struct Reading {
     pub owned_slots: usize,
     /// Whether some sectors carry another directory's ID.
     pub has_strays: bool,
-    /// Whether it is uncertain which directory ID is this directory's own, because another ID would
-    /// have as many sectors if all the unreadable sectors carried it.
+    /// Whether it is uncertain which directory ID is this directory's own, because some slots are
+    /// unreadable, and another ID would have at least as many sectors if all the unreadable sectors
+    /// carried it.
     pub could_be_outvoted: bool,
     /// Whether the two blocks of some pair hold different versions. This can follow a crash or a
     /// lost write, and is harmless.
@@ -338,14 +339,15 @@ impl Reading {
     /// The number of blocks that hold copies of the superblock.
     pub const BLOCKS: u64 = SLOTS.len() as u64;
 
-    /// Returns whether both pairs of slots in the main file are destroyed, which leaves only the
-    /// spare file. Any number of versions may then be lost. A power cut alone cannot cause this.
+    /// Returns whether both pairs of slots in the main file are destroyed, while the spare file
+    /// still has an intact copy. Any number of versions may then be lost. A power cut alone cannot
+    /// cause this.
     pub fn has_only_spares(&self) -> bool {
         self.destroyed_pairs == [true, true, false]
     }
 
-    /// Interprets the slots for the given owner or, if none is given, for the one with the most
-    /// intact sectors.
+    /// Interprets the slots, counting only the copies whose origin (format version and directory
+    /// ID) is `owner`. If no owner is given, it is the origin with the most intact sectors.
     fn of(slots: Vec<io::Result<Vec<SuperblockCopy>>>, owner: Option<Origin>) -> Self {
         let errors = SLOTS
             .iter()

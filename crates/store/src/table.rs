@@ -99,8 +99,8 @@ impl Table {
         store.read_directory(self.block_name(store, index)?)
     }
 
-    /// Returns whether the tree blocks above a leaf are cached, which means that this part of the
-    /// table was read recently.
+    /// Returns whether the Merkle tree blocks above a leaf are all cached, so that the leaf's hash
+    /// can be found without reading the disk.
     pub fn is_name_cached(&self, store: &Store, leaf: u64) -> bool {
         self.cached_name(store, leaf).is_some()
     }

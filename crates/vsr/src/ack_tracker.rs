@@ -12,8 +12,8 @@ use mendlog_base::{Head, Instant, ReplicaId, View};
 use crate::common::Common;
 use crate::{Effect, Message};
 
-/// The highest head that each replica has acked in one view. There is no entry for a replica that
-/// has not caught up since a restart, because such a replica does not ack (rule 12).
+/// The highest head that each replica has acked in one view. A replica has no entry until it acks,
+/// which it does not do while it is still catching up after a restart (rule 12).
 #[derive(Default)]
 pub(crate) struct AckTracker([Option<Head>; ReplicaId::LIMIT as usize]);
 
@@ -46,7 +46,8 @@ impl AckTracker {
 }
 
 /// Measures how long a majority takes to answer the primary's heartbeats. If it takes long, backups
-/// count acks themselves, which saves them a round trip but takes five times as many messages.
+/// count acks themselves, which saves them a round trip but takes five times as many ack messages
+/// in a cluster of six.
 pub(crate) struct QuorumRtt {
     /// The number of the heartbeat round that is being timed, and when it began.
     timing: Option<(u64, Instant)>,
@@ -96,9 +97,9 @@ impl QuorumRtt {
         common.now - self.near_at > common.timing.far_after()
     }
 
-    /// Whether a majority has taken longer than the timeout to answer every heartbeat, for a long
-    /// time. A correctly configured cluster never has such delays, so this replica's own links are
-    /// probably bad.
+    /// Whether a majority has not answered any timed round of heartbeats within the timeout, for
+    /// longer than `Timing::remote_after`. A correctly configured cluster never has such delays, so
+    /// this replica's own links are probably bad.
     pub fn is_remote(&self, common: &Common) -> bool {
         common.now - self.within_timeout_at > common.timing.remote_after()
     }
@@ -127,7 +128,9 @@ impl BackupCommit {
         }
     }
 
-    /// Broadcasts this backup's `own` ack if it is new, and reports any new commit point.
+    /// Reports any new commit point. While `shares_until` has not passed, it also sends this
+    /// backup's `own` ack to the other backups, if that ack is new. It does nothing until the
+    /// primary has broadcast an ack in this view.
     pub fn poll(&mut self, common: &mut Common, view: View, own: Option<Head>) {
         let primary = common.quorums.owner(view);
         let Some(allowed) = self.ack_tracker.of(primary) else {

@@ -83,8 +83,8 @@ impl Backup {
             .on_ack(common, common.quorums.owner(self.view), from, head);
     }
 
-    /// Records a caught-up peer's answer to `Recovery`. An answer from a peer in a later view is
-    /// ignored.
+    /// Records a caught-up peer's answer to `Recovery`. `leading` is the end of the peer's log, if
+    /// the peer is a primary. An answer from a peer in a later view is ignored.
     pub fn on_recovery_response(&mut self, from: ReplicaId, view: View, leading: Option<Head>) {
         if let CatchUpPath::Recovering {
             agreeing,
@@ -158,8 +158,8 @@ impl Backup {
         }
     }
 
-    /// How much of the view's log this replica must hold to be caught up after a restart. While
-    /// that is unknown, this returns `None` and keeps sending `Recovery`.
+    /// Returns the head up to which this replica must hold the view's log to be caught up after a
+    /// restart. While that head is unknown, this returns `None` and keeps sending `Recovery`.
     fn proof(&mut self, common: &mut Common) -> Option<Head> {
         let CatchUpPath::Recovering {
             agreeing,

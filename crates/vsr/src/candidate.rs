@@ -246,7 +246,8 @@ impl Candidate {
             .fold(Head::GENESIS, Head::max)
     }
 
-    /// When the current stage times out.
+    /// When the current stage times out. If a majority has reported but the reports cannot be
+    /// trusted yet, the timeout for gathering starts only when the grace period ends.
     fn gives_up_at(&self, common: &Common) -> Instant {
         match self.stage {
             Stage::Gathering if self.has_majority(common) => {

@@ -79,10 +79,11 @@ pub(crate) struct Common {
     pub caught_up: bool,
     /// The highest view that any peer has mentioned. This replica campaigns only for a higher one.
     pub seen: View,
-    /// How many view changes in a row have failed. The timeouts grow with this count.
+    /// How many times this replica has resigned, abandoned a view change or received a pre-vote too
+    /// late, since it last saw a view commit. The timeouts grow with this count.
     pub failed_view_changes: u32,
-    /// An amount that is added to every timeout. The caller's failure detector sets it while the
-    /// whole cluster keeps stalling.
+    /// An amount that is added to the election timeout and to the timeouts of a view change. The
+    /// caller's failure detector sets it while the whole cluster keeps stalling.
     pub extra_timeout: Duration,
     /// A wait that is shorter than the full timeout, which the caller sets while the network is
     /// steady. If it is set, a backup starts a pre-vote once the primary has been silent this long.
@@ -108,7 +109,8 @@ impl Common {
         }
     }
 
-    /// The timeout for one step of a view change. It grows with each failed attempt.
+    /// The timeout for one step of a view change, including `extra_timeout`. See
+    /// `Timing::step_timeout` for how failed view changes lengthen it.
     pub fn step_timeout(&self) -> Duration {
         self.timeout_for_steps(1)
     }
@@ -177,9 +179,10 @@ impl Common {
         }
     }
 
-    /// Marks this replica as caught up, and so no longer suspect, once it durably holds the view's
-    /// log up to the head `proof` (rules 10 and 11). If the hard state has `lost_state` set, this
-    /// clears the flag first, and the replica stays suspect until that change is flushed.
+    /// Marks this replica as caught up, and so no longer suspect, once `log_state.checked` is true
+    /// and the replica durably holds the view's log up to the head `proof` (rules 10 and 11). If
+    /// the hard state has `lost_state` set, this clears the flag first, and the replica stays
+    /// suspect until that change is flushed.
     pub fn mark_caught_up(&mut self, view: View, proof: Head, log_state: &LogState) {
         if self.caught_up
             || !log_state.checked

@@ -17,8 +17,8 @@ pub(crate) const NO_PROGRESS_STEPS: u32 = 6;
 /// the candidate's own disk hangs.
 pub(crate) const FETCH_STEPS: u32 = 16;
 
-/// How many timeouts a replica that is unfit to lead waits before it campaigns, so that a fitter
-/// replica can win first.
+/// How many multiples of [`Timing::timeout`] a replica that is unfit to lead waits before it
+/// campaigns, so that a fitter replica can win first.
 const UNFIT_DELAY_TIMEOUTS: u32 = 6;
 
 /// The timeout of a view change step doubles at most this many times.
@@ -41,16 +41,17 @@ pub struct Timing {
     /// long to answer a heartbeat, backups send acks to each other and find the commit point
     /// themselves.
     pub far: Duration,
-    /// How many timeouts must pass without a round trip shorter than `far` before backups start to
-    /// count acks.
+    /// How many multiples of `timeout` must pass without a round trip shorter than `far` before
+    /// backups start to count acks.
     pub far_after_timeouts: u32,
     /// A replica whose log is more than this many blocks behind the commit point does not campaign.
     pub max_lag_blocks: u64,
 }
 
 impl Timing {
-    /// The timeout for one step of a view change. It doubles with every second failed attempt, so
-    /// that it eventually exceeds what the slowest disks and links need.
+    /// The timeout for one step of a view change. It doubles after every second failed view change,
+    /// at most [`MAX_BACKOFF_DOUBLINGS`] times, to allow for disks and links that are slower than
+    /// the configured timeout.
     pub(crate) fn step_timeout(&self, failed_view_changes: u32) -> Duration {
         self.timeout * (1 << (failed_view_changes / 2).min(MAX_BACKOFF_DOUBLINGS))
     }
@@ -60,7 +61,8 @@ impl Timing {
         self.timeout * UNFIT_DELAY_TIMEOUTS
     }
 
-    /// How long a candidate that has failed waits before it campaigns again.
+    /// How long a candidate that has failed waits before it campaigns again: one timeout for each
+    /// failed view change, up to the delay of a replica that is unfit to lead.
     pub(crate) fn campaign_backoff(&self, failed_view_changes: u32) -> Duration {
         self.timeout * failed_view_changes.min(UNFIT_DELAY_TIMEOUTS)
     }

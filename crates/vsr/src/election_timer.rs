@@ -120,9 +120,9 @@ impl ElectionTimer {
         self.pre_vote_ok[from.index()] = Some((sent, commit));
     }
 
-    /// Sends pre-vote requests once it is this replica's turn. Returns true when a majority has
-    /// granted pre-votes, unless one of those peers has a log so far ahead that the peer should
-    /// lead instead.
+    /// Sends pre-vote requests once it is this replica's turn. Returns true when this replica and
+    /// the peers that have recently granted pre-votes form a majority, unless one of those peers
+    /// has committed so much more that the peer should lead instead.
     pub fn should_campaign(&mut self, common: &mut Common, log_state: &LogState) -> bool {
         if log_state.loading {
             self.loading_at = common.now;
@@ -173,7 +173,8 @@ impl ElectionTimer {
             .fold(self.expires_at, Instant::min)
     }
 
-    /// When it is this replica's turn to ask for pre-votes.
+    /// When it is this replica's turn to ask for pre-votes. The turn comes after the replica starts
+    /// to suspect the primary, and is staggered by its place in round-robin order.
     fn turn_at(&self, common: &Common, log_state: &LogState) -> Instant {
         // Do not campaign while the state machine is loading. As primary, this replica could answer
         // no calls, and would have to resign in favour of whichever replica finished loading first.
@@ -198,7 +199,8 @@ impl ElectionTimer {
 /// Whether this replica's log is so far behind `commit` that a replica which already has those
 /// blocks should lead instead.
 pub(crate) fn is_too_far_behind(common: &Common, log_state: &LogState, commit: Head) -> bool {
-    // Fetching pruned blocks from the archive is slow, and no view change should depend on it.
+    // Allow no lag if the missing blocks may have been pruned from the peers' disks. They would
+    // have to be fetched from the archive, which is too slow for a view change.
     let max_lag = if log_state.may_lack_pruned_blocks {
         0
     } else {

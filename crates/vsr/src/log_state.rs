@@ -16,9 +16,9 @@ pub struct HardState {
     /// Whether the disk was blank or had lost its superblock, and the replica has not caught up
     /// since (rule 2).
     pub lost_state: bool,
-    /// An upper bound on how many blocks the replica may have acked (rule 14). It is set if
-    /// `lost_state` is true only because the newest superblock, which recorded the exact head of
-    /// the log, was lost.
+    /// An upper bound on how many log blocks the replica may have acked (rule 14). It is set when
+    /// the replica has lost only its newest superblock, and with it the exact head of its log.
+    /// `lost_state` is then true as well.
     pub max_acked_blocks: Option<u64>,
 }
 

@@ -1,8 +1,8 @@
 //! The protocol's messages. Log blocks travel in the caller's own messages, such as its `Prepare`.
 //!
-//! Every reply carries the boot ID of the process that asked, so that a reply to an earlier process
-//! is never mistaken for a reply to the current one (rule 4). Acks carry a view instead of a boot
-//! ID. That is enough, because only one process ever leads a given view.
+//! Every reply except `Refuse` carries the boot ID of the process that asked, so that a reply to an
+//! earlier process is never mistaken for a reply to the current one (rule 4). Acks carry a view
+//! instead of a boot ID. That is enough, because only one process ever leads a given view.
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
@@ -61,9 +61,9 @@ impl Report {
     }
 
     /// The trust level that this report counts as, when `best` is the highest-ranking report. An
-    /// `Unsure` replica may have acked more blocks than it reports. That does not matter if even
-    /// `max_acked_blocks` blocks would not outrank `best`, so the replica then counts as merely
-    /// `Suspect` (rule 14).
+    /// `Unsure` replica may have acked more blocks than it reports. If its log would not outrank
+    /// `best` even at a length of `max_acked_blocks`, the uncertainty cannot affect the choice of
+    /// log, so the replica counts as `Suspect` (rule 14). Any other trust level is unchanged.
     pub(crate) fn trust_level_beside(&self, best: &Self) -> TrustLevel {
         match self.trust_level {
             TrustLevel::Unsure { max_acked_blocks }
@@ -190,13 +190,14 @@ pub enum Message {
         head: Head,
         /// The primary's commit point.
         commit: Head,
-        /// The number of this heartbeat.
+        /// The heartbeat's round number, which counts up from 1 in each view. Backups echo it in
+        /// `PrepareOk`.
         round: u64,
         /// Whether the primary has not heard from a majority within the suspicion timeout. If so,
         /// the backups may start a pre-vote to replace it.
         isolated: bool,
     },
-    /// From a backup, after each heartbeat and whenever its ack advances.
+    /// A backup's report to the primary, sent after each heartbeat and whenever its ack advances.
     PrepareOk {
         /// The view that the backup follows.
         view: View,

@@ -27,8 +27,9 @@ pub struct Node {
     /// The caller's clock at the last tick.
     ticked_at: Instant,
     retired: bool,
-    /// Whether, when this replica last resigned as primary, a majority had for a long time been
-    /// taking longer than the timeout to answer its heartbeats. See [`is_remote`](Self::is_remote).
+    /// The value that `QuorumRtt::is_remote` had when this replica last resigned as primary:
+    /// whether a majority had long been slow to answer its heartbeats. See
+    /// [`is_remote`](Self::is_remote).
     was_remote: bool,
     /// The hard state when the invariants were last checked.
     checked_state: HardState,
@@ -116,9 +117,9 @@ impl Node {
         self.common.hard_state
     }
 
-    /// Call when a replica on a new or blank disk has joined a cluster. Pass `empty` as true unless
-    /// the replica was one of those that created the cluster. The replica's wait for its turn to
-    /// campaign starts now.
+    /// Call when a replica on a new or blank disk has joined a cluster. `empty` says that the
+    /// replica may have acked entries on an earlier disk, and must be true unless the replica
+    /// helped to create the cluster. The replica's wait for its turn to campaign starts now.
     pub fn join(&mut self, empty: bool) {
         self.common.hard_state.lost_state |= empty;
         self.election_timer = ElectionTimer::expired(&self.common);
@@ -164,7 +165,8 @@ impl Node {
         }
     }
 
-    /// On a primary, the backups that last reported at least this many blocks of its log.
+    /// On a primary, the backups that had at least `blocks` blocks of its log when they last
+    /// reported. In any other role, the set is empty.
     pub fn backups_with(&self, blocks: u64) -> ReplicaSet {
         match &self.role {
             Role::Primary(primary) => primary.backups_with(&self.common, blocks),
@@ -212,7 +214,8 @@ impl Node {
         std::mem::take(&mut self.common.effects)
     }
 
-    /// Advances the clock. Call it before any other method whenever time has passed.
+    /// Advances the protocol's clock, by at most two heartbeat periods in one call. Call it before
+    /// any other method whenever time has passed.
     pub fn tick(&mut self, now: Instant) {
         self.common.now =
             self.common.now + (now - self.ticked_at).min(self.common.timing.max_tick());
@@ -441,19 +444,21 @@ impl Node {
         }
     }
 
-    /// How long one step of a view change may take. It grows with each failed view change.
+    /// How long one step of a view change may take, including the [extra
+    /// timeout](Self::extra_timeout). The rest of it doubles after every second failed view change,
+    /// up to 16 times [`Timing::timeout`].
     pub fn step_timeout(&self) -> Duration {
         self.common.step_timeout()
     }
 
-    /// The extra time that is currently added to every timeout, because the whole cluster keeps
-    /// stalling.
+    /// The extra time that is currently added to the election timeout and the timeouts of a view
+    /// change, because the whole cluster keeps stalling.
     pub fn extra_timeout(&self) -> Duration {
         self.common.extra_timeout
     }
 
-    /// Sets the extra time that is added to every timeout. The caller's failure detector chooses
-    /// it.
+    /// Sets the [extra timeout](Self::extra_timeout). The caller's failure detector chooses the
+    /// amount.
     pub fn set_extra_timeout(&mut self, extra_timeout: Duration) {
         self.common.extra_timeout = extra_timeout;
     }
@@ -475,7 +480,8 @@ impl Node {
         self.resign(Reason::Shutdown);
     }
 
-    /// Does whatever is due, and returns the time by which to call it again.
+    /// Runs the election timer and the current role, and sends any request for a read index that is
+    /// due. Returns the time on the caller's clock by which to call it again.
     pub fn poll(&mut self, log_state: &LogState) -> Instant {
         let leads = matches!(self.role, Role::Candidate(_) | Role::Primary(_));
         if !leads
@@ -599,8 +605,8 @@ impl Node {
         self.election_timer.on_candidate_message(&self.common);
     }
 
-    /// Handles a heartbeat's view: follows it unless it is below this replica's own view (rule 9).
-    /// Nothing changes if this replica is already a backup in that view.
+    /// Becomes a backup in the view of a heartbeat (rule 9), or refuses the view if it is below
+    /// this replica's own. Nothing changes if this replica is already a backup in that view.
     fn follow(&mut self, view: View, start: Head, counted: &[BootId]) {
         if view < self.common.hard_state.view {
             self.refuse(view);

@@ -259,7 +259,8 @@ impl Primary {
         );
     }
 
-    /// When the next heartbeat is due. Waiting reads bring it forward.
+    /// When the next heartbeat is due. It is due sooner if a request for a read index has arrived
+    /// since the last heartbeat.
     pub fn deadline(&self, common: &Common) -> Instant {
         let reads_wait = self
             .reads
@@ -280,8 +281,9 @@ impl Primary {
             .map_or(self.start, |matched| matched.head.max(self.start))
     }
 
-    /// The backups that last reported at least this many blocks. Backups that are briefly silent
-    /// are included, since they would otherwise miss batches and have to pull them.
+    /// The backups that had at least `blocks` log blocks when they last reported. Backups that are
+    /// silent are included, since after a brief silence they would otherwise have missed batches
+    /// and have to pull them.
     pub fn backups_with(&self, common: &Common, blocks: u64) -> ReplicaSet {
         common
             .peers()
@@ -440,7 +442,7 @@ impl Primary {
         })
     }
 
-    /// The backups that have been heard within the timeout.
+    /// The backups that have been heard within [`Common::step_timeout`].
     fn reachable(&self, common: &Common) -> impl Iterator<Item = (ReplicaId, Peer)> {
         let now = common.now;
         let step_timeout = common.step_timeout();

@@ -22,13 +22,14 @@ impl Quorums {
         ReplicaSet::all(self.replicas)
     }
 
-    /// How many acks commit an entry, and how many promises change the view: four of six.
+    /// The size of a majority, which is four in a cluster of six. That many acks commit an entry,
+    /// and that many promises are needed for a view change.
     pub fn majority(self) -> usize {
         usize::from(self.replicas) / 2 + 1
     }
 
     /// The size of a *witness set*: the fewest replicas that are sure to include a member of every
-    /// majority. That is three of six.
+    /// majority. That is three in a cluster of six.
     pub fn witnesses(self) -> usize {
         usize::from(self.replicas) - self.majority() + 1
     }
@@ -37,8 +38,8 @@ impl Quorums {
     ///
     /// A caught-up replica has forgotten nothing, so a witness set of caught-up replicas is enough.
     /// A suspect replica may have an old disk, so relying on suspect replicas takes a majority, and
-    /// is allowed only after a grace period in which more replicas can answer. An empty replica
-    /// does not count.
+    /// is allowed only after a grace period in which more replicas can answer. An empty or unsure
+    /// replica does not count.
     pub fn trust(
         self,
         trust_levels: impl Iterator<Item = TrustLevel> + Clone,

@@ -24,7 +24,8 @@ pub enum Reason {
     Lagging,
     /// The primary's links are slow or lose batches.
     PoorLinks,
-    /// The primary's disk or state machine keeps finishing late.
+    /// The primary's disk writes or its state machine are repeatedly slow, and another replica's
+    /// are faster.
     Slow,
     /// A voter refused the candidate's view.
     Refused,
@@ -34,7 +35,7 @@ pub enum Reason {
     FetchTimeout,
     /// A voter did not answer `ConfirmViewChange` in time.
     ConfirmTimeout,
-    /// A voter's `ConfirmViewChangeOk` did not repeat the report in its `DoViewChange`.
+    /// A voter's report, or the candidate's own, changed between the two rounds of the view change.
     ReportChanged,
     /// The candidate's log is so far behind the commit point that a more up-to-date replica should
     /// lead.

@@ -45,7 +45,8 @@ impl Voter {
         self.owes_report = true;
     }
 
-    /// Answers `ConfirmViewChange` with the current report (rule 7).
+    /// Answers `ConfirmViewChange` with the current report (rule 7). While a write is pending there
+    /// is no report, so nothing is sent, and the candidate will ask again.
     pub fn confirm_view_change(&self, common: &mut Common, log_state: &LogState) {
         if let Some(report) = common.report(log_state) {
             let message = Message::ConfirmViewChangeOk {
@@ -57,7 +58,8 @@ impl Voter {
         }
     }
 
-    /// Sends `DoViewChange` once the promise is flushed.
+    /// Sends `DoViewChange` if a `StartViewChange` is unanswered, once the promise is flushed and
+    /// no write to the log is pending.
     pub fn poll(&mut self, common: &mut Common, log_state: &LogState) {
         if let Some(report) = common.report(log_state).filter(|_| self.owes_report) {
             self.owes_report = false;

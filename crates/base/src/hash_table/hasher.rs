@@ -8,7 +8,7 @@
 /// A key's 32-bit hash, which is all that the index stores about the key.
 pub type Tag = u32;
 
-/// Hashes keys of `N` words.
+/// Hashes keys that consist of `N` 64-bit words.
 pub struct Hasher<const N: usize> {
     factors: [u128; N],
     offset: u128,

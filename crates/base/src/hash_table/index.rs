@@ -61,7 +61,7 @@ impl Index {
         burst.add(&self.pages[self.page_of(tag)].0[home(tag)]);
     }
 
-    /// Adds a slot under `tag`, splitting its page if that is full.
+    /// Adds a slot under `tag`, splitting its page first if the page has reached its capacity.
     #[inline]
     pub fn insert(&mut self, tag: Tag, slot: Slot) {
         loop {

@@ -52,7 +52,7 @@ impl<T> Slab<T> {
         self.len == 0
     }
 
-    /// Returns the bytes of memory used by the elements.
+    /// Returns the bytes of memory used by the elements, not counting spare capacity.
     pub fn bytes(&self) -> usize {
         self.len as usize * size_of::<T>()
     }

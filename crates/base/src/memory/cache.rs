@@ -25,7 +25,8 @@ impl Burst {
         burst.fetch();
     }
 
-    /// Adds the address of `value` to the burst.
+    /// Adds the address of `value` to the burst. If the burst is full, the addresses collected so
+    /// far are prefetched first.
     #[inline(always)]
     pub fn add<T>(&mut self, value: &T) {
         if self.len == Self::SIZE {

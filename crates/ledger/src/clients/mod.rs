@@ -43,7 +43,7 @@ pub struct ClientLimits {
     /// The most clients whose used request numbers are kept in memory. Any further client is a
     /// *visitor*: all of its requests are spilled to the ID index.
     pub clients: usize,
-    /// The most ranges of request numbers for one client.
+    /// The most ranges of request numbers that are kept in memory for one client.
     pub ranges_per_client: usize,
     /// The most ranges for all clients together, not counting the first range of each.
     pub ranges: usize,
@@ -72,8 +72,8 @@ pub enum Seen {
     Used,
     /// The request has not run.
     New,
-    /// The table may have had no room for the request (it was *spilled*). The request has run if
-    /// and only if the ID index has its request ID.
+    /// The in-memory table may have had no room for the request (it was *spilled*). The request has
+    /// run if and only if the ID index has its request ID.
     AskIndex,
     /// The client tables on disk must be read. The request cannot run if its number is at or below
     /// its client's request floor, which is the client's highest number in the epochs that have
@@ -98,10 +98,10 @@ pub struct Activity {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TrackedBy {
     /// The request is recorded in the in-memory client table.
-    Kept,
-    /// The client table had no room, so the caller must record the request's ID in the ID index on
-    /// disk.
-    Spilled,
+    ClientTable,
+    /// The in-memory client table had no room, so the caller must record the request's ID in the ID
+    /// index on disk.
+    IdIndex,
 }
 
 #[derive(Clone)]
@@ -153,7 +153,7 @@ impl Clients {
         }
     }
 
-    /// Returns whether the request has run.
+    /// Returns whether the request has run, or where on disk to find out.
     pub fn check(&self, id: RequestId) -> Seen {
         self.check_at(self.find(id.caller, id.client), id.number)
     }
@@ -242,14 +242,14 @@ impl Clients {
         noted
     }
 
-    /// Whether enough clients have overflowed the table that it should be flushed before the
-    /// end of the epoch.
+    /// Whether so many clients are *visitors*, which did not fit in memory, that the table should
+    /// be flushed before the end of the epoch.
     pub fn is_crowded(&self) -> bool {
         self.visitors > self.limits.clients / PLACES_PER_VISITOR
     }
 
-    /// Returns the request numbers that each client has used since the last flush, and drops the
-    /// clients that no longer need to be in memory.
+    /// Returns the lowest and highest request number that each client has used since the last
+    /// flush, and drops the clients that no longer need to be in memory.
     ///
     /// All requests since the last flush must be in `epoch`. `horizon_epochs` is the number of
     /// epochs that have left the ID window.

@@ -88,13 +88,15 @@ impl Numbers {
         }
     }
 
-    /// Records a request number as used. `room` says whether a new range may be created for it.
+    /// Records a request number as used. `room` says whether a new range may be created for it. If
+    /// the number needs a new range and there is no room, the caller must record it in the ID
+    /// index.
     pub fn insert(&mut self, number: u64, room: bool) -> TrackedBy {
         self.recent = Some(Span::covering(self.recent, number));
         if room && self.is_visitor() {
             // Most clients never have a second range, so no space is reserved for one.
             self.ranges = vec![Span::of(number)];
-            return TrackedBy::Kept;
+            return TrackedBy::ClientTable;
         }
         let at = self.ranges_below(number);
         let (below, above) = self.ranges.split_at_mut(at);
@@ -117,10 +119,10 @@ impl Numbers {
             (None, None) if room => self.ranges.insert(at, Span::of(number)),
             (None, None) => {
                 self.spilled = Some(Span::covering(self.spilled, number));
-                return TrackedBy::Spilled;
+                return TrackedBy::IdIndex;
             }
         }
-        TrackedBy::Kept
+        TrackedBy::ClientTable
     }
 
     /// Returns the span of request numbers that this client has used since the last flush. See

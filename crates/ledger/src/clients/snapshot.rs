@@ -1,7 +1,8 @@
 //! Writes and loads the client table's part of a snapshot. The bytes are the same on every replica.
 //!
-//! A count and a flag come first. The clients follow in the order of their first requests, each
-//! with its ranges.
+//! The number of clients comes first, and then a flag that says whether any client has ever been
+//! dropped from memory. The clients follow in the order of their first requests, each with its
+//! ranges.
 
 use std::sync::Arc;
 

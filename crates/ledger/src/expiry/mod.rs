@@ -118,7 +118,8 @@ impl ExpiryQueues {
             .map_or(0, |number| self.queue(number).len())
     }
 
-    /// The banks that have holds open, in order, and how many each has.
+    /// The banks that have opened holds which are still open, in order of bank, and how many each
+    /// has. The operator's holds are not counted.
     pub fn counts_by_bank(&self) -> impl Iterator<Item = (BankId, usize)> {
         self.ordered
             .iter()
@@ -205,14 +206,15 @@ impl ExpiryQueues {
         self.earliest.set(number, due_at);
     }
 
-    /// Returns the earliest time at which any open hold is due.
+    /// Returns the earliest time at which any open hold is due. A hold that the operator has
+    /// released is due at time 0.
     pub fn next_deadline(&self) -> Option<Timestamp> {
         self.earliest.earliest()
     }
 
     /// Returns the slots of up to `limit` holds that are due at `now`, in order of deadline. If
-    /// more than `limit` holds are due, every overdue queue gets an equal share of `limit`, and any
-    /// share that a queue does not need goes to the other queues.
+    /// more than `limit` holds are due, the queues take turns to contribute one hold each, starting
+    /// with the queue that has been overdue longest.
     pub fn due(&self, now: Timestamp, limit: usize) -> Vec<Slot> {
         let mut overdue = self.earliest.overdue(now);
         overdue.sort_unstable_by_key(|&(deadline, number)| (deadline, self.queues[number].0));

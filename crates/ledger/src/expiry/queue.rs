@@ -80,8 +80,8 @@ impl Queue {
         };
         chunk.insert(index, (key, slot));
         if chunk.len() == CHUNK_HOLDS {
-            // If the new hold came last, split near the end, so that holds which arrive in order
-            // leave their chunks almost full.
+            // Split the full chunk in half. But if the new hold is the chunk's last, split just
+            // before it, so that holds which arrive in order leave their chunks almost full.
             let upper = chunk.split_off(if is_append {
                 CHUNK_HOLDS - 1
             } else {

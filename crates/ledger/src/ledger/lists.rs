@@ -54,7 +54,7 @@ impl Ledger {
     }
 
     /// Returns up to `limit` open holds that debit a bank's accounts, in order of deadline and then
-    /// of position, starting above `after`.
+    /// of position, starting with the first hold whose deadline and position sort after `after`.
     pub fn list_open_holds(
         &self,
         bank: BankId,

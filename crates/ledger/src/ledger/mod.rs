@@ -260,7 +260,7 @@ impl Ledger {
         self.holds.bytes()
     }
 
-    /// Returns the ID window's minimum size and its current start.
+    /// Returns the ID window's state, which includes its minimum size and its current start.
     pub fn window(&self) -> WindowState {
         self.window
     }
@@ -292,8 +292,8 @@ impl Ledger {
         &self.restores
     }
 
-    /// Returns expiry transfers for up to `limit` holds that are due at `now`, longest overdue
-    /// first. Log the expiries with a time of `now` or later.
+    /// Returns expiry transfers for up to `limit` holds that are due at `now`, in order of
+    /// deadline. Log the expiries with a time of `now` or later.
     ///
     /// If more than `limit` holds are due, each bank gets an equal share of `limit`, so that one
     /// bank's backlog does not delay other banks' expiries.

@@ -42,7 +42,7 @@ pub(crate) struct Change {
 }
 
 impl Ledger {
-    /// Applies a control. Only the operator may send one.
+    /// Applies a control. A control from a bank is refused as `NotPermitted`.
     pub(crate) fn run_control(&mut self, context: EntryContext, control: Control) -> Outcome {
         if context.caller != Caller::Operator {
             return Outcome::NotPermitted;
@@ -125,7 +125,9 @@ impl Ledger {
         }
     }
 
-    /// Runs a chain of linked transfers in order. If one is refused, those before it are undone.
+    /// Runs a chain of linked transfers in order. If one is refused, those before it are undone,
+    /// and the chain's other transfers get `ChainFailed`, unless they are themselves duplicates or
+    /// too old.
     pub(crate) fn run_chain(
         &mut self,
         first: EntryContext,
@@ -267,8 +269,8 @@ impl Ledger {
             }
             _ => None,
         };
-        // Check the net debit cap, unless the transfer closes a hold. The cap already counted the
-        // hold when it was placed.
+        // Check the net debit cap, unless the transfer stays within one bank or closes a hold. The
+        // cap already counted the hold when it was placed.
         if closed.is_none() && payer.row != payee.row {
             let position = &self.banks.row(payer.row).position;
             refuse_if(
@@ -410,8 +412,8 @@ impl Ledger {
         }
     }
 
-    /// What a change does to the banks' settlement positions. A transfer between two accounts of
-    /// one bank does not affect them.
+    /// What a change does to the banks' settlement positions, or `None` if both accounts belong to
+    /// one bank, since such a transfer does not affect them.
     #[inline(always)]
     fn flow_of(&self, change: &Change) -> Option<Flow> {
         let (from, to) = self.rows_between(change.debit.0, change.credit.0)?;
@@ -443,9 +445,9 @@ impl Ledger {
     }
 }
 
-/// Returns whether a bank's transfer would take its chain's total, or the payer's overdraft, above
-/// [`MAX_BANK_AMOUNT`]. The result must not depend on the payee's balance, or a refusal would leak
-/// that balance to the paying bank.
+/// Returns whether a bank's transfer would take its chain's total, or the payer's overdraft
+/// (counting its holds), above [`MAX_BANK_AMOUNT`]. The result must not depend on the payee's
+/// balance, or a refusal would leak that balance to the paying bank.
 #[inline]
 fn exceeds_bank_range(transfer: &Transfer, payer: &Record, chain_total: u64) -> bool {
     let too_large = chain_total.saturating_add(moved_or_held(transfer)) > MAX_BANK_AMOUNT;

@@ -69,14 +69,16 @@ impl Ledger {
         self.returns.returned(original)
     }
 
-    /// Computes the message authentication code that proves that the ledger accepted this payment.
+    /// Computes the message authentication code that proves that the ledger accepted the payment
+    /// `original`, from `payer` to `payee`.
     fn mac(&self, original: &Original, payer: AccountId, payee: AccountId) -> u64 {
         let incarnation = self.restores.incarnation_at(original.position);
         let key = self.returns.key.unwrap_or_default();
         key.mac(original, payer, payee, incarnation)
     }
 
-    /// Opens an account.
+    /// Opens an account, unless its ID is in use. A bank may open only its own accounts, with no
+    /// overdraft, while it is active and within [`Limit::OwnAccounts`].
     pub(super) fn open_account(&mut self, caller: Caller, account: Account) -> Result<(), Outcome> {
         refuse_if(
             self.accounts.find(account.id).is_some(),
@@ -126,7 +128,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Suspends or resumes a bank, or begins to release its holds.
+    /// Suspends or resumes a bank, or begins to release its holds. Once a release has begun, a
+    /// change to another status is refused until all of those holds have closed.
     pub(crate) fn set_bank_status(
         &mut self,
         bank: BankId,
@@ -160,8 +163,9 @@ impl Ledger {
         Ok(())
     }
 
-    /// Refuses to move or hold money if either account is closed or frozen, or belongs to a
-    /// suspended bank. A bank is told the exact reason only if it concerns one of its own accounts.
+    /// Refuses to move or hold money if either account is closed, is frozen on the side that the
+    /// transfer uses, or belongs to a suspended bank. A bank is told the exact reason only if it
+    /// concerns one of its own accounts.
     #[inline(always)]
     pub(super) fn check_unblocked(
         &self,
@@ -193,9 +197,10 @@ impl Ledger {
         blocks.into_iter().flatten().min().map_or(Ok(()), Err)
     }
 
-    /// Refuses a return unless it describes a real payment, and its amount is at most the part of
-    /// the payment that has not been returned yet. The MAC is
-    /// checked before the amount, so that a bank learns nothing about other banks' payments.
+    /// Refuses a return if the payment that it quotes is too old to return, if the MAC does not
+    /// prove that payment to be real, or if the amount exceeds the part of the payment that has not
+    /// been returned yet. The MAC is checked before the amount, so that a bank learns nothing about
+    /// other banks' payments.
     pub(super) fn check_return(
         &self,
         time: Timestamp,

@@ -230,8 +230,8 @@ impl Run {
         self.send(caller, &transfers);
     }
 
-    /// Sends a request in which a bank either reuses the ID of an open hold or closes the hold. The
-    /// amounts are near the most that a bank may move.
+    /// Sends a request in which a bank either reuses the ID of an open hold or closes the hold.
+    /// Some of the amounts are near the most that a bank may move.
     fn request_from_a_party(&mut self) {
         let Some((_, held)) = self.rng.choice(self.model.holds()) else {
             return;

@@ -44,7 +44,7 @@ fn numbers_that_arrive_out_of_order_close_up_into_one_range() {
                 clients.check(id(1, number)),
                 clients.insert(id(1, number), 0)
             ),
-            (New, Kept)
+            (New, ClientTable)
         );
     }
     assert_eq!(
@@ -100,7 +100,17 @@ fn one_banks_client_is_not_anothers() {
 fn a_client_with_too_many_gaps_spills_and_is_looked_up_only_where_it_did() {
     let mut clients = Clients::new(1, TINY);
     let noted = [10, 20, 30, 40, 50, 31].map(|number| clients.insert(id(1, number), 0));
-    assert_eq!(noted, [Kept, Kept, Kept, Spilled, Spilled, Kept]);
+    assert_eq!(
+        noted,
+        [
+            ClientTable,
+            ClientTable,
+            ClientTable,
+            IdIndex,
+            IdIndex,
+            ClientTable
+        ]
+    );
     let seen = [31, 39, 40, 45, 50, 51].map(|number| clients.check(id(1, number)));
     assert_eq!(seen, [Used, New, AskIndex, AskIndex, AskIndex, New]);
 }
@@ -121,7 +131,17 @@ fn all_clients_share_one_allowance_of_gaps() {
     ];
     assert_eq!(
         requests.map(|id| clients.insert(id, 0)),
-        [Kept, Kept, Kept, Kept, Kept, Spilled, Kept, Kept, Kept]
+        [
+            ClientTable,
+            ClientTable,
+            ClientTable,
+            ClientTable,
+            ClientTable,
+            IdIndex,
+            ClientTable,
+            ClientTable,
+            ClientTable
+        ]
     );
 }
 
@@ -130,11 +150,11 @@ fn a_client_that_finds_no_room_leaves_at_the_next_flush_and_then_every_stranger_
     let mut clients = Clients::new(1, TINY);
     assert_eq!(
         [1, 2, 3].map(|client| clients.insert(id(client, 1), 0)),
-        [Kept; 3]
+        [ClientTable; 3]
     );
     assert_eq!(
         (clients.check(id(4, 1)), clients.insert(id(4, 1), 0)),
-        (New, Spilled)
+        (New, IdIndex)
     );
     assert_eq!(
         [id(4, 1), id(5, 1), id(1, 2)].map(|id| clients.check(id)),
@@ -245,7 +265,7 @@ fn no_request_is_ever_mistaken_through_spills_flushes_scans_and_restores() {
                 let noted = busy.insert(id, flushed);
                 assert_eq!(noted, calm.insert(id, flushed), "seed {seed}");
                 disk.spilled
-                    .extend((noted == Spilled).then_some((id, epoch)));
+                    .extend((noted == IdIndex).then_some((id, epoch)));
             }
             if step % 300 == 0 {
                 busy = restore(&drain(busy.begin_scan(), 99), rng.usize(1..500), limits).unwrap();

@@ -11,7 +11,8 @@ fn world() -> World {
     World::with_limits([1000, 1000, 1000, 0])
 }
 
-/// Makes a bank open holds until one is refused, and returns how many it opened.
+/// Makes a bank send twenty holds, and returns how many were accepted. Checks that all the rest
+/// were refused as `TooManyHolds`.
 fn fill(world: &mut World, bank: u32) -> usize {
     let outcomes = world
         .as_bank(bank)

@@ -112,7 +112,7 @@ impl World {
         self.time = self.time + Duration::from_secs(seconds);
     }
 
-    /// The balance, and how much of it is held.
+    /// An account's balance, and the total of the open holds that debit it.
     pub fn funds(&self, id: u64) -> (i64, u64) {
         let state = self.ledger.account(AccountId(id)).unwrap().state;
         (state.balance, state.held)
@@ -219,7 +219,7 @@ pub fn void(hold: Transfer) -> Transfer {
     }
 }
 
-/// A return of `amount`, between the accounts of `payment`.
+/// A return of `amount`, from the credit account of `payment` back to its debit account.
 pub fn return_of(payment: Transfer, original: Original, amount: u64) -> Transfer {
     let reason = Reason::new("AC04").unwrap();
     Transfer {

@@ -132,13 +132,15 @@ impl Chain {
         self.waypoints.last().copied().unwrap_or(self.start)
     }
 
-    /// The highest level that the archived part of the chain raises the ledger to, if any.
+    /// The highest level that an entry in the chain raises the ledger to, if any. Only the entries
+    /// that were read from the archive are considered, and not those salvaged from disks.
     pub fn raised_level(&self) -> Option<Level> {
         let kept = self.raises.iter().filter(|it| it.0 <= self.end().position);
         kept.map(|&(_, level)| level).max()
     }
 
-    /// Adds the blocks up to `end`, which must continue the chain and lie in one part.
+    /// Extends the chain to `end`, which must continue the chain. The added blocks must lie in one
+    /// archive part.
     pub fn push(&mut self, end: Head) {
         if end.blocks > self.end().blocks {
             self.waypoints.push(end);

@@ -87,8 +87,8 @@ pub(super) fn parts(indexes: Range<u64>, part_blocks: u64) -> impl Iterator<Item
     numbers.map(part).filter(|part| !part.is_empty())
 }
 
-/// The tables and log that a disk must hold to start from a checkpoint, including the checkpoint's
-/// history from some epoch on.
+/// The tables and log segments that a restore copies to a disk: those of a checkpoint, and those of
+/// the history before the checkpoint, from a chosen epoch on.
 pub(super) struct Needed {
     /// The checkpoint's own tables, and the epoch tables and segment indexes of the history to be
     /// copied.

@@ -44,7 +44,7 @@ pub struct Destination {
     pub disk: Arc<dyn Disk>,
     /// The replica that will run on the disk.
     pub replica: ReplicaId,
-    /// Fresh randomness, which gives the directory its ID.
+    /// A fresh random number, which becomes the ID of the data directory.
     pub seed: u64,
 }
 
@@ -108,7 +108,7 @@ fn write_padded(disk: &dyn Disk, file: FileName, first_block: u64, bytes: &[u8])
 /// How far a restore has got on one disk.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Progress {
-    /// The disk is empty, apart perhaps from a partly written marker file.
+    /// The disk is empty, apart perhaps from a partly written or damaged marker file.
     Empty,
     Begun,
     /// The restore has finished on this disk, or a replica has already run on it.
@@ -249,14 +249,14 @@ impl Plan {
         if marker.is_none_or(|marker| marker.replica != *replica) {
             return Err(RestoreError::NotEmpty(*replica));
         }
-        let is_flagged = disk
+        let is_marked_finished = disk
             .read(file, FLAG_BLOCK, 1)
             .is_ok_and(|flag| flag.starts_with(MAGIC));
         let reading = read_own_superblock(&**disk, Some((&self.cluster, *replica)))?;
         let Ok((Superblock { state, .. }, _)) = Superblock::decode(&reading) else {
-            // Never restore over a finished disk that has lost its superblock. Its replica may have
-            // acknowledged entries since the restore.
-            return if is_flagged {
+            // The disk has no superblock. If its restore had finished, refuse to restore over it,
+            // because its replica may have acknowledged entries since the restore.
+            return if is_marked_finished {
                 Err(RestoreError::NotEmpty(*replica))
             } else {
                 Ok(Progress::Begun)
@@ -267,7 +267,7 @@ impl Plan {
         }
         let is_unused = state.critical.hard_state
             == self.first_state(PruneFloor::default()).critical.hard_state;
-        Ok(if is_unused && !is_flagged {
+        Ok(if is_unused && !is_marked_finished {
             Progress::Begun
         } else {
             Progress::Finished

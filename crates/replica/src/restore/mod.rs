@@ -44,8 +44,8 @@ pub use verify::{ArchiveCheck, Checked, MissingBlocks};
 use crate::recovery::RecoveryError;
 use mendlog_state::Manifest;
 
-/// How many parts (archive objects) of the log or of tables are read at once. That many parts total
-/// 64 MiB, which is enough to hide the latency of a distant bucket.
+/// How many parts (archive objects) of the log or of tables are read at once. With the standard
+/// geometry they total 64 MiB, which is enough to hide the latency of a distant bucket.
 const PARTS_AT_ONCE: usize = 16;
 
 /// What a restore needs from its caller besides disks and buckets: threads, and a display of
@@ -108,20 +108,22 @@ pub enum RestoreError {
     /// The surviving disks are from before a later restore or recovery.
     #[error("the salvaged disks are not of incarnation {0}, which is the one being restored")]
     StaleDisks(u64),
-    /// A surviving disk could not be surveyed, or the disks disagree. The first field is the index
-    /// of the disk at fault, if it is a single one.
+    /// A surviving disk could not be surveyed, or the disks disagree. If a single disk is at fault,
+    /// the first field is its index in [`Sources::disks`].
     #[error("{1}")]
     Salvage(Option<usize>, RecoveryError),
-    /// Two different logs are both committed, so a copy of the cluster must have run.
+    /// Two different logs are both committed, so a copy of the cluster must have run. The logs
+    /// differ at or before this position.
     #[error("there are two different committed logs, at or before position {0}")]
     Forked(Position),
-    /// The log ends before the position that was asked for.
+    /// The log ends at this position, which is before the position that was asked for.
     #[error("the log that can be restored ends at position {0}")]
     BeyondEnd(Position),
     /// A block that is needed has no intact copy in any source.
     #[error("no store or disk that was given has an intact copy of {0}")]
     Missing(Address),
-    /// Another restore has replaced this one, or was made at the same time.
+    /// Another restore has replaced this one, or was made at the same time. The field is the other
+    /// restore's incarnation number.
     #[error("this restore has been overtaken by incarnation {0}")]
     Overtaken(u64),
     /// A directory is neither empty nor part of this restore.

@@ -52,11 +52,12 @@ pub struct Plan {
     pub target: Target,
     /// Whether this is only a rehearsal.
     pub is_rehearsal: bool,
-    /// Whether the plan was made with an archive. Otherwise it depends on the salvaged disks alone.
+    /// Whether the plan was made with an archive. If not, it depends on the surviving disks alone.
     pub has_archive: bool,
     /// The checkpoint that the replicas will load. `None` if they replay the log from its start.
     pub base: Option<Checkpoint>,
-    /// The position and time of the last entry that is kept.
+    /// The head of the log at the last entry that is kept, which is just before the `Restored`
+    /// entry.
     pub kept: Head,
     /// The end of the part of the kept log that is already in the archive, under the incarnation
     /// that is being restored from. The rest is uploaded under the new incarnation.
@@ -64,8 +65,8 @@ pub struct Plan {
     /// How many log blocks exist in the archive or on the disks, but come after a missing block.
     /// They cannot be restored.
     pub stranded_blocks: u64,
-    /// What the surviving disks added to the log. It is `None` if no disks were given, or if the
-    /// archive alone reaches the target.
+    /// Whether the surviving disks prove that no acknowledged entry is missing from the log. It is
+    /// `None` if no disks were given, or if the archive's log already goes past the target.
     pub salvage: Option<SalvageReport>,
     /// The whole batches after the base checkpoint that are kept from the parent incarnation's log.
     chain: Chain,

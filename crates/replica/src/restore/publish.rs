@@ -55,7 +55,8 @@ impl Plan {
         Ok(None)
     }
 
-    /// Whether the archive shows that the restored cluster has logged anything of its own.
+    /// Whether the archive shows that the restored cluster has logged any block after the
+    /// `Restored` entry.
     pub fn has_run(&self, sources: &Sources) -> Result<bool, RestoreError> {
         let end = self.head().blocks;
         for archive in self.archives(sources, self.founding.incarnation) {
@@ -104,7 +105,8 @@ impl Plan {
     }
 
     /// Fails if the archive has another incarnation that is at least as new as this one. Otherwise
-    /// returns the earlier incarnations, which must be told to stop.
+    /// returns the earlier incarnations, which must be told to stop. A rehearsal and a real
+    /// incarnation are never compared with each other.
     fn check_rivals(&self, sources: &Sources) -> Result<Vec<u64>, RestoreError> {
         let contents = Contents::read(&sources.buckets)?;
         if contents.identity.ledger != self.founding.ledger {

@@ -79,8 +79,8 @@ impl<'a> Replay<'a> {
         })
     }
 
-    /// Replays the next epoch, and compares its outcomes and its base checkpoint with the
-    /// archive's.
+    /// Replays `epoch`, which must be the next one, and compares its outcomes and its base
+    /// checkpoint with the archive's.
     pub fn replay_epoch(&mut self, epoch: &Epoch, host: &dyn Host) -> Result<(), RestoreError> {
         assert_eq!(epoch.start, self.applied, "epochs are replayed in order");
         let source = &self.check.source;

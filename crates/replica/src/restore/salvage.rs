@@ -20,7 +20,8 @@ use crate::Cluster;
 use crate::recovery::{self, Assignment, RecoveryError, Report, Survey, Verdict};
 use crate::superblock::checkpoints_on_disk;
 
-/// What the surviving disks added to a plan.
+/// The evidence on whether the log that was found on the surviving disks has every acknowledged
+/// entry, and how much of that log cannot be restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SalvageReport {
     /// How many disks are *witnesses*: their superblocks show that they acknowledged nothing beyond
@@ -30,8 +31,8 @@ pub struct SalvageReport {
     /// smallest number of replicas that overlaps every majority.
     pub witnesses_needed: u8,
     /// Whether every acknowledged entry is in the log that was found, assuming that no witness has
-    /// been rolled back to an older copy of its disk. It is false if the archive shows that the
-    /// disks are out of date.
+    /// been rolled back to an older copy of its disk. It is false if there are too few witnesses,
+    /// if a block has no intact copy, or if the disks' log does not continue the archive's.
     pub is_complete: bool,
     /// How many blocks of the disks' log cannot be restored, because they come at or after a block
     /// that has no intact copy.
@@ -83,8 +84,8 @@ pub(super) fn survey(
     Ok(plan.report().clone())
 }
 
-/// The checkpoints on the disks, oldest first. A restore without an archive starts from one of
-/// these.
+/// The checkpoints on the disks, oldest first, leaving out any beyond the end of the log that
+/// `report` keeps. A restore without an archive starts from one of these.
 pub(super) fn checkpoints(
     source: &Source,
     report: &Report,
@@ -122,7 +123,10 @@ pub(super) fn extend(
     })
 }
 
-/// Reads the disks' log backward from its end, and returns whether it continues the chain.
+/// Reads the disks' log backward from its end to the end of the chain. If that log continues the
+/// chain, this extends the chain and returns true. If it does not, this returns false, or fails if
+/// the disks had committed at least as many blocks as the chain has, since the two logs have then
+/// forked.
 fn extend_to_end(
     chain: &mut Chain,
     source: &Source,

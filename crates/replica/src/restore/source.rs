@@ -29,8 +29,9 @@ pub(super) const ATTEMPTS: usize = 3;
 /// tables being read.
 const CACHE_BLOCKS: usize = 6 * 1024;
 
-/// How many of the damaged blocks just before a wanted block are spliced along with it. If the
-/// wanted block's header is damaged in every copy, the header is rebuilt from those earlier blocks.
+/// How many of the blocks just before a damaged log block are read to help splice it. If the
+/// damaged block's header is destroyed in every copy, the header is rebuilt from those earlier
+/// blocks.
 const SPLICE_REACH: u64 = 24;
 
 /// What the operator has given a restore to read from.
@@ -276,7 +277,8 @@ impl Source {
         part_blocks(self.store.geometry())
     }
 
-    /// The error for a block that could not be read through [`store`](Self::store).
+    /// Converts a failed read through [`store`](Self::store) to a restore error, which tells a
+    /// bucket's outage apart from a missing block.
     pub fn explain(&self, damage: Damage) -> RestoreError {
         if let Flaw::NewerLevel(level) = damage.flaw {
             return RestoreError::NewerLevel(level);

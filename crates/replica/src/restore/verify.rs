@@ -24,7 +24,8 @@ pub struct ArchiveCheck {
     epochs: Vec<Epoch>,
 }
 
-/// The result of checking a part of the archive.
+/// The result of checking one epoch in the archive, or the newest base checkpoint and the log after
+/// it.
 #[derive(Clone, Debug, Default)]
 pub struct Checked {
     /// How many blocks were read and had the right hashes.
@@ -95,7 +96,8 @@ impl ArchiveCheck {
         &self.epochs
     }
 
-    /// Reads an epoch's log, its outcomes and its index.
+    /// Reads and verifies an epoch's log, its segment indexes (which hold the outcomes) and its
+    /// index run.
     pub fn check_epoch(&self, epoch: &Epoch, host: &dyn Host) -> Result<Checked, RestoreError> {
         let source = &self.source;
         let mut checked = Checked::default();
@@ -136,7 +138,8 @@ impl ArchiveCheck {
         Ok((checked, end))
     }
 
-    /// Follows the log after the newest base checkpoint.
+    /// Follows the log after the newest base checkpoint. Returns the same pair as
+    /// [`Chain::follow`].
     pub(super) fn follow_tail(&self, host: &dyn Host) -> Result<(Chain, u64), RestoreError> {
         let start = self.epochs.last().map_or(Head::GENESIS, |epoch| epoch.end);
         Chain::follow(&self.source, host, start, Target::End, u64::MAX)

@@ -372,7 +372,7 @@ impl StateMachine {
                 decoded.operations[group.operations.start],
                 Operation::Transfer(_)
             ) && !search_result.taken[decoded.offset(group.first)];
-            if clients.insert(id, flushed) == TrackedBy::Spilled || !owns_first_id {
+            if clients.insert(id, flushed) == TrackedBy::IdIndex || !owns_first_id {
                 keys.push((Key::request(id), group.first));
             }
         }

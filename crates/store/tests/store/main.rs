@@ -26,7 +26,8 @@ const SNAPSHOT: TableName = TableName {
     end: 3,
 };
 
-/// One replica's store, with no cache to hide what is on its disk.
+/// One replica's store and its disk. By default it has no cache, so that every read reaches the
+/// disk.
 struct TestStore {
     store: Store,
     disk: Arc<FallibleDisk>,
@@ -105,7 +106,7 @@ struct FallibleDisk {
     faults: Mutex<Faults>,
     /// The blocks that `read_buffered` returns, regardless of what is on the device.
     page_cache: Mutex<BTreeMap<(FileName, u64), Bytes>>,
-    /// Each prefetch, with the number of blocks that had been read before it.
+    /// The block index of each prefetch, with the number of blocks that had been read before it.
     prefetches: Mutex<Vec<(u64, usize)>>,
 }
 

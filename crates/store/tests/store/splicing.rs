@@ -111,8 +111,8 @@ fn copies_that_are_empty_or_cut_short_do_no_harm() {
     ));
 }
 
-/// Applies `damage` to the copies of a twelve-block log, and returns whether block `index`, whose
-/// header is lost, can still be spliced.
+/// Writes a twelve-block log to one disk, destroys the header of block `index`, and applies
+/// `damage`. Returns whether that block can still be spliced.
 fn presumes_rightly(index: u64, damage: impl Fn(&TestStore)) -> bool {
     let test_store = TestStore::new();
     let wanted = test_store.log(&batch(Head::GENESIS, 1, 480))[index as usize].name();

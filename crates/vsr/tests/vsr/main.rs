@@ -133,7 +133,8 @@ impl Rig {
         self.node.role_info()
     }
 
-    /// Polls the node, and returns how long it may be left before the next poll.
+    /// Polls the node until it has no more effects, completing each flush, fetch and install at
+    /// once. Returns the time until the node next needs to be polled.
     fn poll(&mut self) -> Duration {
         loop {
             let deadline = self.node.poll(&self.log_state);
@@ -185,7 +186,8 @@ impl Rig {
             .expect("it never came about")
     }
 
-    /// The messages of a kind that the node has sent since the last call.
+    /// Returns the messages of one kind that the node has sent since the last call, and discards
+    /// all the recorded effects.
     fn sent(&mut self, kind: &str) -> Vec<Message> {
         let messages = std::mem::take(&mut self.effects)
             .into_iter()

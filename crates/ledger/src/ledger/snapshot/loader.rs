@@ -152,7 +152,8 @@ impl Reader {
         }
     }
 
-    /// On the first call, reads the count of restores. Each later call reads one restore.
+    /// On the first call, reads the count of restores and whether the ledger is closed to writes.
+    /// Each later call reads one restore.
     fn read_restores(&mut self, bytes: &mut &[u8]) -> Result<(), BadSnapshot> {
         let restores = Arc::make_mut(&mut self.ledger.restores);
         let Some(left) = &mut self.forks_left else {
@@ -234,8 +235,9 @@ impl Reader {
         Ok(balances)
     }
 
-    /// Queues an account for insertion into the ledger. The queue is flushed when it is full, or
-    /// when `last` says that this account ends its page or section.
+    /// Queues an account for insertion into the ledger. The queued accounts are inserted once there
+    /// are [`PREFETCH_COUNT`] of them, or when `last` says that this account ends its page or the
+    /// snapshot's list of accounts.
     #[inline]
     fn add(&mut self, account: Account, balances: Balances, last: bool) -> Result<(), BadSnapshot> {
         self.waiting.push((account, balances));

@@ -2,7 +2,8 @@
 //!
 //! The stream depends only on the ledger's state. It holds some counts, the accounts in the order
 //! in which they were opened, the holds by queue and deadline, the payment scheme's state, the ID
-//! window, and the limits that the operator has set. Its layout is in `records.rs` and `scheme.rs`.
+//! window, the limits that the operator has set, and the history of restores. Its layout is in
+//! `records.rs` and `scheme.rs`.
 //!
 //! Most of an account's bytes are the attributes that it was opened with, which never change. These
 //! attributes are written once, to *account tables*. A snapshot includes the attributes only of the

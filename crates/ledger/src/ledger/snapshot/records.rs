@@ -18,7 +18,8 @@ use crate::{
 pub(super) const ACCOUNT_WEIGHT: u64 = 26;
 /// The typical size of a hold's record, in bytes.
 pub(super) const USUAL_HOLD_SIZE: u64 = 34;
-/// The longest encoding of an account's attributes: its ID, currency, bank and overdraft limit.
+/// The longest encoding of an account's attributes, in bytes: its ID, currency, bank and overdraft
+/// limit.
 pub(super) const MAX_ATTRIBUTES_SIZE: usize = 8 + 3 + 5 + 9;
 
 /// Flags in the low bits of an account's first varint. Each says that a field is not zero, and so
@@ -26,7 +27,7 @@ pub(super) const MAX_ATTRIBUTES_SIZE: usize = 8 + 3 + 5 + 9;
 const HAS_BALANCE: u64 = 1;
 const HAS_HELD: u64 = 2;
 
-/// The header of a snapshot: how many records of each kind follow.
+/// The header of a snapshot: how many accounts and holds follow.
 #[derive(Clone, Copy)]
 pub(super) struct Counts {
     pub accounts: u32,

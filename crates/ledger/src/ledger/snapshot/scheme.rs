@@ -26,8 +26,8 @@ pub(super) const USUAL_RECORD_SIZE: u64 = 16;
 
 /// Writes the payment scheme's part of a snapshot, as it was when the scan began.
 pub(super) struct SchemeScan {
-    /// The encoded counts and per-bank records. There are few of them, so they are all encoded when
-    /// the scan begins.
+    /// The encoded open cycle, MAC key, counts and per-bank records. They are small, so they are
+    /// all encoded when the scan begins.
     header: Vec<u8>,
     amendments: ChunkedMap<Slot, Amendment>,
     last_amendment: Option<Slot>,
