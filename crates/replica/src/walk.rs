@@ -103,8 +103,9 @@ pub(crate) fn walk_durably(store: &Store, from: BlockRef, count: u64) -> Walked<
 }
 
 /// Decides how many preceding blocks (*ancestors*) to request along with a damaged log block. The
-/// number starts at zero, so that repairing one bad block transfers only one block. It grows each
-/// time that the block just before the previous request turns out to be damaged too.
+/// log is checked from newest to oldest, so this reads ahead *backward*, toward the start of the
+/// log. The number starts at zero, so that repairing one bad block transfers only one block. It
+/// grows each time that the block just before the previous request turns out to be damaged too.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadAhead {
     /// The index of the oldest block in the last request, and how many ancestors that request had.

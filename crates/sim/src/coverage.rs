@@ -19,7 +19,7 @@ pub enum Fault {
     GarbledSector,
     /// A stored block is filled with zeros.
     ZeroedBlock,
-    /// Reads of a block fail until it is rewritten.
+    /// Reads of a block fail until the block is rewritten.
     UnreadableSector,
     /// The same block is damaged on every replica.
     DamageOnEveryCopy,
@@ -37,7 +37,7 @@ pub enum Fault {
     FailedRead,
     /// Many reads in a row return errors.
     ReadOutage,
-    /// For a while, some files cannot be opened or removed.
+    /// For a while, some files cannot be opened, or no file can be removed.
     UnopenableFiles,
     /// For a while, the data directory cannot be listed.
     UnlistableDirectory,
@@ -55,7 +55,7 @@ pub enum Fault {
     OverlongFile,
     /// Some or all copies of the superblock are destroyed.
     DestroyedSuperblock,
-    /// Sectors from another disk's superblock overwrite this disk's.
+    /// Sectors from another disk's superblock overwrite the same sectors of a replica's superblock.
     StraySuperblockSector,
     /// A misdirected write lands on the superblock.
     WriteOntoSuperblock,
@@ -90,7 +90,7 @@ pub enum Fault {
     MistakenFormat,
     /// A disk is replaced by one that holds another ledger.
     ForeignDisk,
-    /// Blocks of another ledger overwrite this disk's.
+    /// Some blocks on a replica's disk are overwritten with blocks from another ledger's disk.
     ForeignBlocks,
     /// Replicas crash, or are partitioned or wiped, while a new cluster is starting for the first
     /// time.
@@ -139,9 +139,9 @@ pub enum Fault {
     BucketOutage,
     /// A bucket acknowledges some puts and stores nothing.
     LostPut,
-    /// A bucket stores wrong bytes for some puts.
+    /// A bucket sometimes stores corrupted bytes when it is given a new object.
     GarbledPut,
-    /// Some puts succeed and return an error.
+    /// A bucket sometimes stores an object but returns an error to the caller.
     UnacknowledgedPut,
     /// A bucket returns wrong bytes for some gets.
     GarbledGet,
@@ -179,7 +179,8 @@ pub enum Mark {
     AccountTableRewritten,
     /// A block was rebuilt from several damaged copies.
     BlockSpliced,
-    /// A replica recovered its head from its log, having lost its newest superblock.
+    /// A replica lost its newest superblock, and found the end of its log by reading the log
+    /// itself.
     SuperblockRebuilt,
     /// A starting replica waited for its disk to become readable.
     WaitedForDisk,
@@ -195,8 +196,8 @@ pub enum Mark {
     /// A cold start: a view started although too few replicas had caught up since restarting, as
     /// happens after a cluster-wide power cut.
     ColdStart,
-    /// A view started after a cluster-wide restart (a cold start) while some running replica's disk
-    /// had been rolled back.
+    /// A cold start (see [`Self::ColdStart`]) happened while some running replica's disk had been
+    /// rolled back.
     ColdStartWithOldDisk,
     /// The cluster survived several disks being rolled back at once.
     SeveralOldDisks,
@@ -227,7 +228,7 @@ pub enum Mark {
     /// A replica began a state transfer from a peer's checkpoint.
     CheckpointAdopted,
     /// A replica began a state transfer while every peer had more account tables than it did, so
-    /// that it had to fetch some.
+    /// that it had to fetch account tables too.
     AdoptedLackingAccountTables,
     /// A replica finished fetching the history before its checkpoint.
     HistoryFetched,
@@ -235,8 +236,8 @@ pub enum Mark {
     HorizonMoved,
     /// A transfer ID was used again, after the entry that first used it had left the ID window.
     ForgottenIdReused,
-    /// A request was refused as too old: its client had skipped the request's number, and a later
-    /// request from that client had already left the ID window.
+    /// A request was refused with `NumberUsed` although it had never run: its client had skipped
+    /// the request's number, and a later request from that client had already left the ID window.
     NumberLapsed,
     /// A replica noticed a failed write or flush.
     WriteFailureSeen,
@@ -244,7 +245,8 @@ pub enum Mark {
     FullDiskSeen,
     /// A quorum served while faults on the other replicas were still in place.
     ServedWithFaultsInPlace,
-    /// `verify` found nothing wrong on a disk that had only crashed.
+    /// `verify` found nothing wrong on a disk that had been through crashes but had no injected
+    /// damage.
     VerifiedAfterCrash,
     /// A backup counted acks itself, and learned of a commit before any other replica.
     AcksCountedByBackup,
@@ -292,7 +294,8 @@ pub enum Mark {
     RefusedNewClient,
     /// An offline recovery proved that it lost nothing.
     RecoveryProven,
-    /// An offline recovery lost nothing, but could not prove it.
+    /// An offline recovery kept every committed entry, but the surviving disks were not enough for
+    /// it to prove that.
     RecoveryUnprovenButWhole,
     /// An offline recovery lost committed entries.
     RecoveryLostEntries,
@@ -303,7 +306,7 @@ pub enum Mark {
     /// A replica whose disk was left out of an offline recovery did not rejoin the recovered
     /// cluster, and its log was not changed.
     RecoveryLeftOutReplica,
-    /// A recovered log had a committed entry with no intact copy.
+    /// After an offline recovery, some committed entry had no intact copy on any recovered disk.
     RecoveryLeftNoIntactCopy,
     /// A cluster was recovered for a second time.
     RecoveredAgain,
@@ -325,13 +328,16 @@ pub enum Mark {
     RestoredAgain,
     /// A replica was restarted with the previous release.
     ReleaseRolledBack,
-    /// A replica learned that the level had been raised.
+    /// A replica learned that the cluster's compatibility level had been raised.
     LevelRaised,
-    /// A raise was refused, because some replica did not offer its level.
+    /// A request to raise the cluster's compatibility level was refused, because some replica had
+    /// not shown that it supports the new level.
     RefusedRaise,
-    /// A release stopped, or refused to start, because it did not offer the cluster's level.
+    /// A replica stopped, or refused to start, because its release does not support the cluster's
+    /// compatibility level.
     OldReleaseTurnedAway,
-    /// A message was not delivered, because its link had negotiated an older wire version.
+    /// A message was not delivered, because the receiver's release uses a wire version that lacks
+    /// that kind of message.
     NewerMessageWithheld,
     /// An entry was committed that declares some epochs archived.
     ArchivedLogged,
@@ -339,7 +345,7 @@ pub enum Mark {
     BucketRepaired,
     /// A replica found that a bucket had been emptied, and began to fill it again.
     BucketRefilled,
-    /// A replica had to wait for the archive.
+    /// A replica had to wait for the archive to supply a block that no peer had.
     AwaitedArchive,
     /// A block that no peer had was fetched from the archive.
     RepairedFromArchive,

@@ -47,8 +47,9 @@ pub use setup::Setup;
 pub use trace::Trace;
 pub use world::*;
 
-/// The seed that every simulated replica offers for the ledger's secret key. The model of the
-/// ledger needs the seed, and cannot read it from the log through the API.
+/// The seed from which every simulated replica would derive the ledger's secret key. It is a
+/// constant because the reference model must derive the same key, and the API does not reveal the
+/// seed.
 const KEY_SEED: mendlog_ledger::KeySeed = mendlog_ledger::KeySeed([7; 32]);
 
 /// Shorthand for [`Duration::from_micros`].

@@ -54,7 +54,8 @@ impl Rng {
         probability > 0.0 && self.0.f64() < probability
     }
 
-    /// Returns a log-uniformly distributed number: every power of two in `range` is equally likely.
+    /// Returns a log-uniformly distributed number in `range`: it picks one of the possible bit
+    /// lengths with equal probability, and then a number of that length.
     pub fn scale(&mut self, range: RangeInclusive<u64>) -> u64 {
         let (low, high) = range.into_inner();
         let bits = self.0.u32(low.max(1).ilog2()..=high.max(1).ilog2());

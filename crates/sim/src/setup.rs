@@ -34,7 +34,7 @@ pub struct Setup {
     pub keep: Duration,
     /// The mean one-way latency of a message within a site.
     pub network_latency: Duration,
-    /// The extra one-way latency between adjacent sites, or zero if there is only one site.
+    /// The extra one-way latency between adjacent sites. Zero makes the three sites behave as one.
     pub site_latency: Duration,
     /// The mean latency of one disk operation.
     pub disk_latency: Duration,
@@ -43,8 +43,8 @@ pub struct Setup {
     /// Whether each extent of a write is flushed, or fails, independently, as with io_uring.
     /// Otherwise all the extents share one flush.
     pub separate_flushes: bool,
-    /// Each machine's outgoing bandwidth. If this is set, messages queue at their sender, and stay
-    /// in order on each link.
+    /// Each machine's outgoing bandwidth, or `None` for unlimited bandwidth. If this is set,
+    /// messages queue at their sender, and stay in order on each link.
     pub link_bytes_per_second: Option<u64>,
     /// The fraction of messages that are really encoded and decoded. The rest are passed as values,
     /// which is faster.
@@ -100,8 +100,8 @@ impl Setup {
         self
     }
 
-    /// Draws a configuration at random. Each size is drawn independently, so that tiny values of
-    /// one are combined with large values of another.
+    /// Draws a configuration at random. The sizes are chosen independently of each other, so that a
+    /// tiny value of one is combined with large values of the others.
     pub fn draw(seed: u64, replicas: u8, rng: &mut Rng) -> Self {
         let geometry = Geometry {
             log_file_blocks: rng.of(&[1, 4, 4, 7, 32, 16_384]),
@@ -242,7 +242,8 @@ impl Setup {
         ReplicaSet::all(self.replicas)
     }
 
-    /// How many replicas must hold a write durably before it is acknowledged: four of six.
+    /// How many replicas must hold a write durably before it is acknowledged. This is a majority,
+    /// such as four of six.
     pub fn quorum(&self) -> usize {
         usize::from(self.replicas) / 2 + 1
     }

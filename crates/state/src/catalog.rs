@@ -168,13 +168,15 @@ impl Catalog {
             .expect("one segment is always open")
     }
 
-    /// Returns the finished segments that are waiting to be written.
+    /// Returns the segments that are finished but not yet written, and so are still in memory.
+    /// Finished segments that have been written are not included.
     pub fn finished(&self) -> &[Arc<OpenSegment>] {
         &self.open_segments[..self.open_segments.len() - 1]
     }
 
-    /// Looks keys up in every finished segment of the ID window. The segment that is being appended
-    /// to is not searched.
+    /// Looks keys up in every finished segment of the ID window: the written segments, through
+    /// their index runs, as well as the unwritten ones that [`finished`](Self::finished) returns.
+    /// The segment that is being appended to is not searched.
     pub fn look_up_finished(
         &self,
         store: &Store,

@@ -1,4 +1,5 @@
-//! A host for a cluster of one replica, on a disk and a bucket in memory.
+//! A minimal stand-in for the server, which runs a cluster of one replica on an in-memory disk and
+//! bucket.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,12 +15,13 @@ use mendlog_replica::{
 use mendlog_state::{Found, Query, Receipt};
 use mendlog_store::{Geometry, MemoryDisk};
 
-/// The wall clock's reading when the golden ledgers were founded.
+/// The wall-clock time at which the golden ledgers were created, in nanoseconds since the Unix
+/// epoch.
 pub const FOUNDED_AT: Timestamp = Timestamp(1_800_000_000_000_000_000);
 const TICK: Duration = Duration::from_millis(10);
 
-/// The golden ledgers' cluster. Its geometry is so small that a few dozen requests make every kind
-/// of table.
+/// The configuration of the cluster that wrote the golden ledgers. Its geometry is so small that a
+/// few dozen requests produce every kind of table.
 pub fn cluster() -> Cluster {
     let geometry = Geometry {
         log_file_blocks: 8,
@@ -141,7 +143,7 @@ impl Host {
     }
 }
 
-/// Restores all of a bucket's ledger to a new disk.
+/// Restores the ledger that is archived in `bucket`, with all its history, to a new disk.
 pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
     let sources = Sources {
         buckets: vec![bucket.clone()],

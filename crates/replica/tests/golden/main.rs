@@ -22,7 +22,8 @@ use mendlog_store::{Disk, FileName, MemoryDisk};
 use host::{FOUNDED_AT, Host};
 use script::{OPEN_HOLD, first_payment, from_bank, transfer};
 
-/// A ledger as the release that introduced `level` left it.
+/// A golden ledger: the data directory and archive that were written by the release that introduced
+/// compatibility level `level`.
 struct Golden {
     level: Level,
     disk: Arc<MemoryDisk>,
@@ -43,7 +44,7 @@ impl Golden {
         text.unwrap_or_else(|_| panic!("level {level} has no {file}; see testing/golden/README.md"))
     }
 
-    /// The golden ledger of every level.
+    /// Loads the golden ledger of each compatibility level.
     fn all() -> impl Iterator<Item = Self> {
         (Level::FIRST.0..=Level::NEWEST.0)
             .map(Level)
@@ -60,7 +61,8 @@ impl Golden {
         Host::start(&self.disk, &self.bucket, Release::NEWEST, wall)
     }
 
-    /// Asserts that `facts.txt` has this value under this name.
+    /// Asserts that the line of this ledger's `facts.txt` that starts with `name` continues with
+    /// `value`.
     #[track_caller]
     fn expect(&self, name: &str, value: &str) {
         let facts = Self::text(self.level, "facts.txt");
@@ -138,7 +140,8 @@ fn a_golden_directory_verifies_and_starts_in_the_same_state() {
     for golden in Golden::all() {
         let verification = mendlog_replica::verify(golden.disk.clone()).unwrap();
         assert!(verification.damage.is_empty(), "{verification:?}");
-        // Start at the time of the founding, so that the ID window has no reason to move.
+        // Start with the clock at the time when the ledger was created. With a later clock the
+        // replica could log a move of the ID window, which would change its state hash.
         let mut host = Host::start(&golden.disk, &golden.bucket, Release::NEWEST, FOUNDED_AT);
         golden.expect("state:", &host.state());
         assert_eq!(host.replica.status().level, golden.level);
@@ -193,7 +196,8 @@ fn a_golden_ledger_keeps_its_promises_and_its_level_as_it_grows() {
         };
         assert_eq!((account.balance, account.held), (-226, 0));
 
-        // Until a raise, this build may write only the kinds of file that the golden ledger has.
+        // Until the compatibility level is raised, this build may write only the kinds of table
+        // that the golden ledger already has.
         let kinds = table_kinds(&golden.disk);
         for id in 301..330 {
             host.write(from_bank(id, &[transfer(id, TransferKind::Immediate)]));

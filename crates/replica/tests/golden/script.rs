@@ -1,5 +1,5 @@
-//! The script that made the golden ledgers. It logs every kind of entry, and leaves something in
-//! every part of a snapshot.
+//! The sequence of requests that made the golden ledgers. It logs every kind of entry, and makes
+//! every section of a snapshot non-empty.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -28,7 +28,7 @@ const card = (replica) => page.locator("#replicas article").nth(replica);
 const sees = (locator, hasText) => locator.filter({ hasText }).first().waitFor();
 const asBank = (bank) => ["--tls-cert", `${data}/certs/bank-${bank}.pem`, "--tls-key", `${data}/certs/bank-${bank}.key`];
 
-// Waits until nothing is wrong, unless it is that this machine's own disk is short of room.
+// Waits until the console shows no problem, except perhaps that the real disk of this machine is short of room.
 const seesAllWell = () =>
   page.waitForFunction(() => {
     const disk = document.querySelector("#disk strong").dataset.tone;

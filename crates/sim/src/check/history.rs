@@ -1,9 +1,10 @@
 //! The checker of everything that clients sent and received.
 //!
-//! Every answer includes a log position, so checking linearizability needs no search. When an
-//! answer arrives, it is compared with the highest position that any client had seen when the call
-//! began. At the end of a run, the whole log is read through the API and replayed through the
-//! model, and every answer must equal the model's at its position.
+//! Every write's receipt and every read's answer includes a log position, so checking
+//! linearizability needs no search. When an answer arrives, its position is compared with the
+//! highest position that any client had seen when the call began. At the end of a run, the whole
+//! log is read through the API and replayed through the model, and every answer must equal the
+//! model's at its position.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -36,8 +37,8 @@ pub struct History {
     pub(crate) signed_trees: SignedTrees,
 }
 
-/// A call in progress, with the highest log position that any client had seen when it began. The
-/// call's answer must not be from an earlier position.
+/// A call that has begun, with the highest log position that any client had seen at that moment. If
+/// the call is a read, its answer must not be from an earlier position.
 struct Begun {
     replica: ReplicaId,
     call: Call,
@@ -111,8 +112,8 @@ impl History {
         received.through = received.through.min(last);
     }
 
-    /// Records a state hash, and returns whether it equals the hash recorded earlier for the same
-    /// position, if there is one.
+    /// Returns whether `hash` equals the first state hash that was reported for `position`. If none
+    /// has been reported yet, records `hash` and returns true.
     pub(crate) fn agrees_on_hash(&mut self, position: Position, hash: Hash) -> bool {
         *self.hashes.entry(position).or_insert(hash) == hash
     }
@@ -213,7 +214,8 @@ impl History {
         }
     }
 
-    /// Checks every signature, receipt and consistency proof against the tree of the whole log.
+    /// Checks the signed tree roots, and the receipts and consistency proofs that reads returned,
+    /// against a Merkle tree built from the whole log. Does nothing if no tree has been signed.
     fn check_proofs(&self, log: &[Entry], model: &Model, coverage: &mut Coverage) {
         let Some(mut tree) = self.signed_trees.check(log, model.mac_key) else {
             return;
@@ -347,7 +349,8 @@ impl Write {
     }
 }
 
-/// The state of replaying the log through the model.
+/// The state of a replay of the log through the reference model. `done` counts the entries replayed
+/// so far, and `ran` holds each replayed request with the receipt that the model gave it.
 struct Replay<'a> {
     history: &'a History,
     log: &'a [Entry],
@@ -357,7 +360,8 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    /// Replays the log up to `position`, checking each entry.
+    /// Replays the log through `position`, checking each entry. A request is replayed whole, so the
+    /// replay goes past `position` if a request spans it.
     fn run_to(&mut self, position: Position, coverage: &mut Coverage) {
         while self.done < position.0 as usize {
             let entry = &self.log[self.done];

@@ -27,7 +27,9 @@ pub(crate) struct WindowModel {
 }
 
 impl WindowModel {
-    /// Whether a transfer with this date, logged at `time`, must be refused.
+    /// Whether a transfer dated `created_at` and logged at `time` must be refused with `TooOld`.
+    /// That outcome covers a date at or before the start of the ID window, and also a date more
+    /// than [`FUTURE_SECONDS`] after `time`. An undated transfer is never too old.
     pub fn is_too_old(&self, created_at: Option<Timestamp>, time: Timestamp) -> bool {
         let latest = time + seconds(FUTURE_SECONDS);
         created_at.is_some_and(|date| date <= self.horizon.time || date > latest)
@@ -67,9 +69,10 @@ impl WindowModel {
                 let is_archived = (1..=self.archived_epochs).contains(&to.epochs);
                 goes_forward && keeps_window && is_archived && self.move_to(to, log)
             }
-            // The ledger may rightly refuse this entry. It must give the window's new start a time
-            // no earlier than any transfer's date, and a transfer that was logged after the primary
-            // chose the time may have a later date.
+            // Accept a refused move without checking it, because a refusal can be correct. The
+            // window's new start time must be no earlier than the date of any transfer that leaves
+            // the window, and that can cease to hold between the primary's choice of the time and
+            // the logging of this entry.
             (Control::MoveHorizon(_), Outcome::NotPermitted) => true,
             _ => false,
         };
@@ -82,8 +85,9 @@ impl WindowModel {
     }
 
     /// Moves the start of the ID window to `to`, and updates `request_floors` with the requests
-    /// that leave the window. Returns whether `to.time` is at or after the date of every transfer
-    /// that leaves.
+    /// that leave the window. Returns whether `to.time` is at or after the log time and the
+    /// `created_at` date of every client entry that leaves. The date of a transfer that was refused
+    /// as too old or as a duplicate is ignored.
     fn move_to(&mut self, to: Horizon, log: &[Entry]) -> bool {
         let Position(start) = self.horizon.position;
         let mut is_covered = true;

@@ -52,11 +52,13 @@ pub enum Guarantee {
     Ledger,
     /// Replicas sign only the tree of the committed log, and every proof that they give verifies.
     Provable,
-    /// Any four connected replicas that hold every entry between them keep serving.
+    /// Any connected quorum of replicas (four of six) keeps serving, provided that its members hold
+    /// every entry between them.
     Live,
     /// Every call gets exactly one reply, within the time limit.
     Prompt,
-    /// No release is given data of a level that it does not offer.
+    /// No replica is given data of a compatibility level that its software release does not
+    /// support.
     Compatible,
 }
 

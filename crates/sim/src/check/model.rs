@@ -23,8 +23,8 @@ use crate::{KEY_SEED, seconds};
 pub(crate) struct Model {
     money: Money,
     pub(crate) window: WindowModel,
-    /// For each transfer ID, the sender and position of every entry that used the ID and was not
-    /// refused as a duplicate, oldest first.
+    /// For each transfer ID except the nil ID, the sender and position of every entry that used the
+    /// ID and was not refused as a duplicate, oldest first.
     owners: BTreeMap<TransferId, Vec<(Caller, Position)>>,
     /// The deadline of every hold that has ever been accepted, grouped by the hold's ID and
     /// accounts.
@@ -42,7 +42,8 @@ pub(crate) struct Model {
 /// What identifies a hold to a post, void or expiry: its ID, debit account and credit account.
 pub(crate) type HoldName = (TransferId, AccountId, AccountId);
 
-/// Identifies the hold that `transfer` closes or, if it closes none, the hold that it would open.
+/// The ID and accounts of the hold that `transfer` posts, voids or expires. For any other kind of
+/// transfer, returns the transfer's own ID and accounts, which identify it if it is a hold.
 pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
     (
         transfer.kind.closes().unwrap_or(transfer.id),
@@ -51,7 +52,8 @@ pub(crate) fn hold_name(transfer: Transfer) -> HoldName {
     )
 }
 
-/// The most that a bank may move or hold in one chain, or overdraw an account by.
+/// The most that a bank may move or hold in one chain of linked transfers, or overdraw an account
+/// by, in the currency's minor units.
 const BANK_RANGE: i128 = 1 << 56;
 
 /// The part of the model's state that is rolled back when a chain of linked transfers fails.
@@ -250,8 +252,8 @@ impl Model {
             })
     }
 
-    /// Derives the key that authenticates returnable payments, if this is the operator's first
-    /// request. Call this before running each request.
+    /// Derives `mac_key`, the key that authenticates returnable payments, if `id` is the operator's
+    /// first request. Call this before running each request.
     pub(crate) fn note_request(&mut self, id: RequestId, time: Timestamp) {
         if id.caller == Caller::Operator {
             self.mac_key
@@ -386,8 +388,9 @@ impl Model {
         outcomes
     }
 
-    /// Records that `caller` has used a transfer's ID. Returns false if `caller` has already used
-    /// the ID within the ID window.
+    /// Records that `caller` has used a transfer's ID. Returns false, and records nothing, if
+    /// `caller` has already used the ID within the ID window. The nil ID, which expiries have, is
+    /// never recorded.
     fn claim(&mut self, caller: Caller, transfer: Transfer, position: Position) -> bool {
         let is_new = self.owners(transfer.id).iter().all(|&(sender, position)| {
             sender != caller || position <= self.window.horizon.position
@@ -488,8 +491,9 @@ impl Money {
         Outcome::Accepted
     }
 
-    /// Changes a bank's status. Changing it to `Releasing` also moves the deadline of every hold on
-    /// the bank's accounts earlier, so that those holds expire.
+    /// Changes a bank's status. Changing it to `Releasing` also makes every hold that debits one of
+    /// the bank's accounts due at `time`, unless it is due already. A bank cannot leave `Releasing`
+    /// while such a hold is still open.
     fn set_status(&mut self, bank: BankId, status: BankStatus, time: Timestamp) -> Outcome {
         let was_releasing = self.scheme.status(bank) == BankStatus::Releasing;
         for (_, hold, deadline) in self.open_holds.values_mut() {

@@ -122,7 +122,8 @@ pub(crate) fn is_right(
                 ),
             }
         }
-        // `receipts.rs` checks the proof, which may reach beyond the answer's position.
+        // Any proof is accepted here, because `receipts.rs` checks it against the whole log. The
+        // proof may cover entries after the answer's position, which `log` does not include.
         (Query::Consistency { .. }, Found::Consistency(_)) => true,
         (Query::Consistency { .. }, Found::NoProof(reason)) => {
             matches!(
@@ -152,7 +153,9 @@ fn entry_for_receipt(model: &Model, log: &[Entry], caller: Caller, of: ReceiptOf
     feed(model, std::slice::from_ref(entry), caller).pop()
 }
 
-/// The expected answer to `GetStatement`. Balances are summed from the account's opening.
+/// The expected answer to `GetStatement`: up to `limit` of the account's accepted transfers, newest
+/// first, each with the account's balance after it. Only transfers before position `before` and
+/// within `times` are listed, but the balances count every earlier transfer.
 fn statement(
     model: &Model,
     log: &[Entry],
@@ -317,9 +320,9 @@ fn shown_to(caller: Caller, entry: &Entry) -> Entry {
     }
 }
 
-/// The entries in `stretch`, a range of the log, that belong in a caller's feed. A bank's feed has
-/// exactly the entries, accepted or not, that name an account which the bank owned when the entry
-/// was logged.
+/// The entries in `stretch`, a range of the log, that belong in a caller's feed. The operator's
+/// feed has every entry. A bank's feed has the transfers and account openings, accepted or not,
+/// that name an account which the bank owned when the entry was logged.
 pub(crate) fn feed(model: &Model, stretch: &[Entry], caller: Caller) -> Vec<Entry> {
     let is_due = |entry: &&Entry| {
         let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= entry.position;

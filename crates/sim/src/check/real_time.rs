@@ -18,10 +18,11 @@ use crate::{Clock, Coverage, Mark, Setup, millis, seconds};
 
 /// A clock whose error is greater than this counts as wrong.
 const MAX_RIGHT_ERROR: Duration = millis(250);
-/// How much too early a hold may expire in real time. The check also allows twice the largest error
-/// of any clock that counts as right.
+/// How much too early a hold may expire in real time. The check adds to this twice the largest
+/// error of any clock that is within [`MAX_RIGHT_ERROR`] of real time.
 const TOLERANCE: Duration = millis(50);
-/// How far the log's time may be ahead of a right clock.
+/// How far an entry's timestamp may be ahead of the real time at which the entry was committed. The
+/// check adds to this the largest error of any clock that is within [`MAX_RIGHT_ERROR`].
 const MAX_AHEAD: Duration = seconds(2);
 
 /// Records when requests were really sent and committed, and which clocks have been wrong.
@@ -68,7 +69,8 @@ impl RealTimeChecker {
     }
 
     /// Checks that no entry's time is too far ahead of real time, and that no hold expired early
-    /// unless the operator released it.
+    /// unless the operator released it. Entries that were committed after too many clocks had been
+    /// wrong are not checked.
     pub(crate) fn check(&self, log: &[Entry], coverage: &mut Coverage) {
         let mut deadlines = BTreeMap::<HoldName, Duration>::new();
         let mut banks = BTreeMap::new();

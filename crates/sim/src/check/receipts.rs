@@ -1,9 +1,10 @@
 //! The checker of signatures, receipts and consistency proofs.
 //!
-//! The checker sees every signature that a replica sends, and checks at once that no origin gets
-//! two roots for one size. At the end of a run it builds the whole receipt tree from the log, with
-//! no stored nodes. Every signed root must then be a root of that tree, and every proof must pass
-//! the verifier that clients use.
+//! The checker sees every signature that a replica sends, and checks at once that no two different
+//! roots are signed for the same tree size and origin (the name of one incarnation of the log). At
+//! the end of a run it builds the whole Merkle tree from the log's entries, without using the nodes
+//! that replicas have stored. Every signed root must then be a root of that tree, and every proof
+//! must pass the verifier that clients use.
 
 use std::collections::BTreeMap;
 
@@ -39,7 +40,8 @@ pub fn public_keys(origin: Origin, replicas: u8) -> Keys {
 pub(crate) struct SignedTrees {
     /// The root that was first signed for each incarnation and size. Nothing is ever removed.
     roots: BTreeMap<(u64, u64), TreeHash>,
-    /// The signed trees that the log must still have, by the position of their last entry.
+    /// The signed trees, by the position of their last entry. Unlike `roots`, this map forgets a
+    /// tree when a recovery or a restore discards some of the tree's entries.
     kept: BTreeMap<Position, Checkpoint>,
     /// How many replicas the cluster has.
     replicas: u8,
@@ -113,7 +115,8 @@ pub(crate) struct ModelTree<'a> {
     first: Position,
     /// The entries from `first` on.
     entries: &'a [Entry],
-    /// The tree after each of `entries`.
+    /// For each of `entries`, the right edge of the Merkle tree that ends with that entry. The edge
+    /// is enough to compute that tree's root.
     frontiers: Vec<Frontier>,
     encoder: LeafEncoder,
     replicas: u8,

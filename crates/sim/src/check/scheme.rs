@@ -21,7 +21,8 @@ pub(super) struct SchemeModel {
     pub caps: BTreeMap<(BankId, Currency), u64>,
     /// Each bank's payment totals in each currency, for the open settlement cycle.
     pub totals: BTreeMap<(BankId, Currency), Totals>,
-    /// Every accepted return, with its sender and amount.
+    /// Every accepted return: the payment that it returns, the return's sender, and the amount
+    /// returned.
     pub returns: Vec<(Original, Caller, u64)>,
 }
 
@@ -50,9 +51,9 @@ impl SchemeModel {
             .extend([((from, currency), payer), ((to, currency), payee)]);
     }
 
-    /// The outcome for a payment or a hold between these accounts that must be refused because of a
-    /// frozen account, a closed account or a suspended bank. Returns `None` if none of those
-    /// applies.
+    /// The refusal that `caller` gets for a transfer between these accounts because of a frozen
+    /// account, a closed account or a suspended bank. A bank gets only `CounterpartyUnavailable` if
+    /// the cause is on another bank's side. Returns `None` if none of those causes applies.
     pub fn block(
         &self,
         caller: Caller,

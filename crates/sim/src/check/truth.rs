@@ -34,15 +34,15 @@ pub struct GroundTruth {
     /// For each replica, the blocks that it has flushed but that do not count toward a quorum yet,
     /// because the replica has not caught up since it started.
     flushed_while_suspect: Vec<Vec<Hash>>,
-    /// For each replica, the log state in its last flushed superblock. The superblock does not
-    /// count toward a quorum until the replica has caught up.
+    /// For each replica, the log state in its last flushed superblock, until `observe_caught_up`
+    /// takes it and counts it toward quorums. That happens only while the replica is caught up.
     flushed_superblocks: Vec<Option<RecordedLog>>,
     /// For each view, the highest head that each caught-up replica has flushed in a superblock of
     /// that view.
     recorded: BTreeMap<View, BTreeMap<ReplicaId, Head>>,
     committed: Vec<LogBlock>,
     pruned: Position,
-    /// The log that each view started from.
+    /// For each view, the head of the log that the view started from.
     starts: BTreeMap<View, Head>,
     /// The highest head that each view has committed.
     commits: BTreeMap<View, Head>,
@@ -165,8 +165,8 @@ impl GroundTruth {
         }
     }
 
-    /// Makes `kept` the committed log, after an offline recovery. Returns how many blocks it shares
-    /// with the previous committed log.
+    /// Makes the log that ends at `kept` the committed log, after an offline recovery or a restore.
+    /// Returns how many leading blocks it shares with the previous committed log.
     pub(crate) fn observe_recovery(&mut self, kept: Head) -> usize {
         let blocks = std::iter::successors(self.blocks.get(&kept.hash), |it| {
             self.blocks.get(&it.0.block().parent())
@@ -213,8 +213,8 @@ impl GroundTruth {
             == Some(prefix.hash)
     }
 
-    /// The largest set of replicas whose flushed superblocks covered `head` in any one view up to
-    /// `latest`.
+    /// For each view up to `latest`, finds the replicas that flushed a superblock in that view
+    /// whose log includes `head`. Returns the largest of those sets.
     fn covered_by(&self, head: Head, latest: View) -> ReplicaSet {
         let in_view = |heads: &BTreeMap<ReplicaId, Head>| -> ReplicaSet {
             heads

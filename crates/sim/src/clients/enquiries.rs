@@ -15,11 +15,13 @@ pub(super) struct Enquiries {
     banks: u64,
     /// The log positions of earlier holds, whether or not they were accepted.
     holds: Vec<Position>,
-    /// The times of some entries.
+    /// The timestamps of entries that earlier reads returned, one chosen at random from each
+    /// answer.
     times: Vec<Timestamp>,
-    /// The deadlines and positions of holds that have been listed.
+    /// The deadlines and positions of holds that earlier `OpenHolds` queries returned. A later
+    /// query may use one as the point after which its page starts.
     listed: Vec<(Timestamp, Position)>,
-    /// The senders and IDs of some transfers.
+    /// The sender and ID of the first transfer in each acknowledged request.
     transfers: Vec<(Caller, TransferId)>,
 }
 
@@ -50,7 +52,8 @@ impl Enquiries {
         }
     }
 
-    /// Remembers the times and the page bounds in a reply.
+    /// Remembers the timestamp of one random entry in a read's reply, or the deadline and position
+    /// of one random hold in a list of open holds. Later queries use them as arguments.
     pub(super) fn note_reply(&mut self, reply: &Reply) {
         let Reply::Read(answer) = reply else {
             return;

@@ -49,8 +49,9 @@ impl LateTraffic {
         }
     }
 
-    /// Returns a variation of the request `drawn`, to send in its place. It may add a new client to
-    /// `clients`.
+    /// Returns a variation of the request `drawn`, to send in its place. Some of its transfers are
+    /// given a date. The variation may also repeat an earlier request's operations, use a lower
+    /// request number, or come from a new client, which is then added to `clients`.
     pub fn vary_write(&mut self, drawn: Request, clients: &mut Vec<RequestId>) -> Request {
         let mut id = drawn.id();
         let mut operations: Vec<Operation> = drawn.operations().map(|it| self.date(it)).collect();

@@ -9,7 +9,8 @@ use mendlog_state::Query;
 use super::workload::BANKS;
 use crate::Rng;
 
-/// The limits that this module changes. `scheme.rs` changes `OwnAccounts` and `ReturnedPayments`.
+/// The limits that this module changes. The operator in `scheme.rs` changes the other two,
+/// `OwnAccounts` and `ReturnedPayments`.
 const CHANGED: [Limit; 5] = [
     Limit::OpenHolds,
     Limit::ReservedHolds,
@@ -18,7 +19,8 @@ const CHANGED: [Limit; 5] = [
     Limit::NewClientsPerHour,
 ];
 
-/// Builds the operator's requests, under a client ID of its own.
+/// Builds the operator's requests to change limits, using a client ID that no other simulated
+/// client uses.
 pub(super) struct LimitChanges {
     rng: Rng,
     last: RequestId,

@@ -23,7 +23,8 @@ use rare_refusals::RareRefusals;
 use scheme::SchemeTraffic;
 use workload::Workload;
 
-/// The clients start no new calls while this many calls are scheduled or in flight.
+/// The clients start no new random call while this many calls are scheduled or in flight. Retries
+/// and follow-up calls are not limited.
 const MAX_OUTSTANDING: usize = 48;
 
 /// All the background clients, with their scheduled and outstanding calls.
@@ -45,7 +46,8 @@ pub(crate) struct Clients {
     /// The operator and banks that send controls, close settlement cycles and return payments.
     /// `None` in runs without that traffic.
     scheme: Option<SchemeTraffic>,
-    /// The bank that runs into rare refusals. It takes part in the runs that have scheme traffic.
+    /// A simulated bank whose fixed series of calls provokes refusals that random calls seldom
+    /// cause. It is present in the same runs as `scheme`.
     rare_refusals: Option<RareRefusals>,
 }
 
@@ -126,7 +128,8 @@ impl Clients {
             .unwrap_or(Duration::MAX)
     }
 
-    /// Stops starting new calls. Calls that have already started are still retried.
+    /// Stops starting new calls. Writes that have already started are still retried until they are
+    /// answered.
     pub(crate) fn wind_down(&mut self) {
         self.next = None;
     }
@@ -135,8 +138,9 @@ impl Clients {
         self.next.is_none() && self.waiting.is_empty() && self.in_flight.is_empty()
     }
 
-    /// Schedules several writes close together, so that queues fill and a fault finds work in
-    /// flight.
+    /// Schedules up to eight writes at random times within `over` of `now`, so that queues fill and
+    /// a fault finds work in flight. They are sent to the replica `frontend`, or to random replicas
+    /// if that is `None`.
     pub(crate) fn burst(&mut self, now: Duration, over: Duration, frontend: Option<ReplicaId>) {
         for _ in 0..self.rng.scale(1..=8) {
             if self.waiting.len() + self.in_flight.len() < MAX_OUTSTANDING {
@@ -147,7 +151,8 @@ impl Clients {
         }
     }
 
-    /// Schedules a read at a given time and replica.
+    /// Schedules a random read, to be sent to the replica `frontend` at `time`. `end` is roughly
+    /// where the log ends, and bounds the positions that the read asks about.
     pub(crate) fn read_at(&mut self, time: Duration, frontend: ReplicaId, end: Position) {
         let (caller, query) = self.workload.read(end);
         self.plan_at(
@@ -250,9 +255,9 @@ impl Clients {
         ClientTask::Once(Call::Read(caller, query))
     }
 
-    /// Schedules a read of the limits, and the next change to them. Once the clients are winding
-    /// down, the change lifts the rate limits instead, so that every outstanding request can
-    /// succeed.
+    /// Schedules a read of the limits, and the next change to them, both for the time `later`. Once
+    /// the clients are winding down, the change is instead made `now` and lifts the rate limits, so
+    /// that every outstanding request can succeed.
     fn plan_next_limits(&mut self, now: Duration, later: Duration) {
         let Some(mut limits) = self.limits.take() else {
             return;

@@ -42,7 +42,8 @@ impl RareRefusals {
         }
     }
 
-    /// Remembers the position or the returnable payment that the reply to the last call shows.
+    /// Remembers what the next call needs from a reply: the log position of a write, or the details
+    /// that are required to return a payment.
     pub(super) fn observe(&mut self, reply: &Reply) {
         match reply {
             Reply::Written(receipt) => self.last_written = receipt.first,
@@ -74,7 +75,8 @@ impl RareRefusals {
             3 => (bank, vec![open(OVER_QUOTA, 0)]),
             4 => (bank, vec![self.pay(PAYEE), self.pay(CLOSED)]),
             5 => return Some(Call::Read(bank, Query::Returnable(self.last_written))),
-            // The first return is over the limit. The second follows a rise in the limit.
+            // Call 6 is refused, because the bank's limit on returned payments is 0. Call 7 raises
+            // the limit to 1, so that call 8 can succeed.
             6 | 8 => (bank, vec![self.return_payment()?]),
             7 => (operator, vec![set_limit(Limit::ReturnedPayments, 1)]),
             _ => return None,

@@ -20,9 +20,9 @@ use crate::Rng;
 /// here up, far above the numbers that the other simulated clients use, so that the two never
 /// collide.
 const FIRST_OWN_ACCOUNT: u64 = 3_000_000;
-/// Freezes and other controls are mostly aimed at accounts 1 to `BUSY_ACCOUNTS`. The other
-/// simulated clients use the lowest-numbered accounts most, so controls on those affect the most
-/// payments.
+/// Most controls on accounts, such as freezes, are aimed at accounts 1 to `BUSY_ACCOUNTS`. The
+/// other simulated clients use the lowest-numbered accounts most, so controls on those affect the
+/// most payments.
 const BUSY_ACCOUNTS: u64 = 6;
 
 /// Draws the operator's and banks' calls that use the payment scheme's features. It sends writes
@@ -49,7 +49,8 @@ impl SchemeTraffic {
         }
     }
 
-    /// Remembers what the reply to the last call shows, such as a payment that can be returned.
+    /// Remembers what later calls need from a reply: the log position of a write, or the details
+    /// that are required to return a payment.
     pub(super) fn observe(&mut self, reply: &Reply) {
         match reply {
             Reply::Written(receipt) => self.last_written = receipt.first,
@@ -147,8 +148,8 @@ impl SchemeTraffic {
         self.write(Caller::Bank(bank), &accounts)
     }
 
-    /// Draws a request with a few returns of one payment. Some of the returns are chained, and some
-    /// quote the payment's details wrongly.
+    /// Draws a request with one to three returns of the same payment. Each return may be linked to
+    /// the next, and may deliberately misquote the payment's details.
     fn return_payment(&mut self) -> Call {
         let payment = self.returnable[self.rng.below(self.returnable.len())];
         let count = self.rng.within(1..=3);

@@ -15,7 +15,8 @@ use crate::Rng;
 /// How many banks own the accounts.
 pub(super) const BANKS: u64 = 3;
 
-/// The generator, with the accounts, IDs and holds that later requests can refer to.
+/// The generator of random requests and queries. It remembers the accounts, transfer IDs and holds
+/// that it has used, so that later requests can refer to them.
 pub(super) struct Workload {
     rng: Rng,
     /// The ID of the last request that each client has made.

@@ -29,7 +29,8 @@ impl Cluster {
             .expect("the replica has no archive")
     }
 
-    /// How many epochs have ended, according to the running replica with the newest checkpoint.
+    /// How many epochs have ended, taking the highest count that any running replica reports.
+    /// Returns 0 if no running replica has an archive.
     pub fn ended_epochs(&self) -> u32 {
         let statuses = self
             .running()

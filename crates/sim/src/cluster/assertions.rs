@@ -1,4 +1,5 @@
-//! The assertions of scripted tests. Each lets as much simulated time pass as it needs.
+//! The assertions of scripted tests. An assertion runs the simulation for as long as it needs to,
+//! so simulated time may pass during the call.
 
 use std::sync::Arc;
 
@@ -29,7 +30,8 @@ impl Cluster {
         self
     }
 
-    /// Asserts that no running replica acknowledges a write. The write may still run later.
+    /// Asserts that no running replica acknowledges a write. The write that this sends may still be
+    /// committed later, once the cluster has recovered.
     #[track_caller]
     pub fn assert_refuses_writes(&mut self) -> &mut Self {
         let request = self.request(transfer(3, 4, 1));
@@ -42,8 +44,8 @@ impl Cluster {
         self.assert_refused(self.running(), &look_up())
     }
 
-    /// Asserts that each of these replicas refuses the call, every time that it is tried for a few
-    /// seconds.
+    /// Sends `call` to each replica in `among` repeatedly for three seconds, and asserts that every
+    /// attempt is refused.
     #[track_caller]
     pub fn assert_refused(&mut self, among: ReplicaSet, call: &Call) -> &mut Self {
         let until = self.world.now() + seconds(3);
@@ -89,9 +91,9 @@ impl Cluster {
                 .iter()
                 .map(|replica| self.world.call(replica, Call::StateHash))
                 .collect();
-            // Retry if the hashes differ, because an expiry may have been committed between two of
-            // the calls, so that the hashes are for different positions. Retrying cannot hide a
-            // real divergence: the history checker fails the run if two hashes for the same
+            // Retry if the hashes differ, because a hold's expiry may have been committed between
+            // two of the calls, so that the hashes are for different positions. Retrying cannot
+            // hide a real divergence: the history checker fails the run if two hashes for the same
             // position differ.
             let hashes: Vec<_> = tokens
                 .into_iter()
@@ -174,8 +176,8 @@ impl Cluster {
         }
     }
 
-    /// Asserts that after a scrub every running replica has every committed block byte for byte,
-    /// and that `verify` finds no damage.
+    /// Scrubs every running replica. Asserts that each then has, byte for byte, every committed
+    /// block that it has not pruned, and that `verify` finds no damage on its disk.
     #[track_caller]
     pub fn assert_repairs(&mut self) -> &mut Self {
         self.assert_converges();

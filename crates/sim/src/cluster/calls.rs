@@ -98,7 +98,8 @@ impl Cluster {
         self.response(token)
     }
 
-    /// Retries a call at one replica after another, as a real client does, until it succeeds.
+    /// Sends a call to the replicas of `among` in turn, as a real client does, and returns the
+    /// first successful reply. Fails the test if there is none within [`RECOVERY`](Self::RECOVERY).
     #[track_caller]
     pub fn call_until_answered(&mut self, among: ReplicaSet, call: &Call) -> Reply {
         const SILENCE: Duration = millis(300);
@@ -150,7 +151,8 @@ impl Cluster {
         Paid::of(&request, receipt.first)
     }
 
-    /// Sends one request of many entries until it is acknowledged.
+    /// Puts these operations in one request, and sends it until it is acknowledged. Unlike
+    /// [`commit`](Self::commit), it does not assert that the ledger accepts them.
     #[track_caller]
     pub fn commit_all(&mut self, operations: impl IntoIterator<Item = Operation>) -> Receipt {
         let request = self.request_all(operations);

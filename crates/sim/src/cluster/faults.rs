@@ -14,12 +14,14 @@ use crate::{
 };
 use crate::{SECTOR_SIZE, Setup, Trace, replicas};
 
-/// A way to damage a stored block. Some of the ways affect only a given range of the block's bytes.
+/// A way to damage a stored block. [`Corruption::apply`] takes a range of the block's bytes, which
+/// only `FlipBit` and `GarbleSector` use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Corruption {
-    /// Flips one bit in the range.
+    /// Flips one random bit within the given range of bytes.
     FlipBit,
-    /// Fills a sector that overlaps the range with random bytes.
+    /// Overwrites one 512-byte sector with random bytes. The sector overlaps the given range of
+    /// bytes.
     GarbleSector,
     /// Fills the whole block with zeros.
     Zero,
@@ -79,7 +81,7 @@ impl World {
     }
 }
 
-/// Faults of processes.
+/// Faults that affect replicas' processes and clocks, and the operations that end those faults.
 impl Cluster {
     fn each(
         &mut self,
@@ -155,7 +157,7 @@ impl Cluster {
     }
 }
 
-/// Faults of disks.
+/// Faults that affect replicas' disks, and the operations that inspect or restore those disks.
 impl Cluster {
     /// Flips one bit of an entry on each of these replicas, which must all have written it.
     pub fn damage(&mut self, whom: impl IntoIterator<Item = u8>, position: Position) -> &mut Self {
@@ -227,8 +229,8 @@ impl Cluster {
         })
     }
 
-    /// Makes the next matching operation on each of these replicas' disks be lost, misdirected or
-    /// failed.
+    /// Sets up `fault`, such as a lost write or a failed read, on each of these replicas' disks. It
+    /// fires once, on the next operation of the matching kind on one of `files`.
     pub fn arm_fault(
         &mut self,
         whom: impl IntoIterator<Item = u8>,
@@ -264,7 +266,7 @@ impl Cluster {
         })
     }
 
-    /// Shrinks these replicas' disks so that only `bytes` are free.
+    /// Sets the capacity of these replicas' disks so that each has exactly `bytes` of free space.
     pub fn leave_room(&mut self, whom: impl IntoIterator<Item = u8>, bytes: u64) -> &mut Self {
         self.each(whom, |world, replica| {
             world.inject(
@@ -336,7 +338,8 @@ impl Cluster {
     }
 }
 
-/// Faults of the network. Messages that are already in transit still arrive.
+/// Faults that affect the network. They apply to messages sent from now on, so messages that are
+/// already in transit still arrive.
 impl Cluster {
     /// Cuts the links from each of `from` to each of `to`, in that direction only.
     pub fn cut(
@@ -352,7 +355,8 @@ impl Cluster {
         self
     }
 
-    /// Adds a delay to every message from one of `from` to one of `to`.
+    /// Sets the extra delay of every message from one of `from` to one of `to`, replacing any
+    /// earlier delay on those links.
     pub fn delay(
         &mut self,
         from: impl IntoIterator<Item = u8>,
@@ -372,7 +376,7 @@ impl Cluster {
         self.cut(side.clone(), rest.clone()).cut(rest, side)
     }
 
-    /// Restores every link, and removes every rule that drops or holds messages. Messages that are
+    /// Restores every link to its normal state, and removes all message rules. Messages that are
     /// already held stay held.
     pub fn heal(&mut self) -> &mut Self {
         let everyone = self.world.setup.everyone();
@@ -412,7 +416,7 @@ impl Cluster {
         self
     }
 
-    /// How many matching messages are being held.
+    /// How many messages that match the filter the network is holding back.
     pub fn held(&self, messages: &Messages) -> usize {
         self.world
             .network

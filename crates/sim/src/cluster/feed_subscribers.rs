@@ -1,11 +1,11 @@
 //! Simulated feed subscribers. They use the product's own
 //! [`Tail`] and [`Cursor`], as the server does.
 //!
-//! Each replica that has a subscriber keeps a tail of recent entries, which is filled by
-//! [`Call::Tail`]. A subscriber reads its pages from that tail, or from history when it has fallen
-//! behind. After a refusal, the subscriber resumes at another replica from the last position that
-//! it reached. Every page is recorded in the [`History`](crate::History), to be checked against the
-//! model.
+//! Each replica that has a subscriber keeps a tail of recent entries in memory, which is filled by
+//! [`Call::Tail`]. A subscriber reads its pages from that tail, or from the log on disk when it has
+//! fallen behind the tail. After a refusal, the subscriber reconnects to a random replica and
+//! resumes from the last position that it reached. Every page is recorded in the
+//! [`History`](crate::History), to be checked against the model.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -101,8 +101,9 @@ impl FeedSubscribers {
         times.min().unwrap_or(Duration::MAX)
     }
 
-    /// Moves any feed subscriber that is beyond position `last` back to `last`. A real client does
-    /// the same when its cursor is refused after a restore.
+    /// Moves any feed subscriber that is beyond position `last` back to `last`, as a real client
+    /// does when its cursor is refused after a restore. Also empties the replicas' in-memory tails,
+    /// and reconnects every subscriber.
     pub(crate) fn rewind(&mut self, world: &mut World, last: Position) {
         self.tails.clear();
         for subscriber in &mut self.subscribers {
@@ -213,8 +214,9 @@ impl Subscriber {
     }
 
     /// Estimates the extra time that a feed subscriber needs to reach position `end` because it
-    /// asks for only a few entries in each call. Each call takes up to two linearizable reads of
-    /// two round trips each, and a few disk reads for each entry.
+    /// asks for only `limit` entries in each call. The estimate allows each call eight one-way
+    /// messages (two linearizable reads of two round trips each), and two disk reads for each
+    /// entry.
     fn time_for_calls(&self, setup: &Setup, end: Position) -> Duration {
         let Some(limit) = self.spec.limit else {
             return Duration::ZERO;

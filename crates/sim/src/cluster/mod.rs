@@ -46,7 +46,8 @@ pub struct Cluster {
     /// In random runs, the clients that keep making calls in the background.
     pub(crate) clients: Option<Clients>,
     subscribers: FeedSubscribers,
-    /// How many requests the test has built, which is the last request number used.
+    /// How many requests the test has built. Requests are numbered from 1, so this is also the
+    /// number of the latest request.
     requests: u64,
 }
 
@@ -105,7 +106,8 @@ impl Cluster {
             .expect("the replica is down")
     }
 
-    /// The running replica that believes that it leads the latest view, if any does.
+    /// The running replica that reports the role of primary, if any does. If several do, returns
+    /// the one in the highest view.
     pub fn leader(&self) -> Option<u8> {
         let statuses = self
             .running()
@@ -166,7 +168,9 @@ impl Cluster {
         self
     }
 
-    /// Runs until a condition holds or `longest` has passed. Returns whether it holds.
+    /// Runs until a condition holds or `longest` has passed, and returns whether it holds. The
+    /// condition is checked after each response or replica event, and at least once every
+    /// `check_interval`.
     pub(crate) fn wait(
         &mut self,
         longest: Duration,
@@ -183,8 +187,10 @@ impl Cluster {
         true
     }
 
-    /// Runs until the time `limit` or the next response or event, and lets the background clients
-    /// act.
+    /// Runs until the time `limit`, the next response or replica event, or the next scheduled
+    /// client call, whichever is first. Then lets the background clients and feed subscribers act,
+    /// and upgrades any replica that has stopped because its release is too old, if the run
+    /// includes upgrades.
     pub(crate) fn step(&mut self, limit: Duration) {
         let clients_due = self
             .clients
@@ -199,7 +205,8 @@ impl Cluster {
         self.world.roll_outdated_forward();
     }
 
-    /// Runs long enough for the messages and writes in progress to complete.
+    /// Runs for 10 ms plus twenty message and disk latencies, which is normally long enough for the
+    /// messages and writes in progress to complete.
     pub fn settle(&mut self) -> &mut Self {
         self.run_for(
             millis(10) + (self.world.setup.longest_latency() + self.world.setup.disk_latency) * 20,

@@ -14,8 +14,9 @@ use crate::check::{Guarantee, ensure};
 use crate::{Machine, Mark, Rng, SimulatedDisk, World, numbers};
 
 impl Cluster {
-    /// Surveys a stopped replica's disk, and checks that the survey writes nothing. The result is
-    /// encoded and decoded again, as it would be when an operator copies it between machines.
+    /// Runs the first step of an offline recovery on a stopped replica's disk: the survey, which
+    /// records what the disk holds. Checks that the survey writes nothing. The result is encoded
+    /// and decoded again, as it would be when an operator copies it between machines.
     pub fn survey(&self, replica: u8) -> Result<Survey, RecoveryError> {
         let machine = &self.world.machines[usize::from(replica)];
         assert!(!machine.is_up(), "replica {replica} is running");
@@ -169,8 +170,10 @@ impl World {
     }
 
     /// Checks a recovery's report against `lost`, the committed blocks that the recovery discarded.
-    /// No entry may be lost that the report promised to keep. The recovery must also have kept as
-    /// much as it could, so the first discarded batch must not be intact.
+    /// No entry may be lost that the report promised to keep. If the report claims a proof that
+    /// nothing was lost, a loss is allowed only if more disks were rolled back than the proof
+    /// tolerates. Without such a claim, the recovery must have kept as much as it could, so it must
+    /// not have stopped just before an intact batch.
     fn check_losses(&self, report: &Report, lost: &[LogBlock], members: ReplicaSet) {
         let Some(first) = lost.first() else { return };
         let position = first.stamp().first;

@@ -46,8 +46,8 @@ impl Cluster {
         }
     }
 
-    /// Publishes a plan, and installs it on these stopped replicas' disks. Before any replica
-    /// starts, call [`accept_restore`](Self::accept_restore).
+    /// Publishes a restore plan to the buckets, and installs the restored state on these stopped
+    /// replicas' disks. Before any replica starts, call [`accept_restore`](Self::accept_restore).
     pub fn carry_out_restore(
         &mut self,
         plan: &Plan,
@@ -96,7 +96,8 @@ impl Cluster {
         self.subscribers.rewind(&mut self.world, unchanged);
     }
 
-    /// Restores to every replica's blank disk, from the buckets and these old disks.
+    /// Plans a restore from the buckets and the `salvaged` old disks, installs it on every
+    /// replica's blank disk, and checks the plan. No replica is started.
     #[track_caller]
     pub fn restore(&mut self, settings: &Settings, salvaged: &[Image]) -> Plan {
         let sources = self.restore_sources(salvaged);
@@ -120,7 +121,7 @@ impl Cluster {
         plan
     }
 
-    /// Opens the restored ledger, as `mendlog open` does.
+    /// Lets the restored ledger accept writes again, as `mendlog open` does.
     #[track_caller]
     pub fn open(&mut self, plan: &Plan) -> &mut Self {
         let open = Control::Open {
@@ -261,7 +262,8 @@ impl World {
     }
 }
 
-/// Each entry's time and payload, which are all that its outcome depends on.
+/// The timestamp and payload of each entry in `log`. Two logs for which these are equal give every
+/// entry the same outcome, even if their blocks differ.
 fn entries(log: &[LogBlock]) -> impl Iterator<Item = (Timestamp, &[u8])> {
     log.iter().flat_map(|block| {
         block

@@ -48,7 +48,7 @@ impl Cluster {
         self.crash(whom.clone()).start(whom)
     }
 
-    /// Wipes a replica, and runs it until it has chosen a peer's checkpoint to rebuild from.
+    /// Wipes a replica, and runs until it has begun a state transfer from a peer's checkpoint.
     #[track_caller]
     pub fn begin_rebuild(&mut self, replica: u8) -> &mut Self {
         // Drop the replies to the replica's requests for log blocks until it has chosen a
@@ -72,8 +72,9 @@ impl Cluster {
         self
     }
 
-    /// Commits a transfer, and cuts the primary's power before any backup learns of the commit. The
-    /// client has its acknowledgment, but the backups do not know that the transfer is committed.
+    /// Commits a transfer, and cuts the primary's power before any backup learns of the commit.
+    /// Heartbeats, which would carry that news, are dropped meanwhile. The client has its
+    /// acknowledgment, but the backups do not know that the transfer is committed.
     #[track_caller]
     pub fn commit_and_crash(&mut self, primary: u8, transfer: Transfer) -> Paid {
         let request = self.request(transfer);
@@ -91,8 +92,8 @@ impl Cluster {
     }
 
     /// Makes the primary write a transfer that reaches only these backups, which must be too few to
-    /// commit it. Returns the transfer and the position that it would have. Afterwards the network
-    /// keeps dropping log blocks that are sent to the other backups.
+    /// commit it. Returns the transfer and its position in the primary's log. The network keeps
+    /// dropping log blocks that are sent to the other backups until the test heals it.
     #[track_caller]
     pub fn write_uncommitted(
         &mut self,
@@ -185,7 +186,8 @@ impl Cluster {
         self
     }
 
-    /// Runs for `span`, and asserts that none of these replicas [is caught up](Self::is_caught_up).
+    /// Runs for `span`, and asserts that none of these replicas [is caught up](Self::is_caught_up)
+    /// at the end. A replica that has not caught up since it started is called *suspect*.
     #[track_caller]
     pub fn assert_stay_suspect(
         &mut self,

@@ -15,7 +15,8 @@ use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
 
 use crate::{Fault, Rng};
 
-/// The unit in which writes are torn.
+/// The size of a sector, in bytes. A torn write leaves each sector of a block with one whole
+/// version, but different sectors may have different versions.
 pub const SECTOR_SIZE: usize = 512;
 const BLOCK: u64 = BLOCK_SIZE as u64;
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
@@ -81,7 +82,8 @@ struct File {
     slots: BTreeMap<u64, Slot>,
     /// The earlier versions of each unflushed block, starting with the durable one.
     earlier: BTreeMap<u64, Vec<Slot>>,
-    /// The blocks that have been written since the last flush, whether or not that flush succeeded.
+    /// The indexes of the blocks that have been written since the last attempt to flush this file,
+    /// whether or not that attempt succeeded.
     in_flight: BTreeSet<u64>,
     /// The file's length in bytes.
     length: u64,
@@ -124,7 +126,8 @@ pub struct Medium {
     /// Whether a power cut may destroy the blocks that are being written. Otherwise it only keeps,
     /// drops or tears them.
     pub destroys_writes: bool,
-    /// Whether any damage has ever been done, even if it has since been repaired.
+    /// Whether a fault has ever damaged this disk, even if the damage has since been repaired.
+    /// Losing or tearing unflushed writes in a power cut does not count.
     pub(crate) tampered: bool,
     /// Log blocks that have become durable since the simulator last passed them to the checkers.
     pub(crate) settled: Vec<Bytes>,
@@ -225,7 +228,8 @@ impl Medium {
         }
     }
 
-    /// If `name` is a table with no file yet, gives it a recycled file, old contents included.
+    /// If `name` is a table with no file yet, gives it the file of the last removed table of the
+    /// same kind, if there is one. That file still holds the removed table's bytes.
     pub(crate) fn reuse(&mut self, name: FileName) {
         if let FileName::Table(table) = name
             && !self.files.contains_key(&name)
@@ -296,8 +300,8 @@ impl Medium {
         }
     }
 
-    /// Destroys a file's unflushed blocks: either all of them, or each block with probability 1/2.
-    /// Neither the old nor the new version of a destroyed block survives.
+    /// Destroys the blocks of a file that were being written: either all of them, or each block
+    /// with probability 1/2. Neither the old nor the new version of a destroyed block survives.
     fn destroy_writes_in_flight(&mut self, name: FileName, rng: &mut Rng) {
         let file = self.files.get_mut(&name).expect("it is listed");
         let takes_all = !rng.one_in(3);
@@ -362,7 +366,8 @@ impl Medium {
 
 /// Injecting damage, undoing it, and asking what is damaged.
 impl Medium {
-    /// Changes a block's actual bytes, without the replica's knowledge.
+    /// Changes a block's actual bytes but not its intended bytes, which simulates silent
+    /// corruption. No bytes change if the block is beyond the end of its file.
     pub fn edit(&mut self, (name, index): BlockLocation, edit: impl FnOnce(&mut [u8])) {
         self.tampered = true;
         let Some(file) = self
@@ -423,7 +428,8 @@ impl Medium {
         self.edit((name, index), |bytes| rng.fill(bytes));
     }
 
-    /// Reverts the files that `which` selects to their contents in an earlier image.
+    /// Reverts the files that `which` selects to their contents in an earlier image. A selected
+    /// file that the image lacks is lost, and a file that only the image has is not brought back.
     pub fn roll_back(&mut self, image: &Self, which: impl Fn(FileName) -> bool) {
         for name in self.list().into_iter().filter(|&name| which(name)) {
             if image.length(name) == 0 {
@@ -475,7 +481,8 @@ impl Medium {
         self.files.get(&name).map_or(0, |file| file.length)
     }
 
-    /// The indexes of the blocks that the replica has written in a file.
+    /// The indexes of the blocks that the replica has written in a file, leaving out any that it
+    /// filled with zeros.
     pub fn written(&self, name: FileName) -> Vec<u64> {
         let slots = self
             .files

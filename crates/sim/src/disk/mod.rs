@@ -140,8 +140,9 @@ impl Drive {
         )
     }
 
-    /// Whether an armed fault of this kind fires on this operation. A fault that fires is removed
-    /// from `armed_faults`.
+    /// Whether an armed fault of this kind fires on this operation on `file`. If the first matching
+    /// fault must still let some operations succeed, its count is decremented instead. A fault that
+    /// fires is removed from `armed_faults`.
     fn fires(&mut self, fault: Fault, file: FileName) -> bool {
         let reports_error = matches!(fault, Fault::FailedWrite | Fault::FailedFlush);
         let matches_file = |armed: &ArmedFault| match armed.files {
@@ -182,7 +183,7 @@ impl Drive {
     }
 
     /// Chooses where a misdirected write goes. The write sometimes lands on the superblock, but
-    /// each superblock slot has two copies, and one of the two always stays intact.
+    /// only when that leaves one of each superblock slot's two copies intact.
     fn misdirect_write(&mut self, location: BlockLocation, blocks: usize) -> Option<BlockLocation> {
         let leaves_a_copy = self.medium.superblock_is_whole()
             && self.armed_faults.is_empty()

@@ -17,7 +17,8 @@ pub enum Outage {
         files: Files,
         /// How many more reads fail before the outage ends.
         failures: u32,
-        /// Despite the outage, each read succeeds with probability `1 / succeeds_one_in`.
+        /// Despite the outage, each read succeeds with probability `1 / succeeds_one_in`. With
+        /// `u64::MAX`, in effect no read succeeds.
         succeeds_one_in: u64,
     },
     /// These files cannot be opened, so every operation on them fails.

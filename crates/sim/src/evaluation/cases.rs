@@ -24,13 +24,14 @@ fn pay(cluster: &mut Cluster, transfers: usize) {
     cluster.commit_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
 }
 
-/// Waits until every replica has stored the commit point, and then cuts the power of all.
+/// Runs for 100 ms, which is enough for every running replica to store the commit point, and then
+/// cuts the power of all replicas.
 fn settle_and_crash(cluster: &mut Cluster) {
     cluster.run_for(millis(100));
     cluster.crash(cluster.all());
 }
 
-/// Picks each replica of `among` with probability 1/2, but always leaves at least one replica out.
+/// Leaves one random replica of `among` out, and picks each of the others with probability 1/2.
 fn random_proper_subset(rng: &mut Rng, among: ReplicaSet) -> Vec<u8> {
     let spared = rng.pick(among.iter());
     numbers(
@@ -41,7 +42,9 @@ fn random_proper_subset(rng: &mut Rng, among: ReplicaSet) -> Vec<u8> {
     )
 }
 
-/// Damages a pattern of entries: each bit of `case` selects one replica's copy of one entry.
+/// Commits `entries` entries, stops the cluster, and damages the copies that `case` selects. Bit
+/// `entry * replicas + replica` of `case` says whether that replica's copy of that entry is
+/// damaged.
 pub(super) fn pattern(case: u64, replicas: u8, entries: u8, layout: Layout) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(replicas));
     let first = cluster.world.truth.commit_position() + 1;
@@ -57,7 +60,8 @@ pub(super) fn pattern(case: u64, replicas: u8, entries: u8, layout: Layout) -> C
     cluster
 }
 
-/// Commits batches of various sizes, and damages every log block on up to two replicas.
+/// Commits batches of various sizes on three replicas, and stops them. Then damages each log block
+/// on zero, one or two of the replicas, so that one copy always stays intact.
 pub(super) fn bad_blocks(case: u64, corruptions: &[Corruption]) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3));
     for _ in 0..4 {
@@ -139,8 +143,8 @@ pub(super) fn damaged_snapshots(case: u64) -> Cluster {
     cluster
 }
 
-/// Damages every file on up to two replicas, by making the file missing, unreadable or the wrong
-/// size. The superblock's files are damaged on at most one replica.
+/// Damages each file on zero, one or two of three replicas, by making the file missing, unreadable
+/// or the wrong size. The superblock's files are damaged on at most one replica.
 pub(super) fn file_faults(case: u64) -> Cluster {
     let mut cluster = with_checkpoints(case);
     settle_and_crash(&mut cluster);

@@ -2,7 +2,8 @@
 //!
 //! Each case stops a cluster, damages its disks, starts it again and sends it a payment. The
 //! cluster must recover if every committed entry has an intact copy left, and must refuse the
-//! payment otherwise. A case that goes wrong panics. `docs/design/testing.md` has the results.
+//! payment otherwise. A case panics if the cluster does anything else. `docs/design/testing.md` has
+//! the results.
 
 mod cases;
 
@@ -17,7 +18,7 @@ use crate::{BlockLocation, Cluster, Corruption, Messages, millis, transfer};
 /// One experiment, which is one row of the table of results.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Experiment {
-    /// Every combination of damaged and intact copies of a few entries.
+    /// Commits a few entries, and tries every combination of damaged and intact copies of them.
     Patterns {
         /// The size of the cluster.
         replicas: u8,
@@ -53,8 +54,8 @@ pub enum Layout {
 pub enum Verdict {
     /// The cluster accepted the payment, lost nothing, and repaired every block on every replica.
     Recovered,
-    /// The cluster answered `DATA_LOSS`, said where the lost entry is, and recovered once it was
-    /// restored.
+    /// The cluster refused the payment with `DATA_LOSS`, reported the file and offset of a lost
+    /// entry, and recovered once the lost entries' bytes had been restored.
     Refused,
 }
 
@@ -187,7 +188,8 @@ pub struct RepairCost {
     pub bytes: usize,
 }
 
-/// Measures the repair of the first of 30,000 entries, on one replica of three.
+/// Damages the first of 30,000 entries on one replica of three, and measures the network traffic
+/// that repairs it.
 pub fn repair_cost() -> RepairCost {
     let mut cluster = Cluster::of(3);
     let first = cluster.world.truth.commit_position() + 1;

@@ -88,7 +88,7 @@ impl Scenario {
         }
     }
 
-    /// Runs the scenario, and returns one line of measurements.
+    /// Runs the scenario against one requirement, and returns one line of measurements.
     ///
     /// # Panics
     /// If the requirement is missed, or any answer violates a guarantee.
@@ -135,7 +135,8 @@ impl fmt::Display for Scenario {
     }
 }
 
-/// One check of a scenario, after the peak throughput of its hardware has been measured.
+/// The state of one test of a requirement in a scenario, with the peak throughput that was measured
+/// on the scenario's hardware.
 struct Run<'a> {
     scenario: &'a Scenario,
     traffic: Traffic,
@@ -188,8 +189,8 @@ impl<'a> Run<'a> {
     }
 
     fn check_overload(&mut self) -> String {
-        // Three banks offer more than their share, each in a different way. The other banks
-        // together offer a tenth of the peak throughput.
+        // Three banks together offer 1.9 times the peak throughput, each with different request
+        // sizes and through different replicas. The other banks together offer a tenth of the peak.
         let rate = Some(self.peak * 1.9 / 3.0);
         let greedy = [
             Offer {
@@ -317,7 +318,9 @@ impl<'a> Run<'a> {
         format!("a backlog of {backlog:.0} drained in {drained:.1?} of {limit:.1?}")
     }
 
-    /// Banks whose rates follow Zipf's law and sum to `rate`, spread over the replicas.
+    /// Builds an offer for each of `banks`. Their rates follow Zipf's law and sum to `rate`
+    /// transfers a second. Each bank sends to one replica, and the banks are spread evenly over the
+    /// replicas.
     fn uneven_banks(&self, banks: Range<u32>, rate: f64) -> Vec<Offer> {
         let total: f64 = (1..=banks.len()).map(|rank| 1.0 / rank as f64).sum();
         let offer = |(bank, rank): (u32, u32)| Offer {
@@ -329,8 +332,9 @@ impl<'a> Run<'a> {
         banks.zip(1..).map(offer).collect()
     }
 
-    /// The longest that a lone request should take: the trip to the primary, replication through a
-    /// relay, two flushes, and the trip back.
+    /// A generous limit on the latency of one request on an idle cluster. It allows for five
+    /// one-way messages (to the primary, through a relay, and back), twenty disk operations, and a
+    /// margin of 10 ms.
     fn commit_time(&self) -> Duration {
         let setup = &self.scenario.setup;
         setup.longest_latency() * 5 + setup.disk_latency * 20 + millis(10)
@@ -342,7 +346,8 @@ impl<'a> Run<'a> {
     }
 }
 
-/// A bank that sends full requests through one replica, as fast as they are answered.
+/// The offer of a bank that sends requests of the largest size through replica 1, as fast as they
+/// are answered.
 fn flood(bank: u32) -> Offer {
     Offer {
         bank,

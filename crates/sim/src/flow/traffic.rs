@@ -13,15 +13,16 @@ use mendlog_replica::{Call, CallToken, Rejection};
 
 use crate::{Cluster, Rng, account, millis, transfer};
 
-/// The most transfers that a bank keeps in flight, which is about what one stream allows. The rest
-/// wait in the bank's own backlog.
+/// A bank sends no further request while it has this many transfers in flight, which is about what
+/// one gRPC stream allows. Later requests wait in the bank's own backlog.
 const CLIENT_WINDOW: usize = 130_000;
 /// How long a bank waits after an error, before it sends again.
 const BACK_OFF: Duration = millis(50);
 /// How often banks check for requests that are due.
 const TICK: Duration = millis(1);
 
-/// Request sizes, each with its share of the transfers.
+/// A mix of request sizes. Each pair is a number of transfers per request, and the fraction of all
+/// transfers that are sent in requests of that size.
 pub type Mix = Vec<(usize, f64)>;
 
 /// The load that one bank offers.
@@ -279,8 +280,8 @@ impl Sender {
     }
 }
 
-/// Estimates a request's size in the log: its operations, each entry's framing, and the request's
-/// ID.
+/// Estimates how many bytes a request takes in the log: its operations, 6 bytes of framing for each
+/// entry, and 22 bytes for the request's ID.
 fn log_bytes(request: &Request) -> usize {
     request.size() + 6 * request.count() + 22
 }
@@ -289,12 +290,15 @@ fn accounts_of(bank: u32) -> [u64; 2] {
     [0, 1].map(|nth| 100 + 2 * u64::from(bank) + nth)
 }
 
-/// For each request size in a mix, the mean number of such requests for each transfer sent.
+/// For each request size in a mix, returns the size and the mean number of requests of that size
+/// per transfer offered. Multiplying that number by a rate in transfers a second gives requests a
+/// second.
 fn requests_per_transfer(mix: &Mix) -> impl Iterator<Item = (usize, f64)> {
     mix.iter().map(|&(size, share)| (size, share / size as f64))
 }
 
-/// The time to a bank's next request.
+/// Draws the time until a bank's next request, so that its requests form a Poisson process at the
+/// offered rate. The time is zero for a bank that sends as fast as it is answered.
 fn gap(offer: &Offer, rng: &mut Rng) -> Duration {
     let requests: f64 = requests_per_transfer(&offer.mix)
         .map(|(_, requests)| requests)

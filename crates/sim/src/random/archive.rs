@@ -1,8 +1,8 @@
 //! The archive in random runs: which seeds have an archive, and how its buckets misbehave.
 //!
-//! A liveness phase does not end a bucket's outages or wrong answers, because payments must not
-//! depend on the archive. Bucket faults are ended only when a run is about to check that everything
-//! has been archived.
+//! The phases of a run that require the cluster to serve (liveness phases) do not end a bucket's
+//! outages or wrong answers, because payments must not depend on the archive. Bucket faults are
+//! ended only at random, or when a replica, a restore or a check cannot go on without the archive.
 
 use std::time::Duration;
 
@@ -85,8 +85,9 @@ impl BucketFaults {
         let nth = self.rng.below(world.buckets.len());
         let bucket = world.buckets[nth].clone();
         if !bucket.service().heals_when_needed {
-            // The flag is cleared once a replica has needed this bucket to recover pruned history.
-            // From then on the bucket must stay healthy, so inject no more faults into it.
+            // `heals_when_needed` is cleared once a replica has needed this bucket to recover
+            // pruned history. From then on the bucket must stay healthy, so inject no more faults
+            // into it.
             return;
         }
         let fault = match self.rng.below(12) {

@@ -65,7 +65,8 @@ impl Nemesis {
     }
 
     /// Picks a block that the victim has written, often near the end of its log. A superblock slot
-    /// is picked only if all copies of the superblock are intact.
+    /// is picked only if all copies of the superblock are intact and no other fault is armed on the
+    /// disk. Returns `None` if the disk has no block of the kind that was drawn.
     fn pick_block(&mut self, world: &World, victim: ReplicaId) -> Option<BlockLocation> {
         let drive = world.drive(victim);
         let medium = &drive.medium;

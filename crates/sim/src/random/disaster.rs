@@ -19,8 +19,9 @@ use crate::{
     Cluster, Corruption, CrashKind, Mark, Rng, Run, Setup, Trace, World, millis, numbers, seconds,
 };
 
-/// Destroys disks of the cluster that a seed describes, and recovers it. The run ends early if
-/// nothing is left to recover from.
+/// Runs the cluster that a seed describes, destroys some or all of its disks, and recovers it
+/// offline. The run ends early if no ledger is left to recover, or if a committed entry has no
+/// intact copy after the recovery.
 ///
 /// # Panics
 ///
@@ -174,8 +175,9 @@ impl Nemesis {
         }
     }
 
-    /// Recovers from a majority of the disks or more, starting again after each interruption.
-    /// Returns `None` if those disks hold no ledger.
+    /// Plans a recovery from a random majority or more of the disks, and applies it to each of
+    /// them. After an interruption it starts again with a new plan. Returns the plan that was
+    /// completed, or `None` if those disks hold no ledger.
     fn recover(&mut self, cluster: &mut Cluster) -> Option<Plan> {
         let everyone = cluster.world.setup.everyone();
         let quorum = cluster.world.setup.quorum();
@@ -217,7 +219,8 @@ impl Nemesis {
     }
 
     /// Applies the recovery plan to one disk, possibly crashing partway, and returns whether the
-    /// plan was fully applied. The machine may lose power afterwards in either case.
+    /// plan was fully applied. In either case the machine may then lose power, which tests that the
+    /// recovery flushed its writes.
     fn apply(&mut self, cluster: &mut Cluster, plan: &Plan, member: ReplicaId) -> bool {
         cluster.world.drive(member).crash_after_ops =
             self.rng.one_in(8).then(|| self.rng.below(12) as u32);
@@ -293,7 +296,7 @@ impl Nemesis {
     }
 }
 
-/// Damages a log block, if the victim has written it.
+/// Damages block number `index` of the victim's log, if the victim has written that block.
 fn corrupt_log(world: &mut World, victim: ReplicaId, index: u64, corruption: Corruption) {
     let location = world.setup.geometry.place(Address::Log(index));
     let Some(block) = world.log_block(victim, location) else {

@@ -18,9 +18,9 @@ const EMPTY: DiskCondition = DiskCondition {
     empty: true,
 };
 
-/// Some faults use disks from an earlier cluster with the same name. This is the most blocks in
-/// that cluster's log. Most runs' logs grow past this length, so the earlier log is sometimes
-/// longer than the real log and sometimes shorter.
+/// The most payments, each in its own log block, that are committed on the earlier cluster whose
+/// disks some faults use. Most runs' logs grow past this length, so the earlier cluster's log is
+/// sometimes longer than the real log and sometimes shorter.
 const EARLIER_FOUNDING_BLOCKS: u64 = 24;
 
 impl Nemesis {
@@ -122,8 +122,8 @@ impl Nemesis {
         }
     }
 
-    /// Wipes each of these replicas' disks that holds another ledger, as the replica's error
-    /// message tells an operator to do.
+    /// Wipes the disk of each replica in `among` whose disk holds another ledger, as the replica's
+    /// error message tells an operator to do.
     pub(super) fn replace_foreign_disks(&mut self, world: &mut World, among: ReplicaSet) {
         for replica in world
             .those(|machine| machine.foreign)

@@ -149,8 +149,8 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     if rng.one_in(4) {
         nemesis.split_clocks(&mut cluster);
     }
-    // The number of restores is the run's last random choice, and is drawn only if there is an
-    // archive. So the draw does not change any other choice that the seed makes.
+    // Draw the number of restores only if there is an archive. This is the last draw from `rng`, so
+    // whether it happens does not affect the seed's other choices.
     let restores = if setup.buckets > 0 {
         rng.of(&[0, 0, 0, 1, 1, 2])
     } else {
@@ -223,9 +223,9 @@ impl Nemesis {
         took
     }
 
-    /// Ends just enough faults that the guarantees require the replicas in `core` to serve. If none
-    /// of them has some committed block, a replica that has the block is added to the set. Returns
-    /// the final set.
+    /// Ends just enough faults that the guarantees require the replicas in `core` to serve, and
+    /// starts those replicas. If none of them has some committed block that is not yet pruned, a
+    /// replica that has the block is added to the set. Returns the final set.
     fn prepare_core(&mut self, cluster: &mut Cluster, mut core: ReplicaSet) -> ReplicaSet {
         let world = &mut cluster.world;
         for block in world.truth.unpruned() {
@@ -262,8 +262,9 @@ impl Nemesis {
             .flat_map(|block| world.losses(block, core))
             .collect();
         // An uncommitted entry with no intact copy can block a view change, if the replicas cannot
-        // rule out that it was acknowledged. Restore such entries only in that case. If a quorum of
-        // replicas never wrote them, the cluster must work out for itself that it can drop them.
+        // rule out that it was acknowledged. They can rule that out if a quorum of `core`, not
+        // counting empty disks, never wrote such an entry, and must then drop the entries unaided.
+        // Restore the entries only if there is no such quorum.
         let sound = core.minus(world.those(|machine| machine.condition.empty));
         if doubtful
             .iter()
@@ -337,8 +338,9 @@ impl Nemesis {
         }
     }
 
-    /// Checks that `inspect` reports an entry's true location on disk, and that `verify` notices
-    /// one flipped bit in that entry.
+    /// Checks that `inspect` reports a random entry's true location on one disk, and that `verify`
+    /// notices one flipped bit in that entry. The entry is at or before position `repaired`, up to
+    /// which every disk is known to be intact.
     fn check_tools(&mut self, cluster: &mut Cluster, repaired: Position) {
         let replica = ReplicaId(self.rng.below(cluster.all().len()) as u8);
         let kept = cluster.world.truth.pruned().0 + 1..=repaired.0;

@@ -19,8 +19,9 @@ use crate::{
 use crate::{millis, numbers, seconds};
 
 /// The faults that the nemesis injects one at a time, grouped into families. A seed tends to enable
-/// or disable a whole family. Kinds of fault that are not listed here are applied to messages at
-/// random, or result from a crash.
+/// or disable a whole family, and a fault that is listed twice is drawn more often. The other kinds
+/// of [`Fault`] are applied to messages at random, affect the archive's buckets, or arise from the
+/// faults listed here.
 #[rustfmt::skip]
 const FAULT_FAMILIES: [&[Fault]; 7] = {
     use Fault::*;
@@ -55,7 +56,8 @@ pub(super) struct Nemesis {
     /// The source of faults in the archive's buckets. `None` in kinds of run that never have an
     /// archive.
     pub(super) bucket_faults: Option<BucketFaults>,
-    /// The operator who changes releases and raises the level, in the runs that have one.
+    /// The simulated operator who installs releases and raises the cluster's compatibility level,
+    /// in the runs that have one.
     pub(super) upgrades: Option<Upgrades>,
     pub(super) rng: Rng,
     /// The faults that this seed enables, each repeated in proportion to its probability.
@@ -63,11 +65,12 @@ pub(super) struct Nemesis {
     fault_rates: MessageFaultRates,
     /// The mean time between faults.
     gap: Duration,
-    /// The longest that a transient fault lasts.
+    /// The longest that most kinds of transient fault last. A few, such as a stalled disk, draw
+    /// their durations separately.
     longest: Duration,
     /// Whether damage may destroy an entry's last intact copy.
     pub(super) may_lose_entries: bool,
-    /// Earlier copies of each disk.
+    /// For each replica, earlier images of its disk, to which a fault may roll the disk back.
     pub(super) images: Vec<Vec<Image>>,
     /// The disk images of an earlier cluster with the same name, used as foreign disks. They are
     /// created when first needed.
@@ -214,8 +217,9 @@ impl Nemesis {
         }
     }
 
-    /// Ends every transient fault on these replicas and on the links between them. Damage to their
-    /// disks stays.
+    /// Ends every transient fault on the replicas in `core` and on the links between them. Damage
+    /// to their disks stays. On the whole network, it also releases held messages and stops random
+    /// message faults other than duplication.
     pub(super) fn end_transient_faults(&mut self, cluster: &mut Cluster, core: ReplicaSet) {
         let world = &mut cluster.world;
         world.network.fault_rates = MessageFaultRates {
@@ -253,8 +257,8 @@ impl Nemesis {
         }
     }
 
-    /// Starts a replica. If its disk has had nothing but crashes, sometimes checks first that
-    /// `verify` finds no damage.
+    /// Starts a replica. If the replica is down and its disk has been through crashes but has no
+    /// injected damage, sometimes checks first that `verify` finds nothing wrong.
     pub(super) fn start(&mut self, cluster: &mut Cluster, replica: ReplicaId) {
         let machine = &cluster.world.machines[replica.index()];
         let merely_crashed =
@@ -296,7 +300,8 @@ impl Nemesis {
         ));
     }
 
-    /// Saves an image of a replica's disk, to roll back to later.
+    /// Saves an image of a replica's disk, to roll back to later, unless the disk holds another
+    /// ledger. If the replica already has [`IMAGES`] images, a random one is discarded.
     pub(super) fn take_image(&mut self, world: &World, replica: ReplicaId) {
         if world.machines[replica.index()].foreign {
             return;
@@ -347,7 +352,8 @@ impl Nemesis {
         self.scheduled.push((time, action));
     }
 
-    /// Schedules an action after a random fault duration.
+    /// Schedules an action that ends a fault. Its delay from `now` is random, and at most
+    /// `self.longest`.
     pub(super) fn later(&mut self, now: Duration, action: Action) {
         self.scheduled
             .push((now + self.rng.span(self.longest / 64, self.longest), action));

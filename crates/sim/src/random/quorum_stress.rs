@@ -44,8 +44,8 @@ impl Nemesis {
     }
 
     /// Injects the faults between two steps: crashes replicas, and rolls back or wipes disks. The
-    /// victims are mostly in `side`, the replicas that were connected in the last step. A lower
-    /// `fault_odds` means more faults.
+    /// victims are mostly in `side`, the replicas that were connected in the last step. A power cut
+    /// happens with probability `1 / fault_odds`, and most other faults' odds scale likewise.
     fn between_steps(&mut self, cluster: &mut Cluster, side: ReplicaSet, fault_odds: u64) {
         let world = &mut cluster.world;
         let victim = |nemesis: &mut Self| {
@@ -124,8 +124,9 @@ impl Nemesis {
         side
     }
 
-    /// Runs one step in which only the replicas in `side` are connected. It ends after a timeout,
-    /// or when a view change or a commit has reached a critical moment.
+    /// Runs one step of the quorum stress phase, in which the replicas in `side` are connected. The
+    /// step ends shortly after a write commits or a deadline passes. Some steps end sooner: when a
+    /// view starts, or when the network holds back a message.
     fn run_step(&mut self, cluster: &mut Cluster, side: ReplicaSet) {
         let everyone = cluster.world.setup.everyone();
         for replica in everyone.iter() {

@@ -16,8 +16,9 @@ use crate::{Cluster, CrashKind, Image, Mark, World, millis, numbers, seconds};
 const TRIES: usize = 3;
 
 impl Nemesis {
-    /// Destroys every disk, restores the cluster and opens it for writes. Returns false, meaning
-    /// that the run must end, if part of the restored history has no copy left.
+    /// Destroys every disk, restores the cluster and opens it for writes. If there is nothing to
+    /// restore from, the disks are left as they are. Returns false, meaning that the run must end,
+    /// if part of the restored history has no copy left.
     pub(super) fn destroy_and_restore(&mut self, cluster: &mut Cluster) -> bool {
         let everyone = cluster.world.setup.everyone();
         let span = self.rng.span(millis(50), seconds(1));
@@ -59,8 +60,9 @@ impl Nemesis {
         is_whole
     }
 
-    /// Plans a restore from the buckets and the `salvaged` old disks. A disk that the planner
-    /// refuses is removed from `salvaged`. Returns `None` if there is no ledger to restore.
+    /// Plans a restore from the buckets and the `salvaged` old disks. If the planner refuses any of
+    /// those disks, `salvaged` is cleared and the plan uses the buckets alone. Returns `None` if
+    /// there is no ledger to restore.
     fn plan_restore(&mut self, cluster: &mut Cluster, salvaged: &mut Vec<Image>) -> Option<Plan> {
         let mut settings = Settings {
             target: self.draw_target(&cluster.world),

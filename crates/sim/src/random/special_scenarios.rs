@@ -247,9 +247,9 @@ fn fill_every_disk(cluster: &mut Cluster) {
             .filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes)
             .count()
     };
-    // If the free-space reserve is small, the checks below are relaxed. Between two measurements of
-    // the free space, one burst of writes can use up a small reserve, and deleting one checkpoint
-    // can free it again.
+    // The checks below are relaxed if the free-space reserve is under 1 MiB. A replica measures its
+    // free space only periodically, and between two measurements one burst of writes can use up so
+    // small a reserve, or deleting one checkpoint can free it again.
     let is_small = reserve < 1 << 20;
     // Removing an old checkpoint may have freed space, so require a refusal only if every disk is
     // still full.

@@ -74,8 +74,8 @@ impl Nemesis {
     }
 
     /// Deletes a log file other than the last, on the victim and possibly on other replicas. Also
-    /// deletes the main superblock file, if the guarantees tolerate one more replica starting as
-    /// empty.
+    /// deletes the main superblock file and kills the replica, if the superblock is intact so far
+    /// and the guarantees tolerate one more replica starting as empty.
     pub(super) fn lose_middle_file(&mut self, world: &mut World, victim: ReplicaId) {
         for victim in self.victims_with(world, victim).iter() {
             let mut files = world.drive(victim).medium.list();

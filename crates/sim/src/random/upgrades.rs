@@ -1,6 +1,7 @@
 //! A careless operator, who upgrades the cluster while the nemesis injects its faults. The operator
-//! rolls replicas forward and back, and tries to raise the level at any moment, even while rolling
-//! a replica back. `world/levels.rs` has the checks.
+//! restarts replicas with the newer or the older release, and tries to raise the cluster's
+//! compatibility level at any moment, even while downgrading a replica. `world/levels.rs` has the
+//! checks.
 
 use std::time::Duration;
 
@@ -13,7 +14,8 @@ use crate::{CrashKind, Mark, Rng, World, millis};
 /// The operator's client ID, which no simulated client uses.
 const CLIENT: ClientId = ClientId(0x0075_7067_7261_6465);
 
-/// The operator's state.
+/// The state of the simulated operator who upgrades and downgrades replicas. `previous` is the
+/// release before the newest.
 pub(super) struct Upgrades {
     rng: Rng,
     previous: Release,
@@ -105,9 +107,10 @@ impl Upgrades {
         }
     }
 
-    /// Once an entry that raises the level has been logged, installs the newest release on the
-    /// replicas that must serve. This is needed because an older release cannot tell that it must
-    /// stop while it hears only a few newer replicas.
+    /// Once any replica has logged an entry that raises the compatibility level, installs the
+    /// newest release on the replicas in `core`, which must serve. An older release stops, and so
+    /// gets upgraded, only if it hears enough newer replicas. Otherwise it would stay up without
+    /// serving.
     pub(super) fn prepare_core(&self, world: &mut World, core: ReplicaSet) {
         if world.levels.highest_required > self.previous.level {
             let old = world.those(|it| it.release != Release::NEWEST);

@@ -160,9 +160,9 @@ impl World {
     }
 
     /// Checks that bucket `nth` alone has all that a restore needs. It must have an end-of-epoch
-    /// checkpoint that covers at least `epochs` epochs, and that two replicas have verified by
-    /// reading it back. It must also have all of that checkpoint's tables, and the history from
-    /// epoch `from` on.
+    /// checkpoint that covers at least `epochs` epochs, and that two replicas (or the only replica)
+    /// have verified by reading it back. It must also have all of that checkpoint's tables, and the
+    /// history from epoch `from` on.
     pub fn audit_epochs(&self, nth: usize, from: u32, epochs: u32) -> Result<(), String> {
         let archive = self.archive(nth).ok_or("there is no identity")?;
         let geometry = self.setup.geometry;

@@ -28,7 +28,7 @@ pub enum BucketLie {
     UnacknowledgedPut,
     /// A get returns other bytes than are stored.
     GarbledGet,
-    /// A get says that an object does not exist.
+    /// A get reports "not found", whether or not the object exists.
     FalseNotFound,
     /// A listing leaves out some keys.
     StaleList,
@@ -52,7 +52,8 @@ pub struct Service {
     pub hangs_for: ReplicaSet,
     /// How long a hanging call takes to time out.
     pub timeout: Duration,
-    /// If set, calls fail at once for this reason. [`OutageCause::Full`] fails only puts.
+    /// If set, calls fail for this reason without waiting for the timeout. [`OutageCause::Full`]
+    /// fails only puts.
     pub outage: Option<OutageCause>,
     /// The kinds of wrong result that the bucket returns, each with its probability for a call of
     /// the matching type.
@@ -65,7 +66,7 @@ pub struct Service {
     pub told: Vec<BucketLie>,
     /// Whether a fault may have destroyed an object since it was stored. While this flag is set,
     /// the checkers do not require the bucket to hold the epochs that the log declares archived.
-    /// The flag is cleared when a test has checked that the bucket is complete again.
+    /// Nothing clears the flag automatically, but a test may clear it.
     pub is_harmed: bool,
     /// If the bucket belongs to another ledger, a copy of its objects. The checkers require that
     /// they never change.

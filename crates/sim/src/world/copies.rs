@@ -84,7 +84,8 @@ impl World {
             .put_back(loss.location, loss.span.clone());
     }
 
-    /// The committed entries that are intact on no replica of `among`.
+    /// The committed entries that are intact on no replica of `among`, leaving out those that some
+    /// replica has pruned.
     pub fn committed_losses(&self, among: ReplicaSet) -> Vec<Loss> {
         self.truth
             .unpruned()
@@ -146,8 +147,9 @@ impl World {
         })
     }
 
-    /// Whether every committed block would still be on some disk, even if damaged, without the
-    /// victims' disks.
+    /// Whether every committed block that no replica has pruned has been flushed on some disk other
+    /// than the victims'. A copy counts even if it has since been damaged, because the simulator
+    /// can undo damage.
     pub fn can_spare(&self, victims: ReplicaSet) -> bool {
         let others = self.setup.everyone().minus(victims);
         self.truth.unpruned().iter().all(|block| {

@@ -1,4 +1,6 @@
-//! The releases that the machines run, and the checks on levels (rule 18):
+//! The releases that the machines run, and the checks on compatibility levels (rule 18). A release
+//! *offers* the highest level that it supports, and a *raise* is a log entry that increases the
+//! cluster's level. The checks are:
 //!
 //! - A raise is logged only if every replica has offered its level.
 //! - No process holds data of a level that it does not offer.
@@ -44,7 +46,7 @@ pub(crate) struct LevelChecker {
 }
 
 impl World {
-    /// Records that a process of `release` has started.
+    /// Records that a process of `release` has started on machine `me`.
     pub(super) fn observe_release(&mut self, me: ReplicaId, release: Release) {
         let seen = &mut self.levels.machines[me.index()];
         seen.offered = seen.offered.max(release.level);
@@ -52,14 +54,15 @@ impl World {
         seen.is_outdated = false;
     }
 
-    /// Whether a link between the two machines' processes would carry this message. A real link
-    /// drops the kinds of message that its negotiated wire version lacks.
+    /// Whether a link to the replica `to` would carry this message. A real link drops the kinds of
+    /// message that the receiver's wire version lacks.
     pub(super) fn can_carry(&self, to: ReplicaId, message: &Message) -> bool {
         let receiver = self.machines[to.index()].process.as_ref();
         receiver.is_none_or(|process| message.since() <= process.release.wire)
     }
 
-    /// Checks a replica's levels after it has been polled.
+    /// After a replica has been polled, checks the compatibility level that its data requires and
+    /// the level that it claims to be in force. The module's documentation lists the rules.
     pub(super) fn check_levels(&mut self, me: ReplicaId) {
         let machine = &self.machines[me.index()];
         let Some(process) = machine.process.as_ref().filter(|_| !machine.foreign) else {
@@ -93,8 +96,10 @@ impl World {
         }
     }
 
-    /// Checks what a job has just made durable: `blocks`, and perhaps a superblock. `is_by_replica`
-    /// is false if no replica was running, so that the writes were an offline tool's.
+    /// Checks that no log block in `blocks`, which have just become durable, raises the
+    /// compatibility level beyond what the disk's superblock requires. `superblock` is the
+    /// superblock that was flushed with them, if any. `is_by_replica` is false if an offline tool
+    /// made the writes.
     pub(super) fn check_durable_levels(
         &mut self,
         me: ReplicaId,
@@ -106,8 +111,9 @@ impl World {
         if let Some(recorded) = superblock.and_then(|block| RecordedLog::decode(block)) {
             seen.required_on_disk = recorded.required_level;
         }
-        // Check only a replica's own writes. A restore writes the superblock last, so a disk on
-        // which a restore was interrupted has none, and counts as empty.
+        // Skip an offline tool's writes. A restore writes the superblock last, which is safe
+        // because a disk with no superblock counts as empty. Also skip damaged disks, which may
+        // have lost a superblock write, and runs that have no simulated upgrades.
         let machine = &self.machines[me.index()];
         if !self.levels.rolls_forward || !is_by_replica || machine.disk.drive().medium.tampered {
             return;
@@ -122,7 +128,9 @@ impl World {
         }
     }
 
-    /// Checks that a process had reason to stop, or to refuse to start, for lack of `level`.
+    /// Records that a process has stopped, or refused to start, because it does not support
+    /// `level`. Checks that this was justified: a raise to `level` has been logged, the cluster is
+    /// being founded at `level`, or the disk holds another ledger.
     pub(super) fn observe_outdated(&mut self, me: ReplicaId, level: Level) {
         let machine = &self.machines[me.index()];
         let is_being_founded =

@@ -91,7 +91,8 @@ pub(super) struct Process {
     pub(super) jobs: BTreeMap<u64, Job>,
     /// The lane of each job whose result the replica has not received yet.
     pub(super) busy: Vec<Lane>,
-    /// Unanswered calls, each with its deadline if it has one.
+    /// The unanswered calls, each with the simulated time by which the replica must answer it.
+    /// Scrubs and state hashes have no deadline.
     pub(super) calls: BTreeMap<CallToken, Option<Duration>>,
     pub(super) pause: Option<Pause>,
 }
@@ -130,17 +131,17 @@ impl Machine {
         }
     }
 
-    /// Whether its replica has a process, paused or not.
+    /// Whether this machine's replica has a process, paused or not.
     pub fn is_up(&self) -> bool {
         self.process.is_some()
     }
 
-    /// How many times its replica has been started.
+    /// How many times this machine's replica has been started.
     pub fn boots(&self) -> u64 {
         self.boots
     }
 
-    /// Whether its replica is up and not paused.
+    /// Whether this machine's replica is up and not paused.
     pub fn is_running(&self) -> bool {
         self.process
             .as_ref()
@@ -155,12 +156,12 @@ impl Machine {
             .is_some_and(|process| process.caught_up)
     }
 
-    /// Its replica's status, if it is up.
+    /// The status of this machine's replica, or `None` if the replica is down.
     pub fn status(&self) -> Option<Status> {
         Some(self.process.as_ref()?.replica.status())
     }
 
-    /// Copies its disk as it is now.
+    /// Copies this machine's disk as it is now, including its unflushed writes.
     pub fn image(&self) -> Image {
         Image {
             medium: self.disk.drive().medium.clone(),
@@ -187,7 +188,8 @@ impl Machine {
     }
 
     /// Clears the disk's [`DiskCondition`] once the replica is caught up and its superblock is
-    /// intact.
+    /// intact. It waits while a superblock job is in progress or a disk fault is armed, since the
+    /// superblock could still be damaged then.
     pub(super) fn clear_condition_if_recovered(&mut self) {
         let Some(process) = self
             .process
@@ -369,7 +371,8 @@ impl World {
         );
     }
 
-    /// Tells a replica that it is about to be shut down, so that a primary hands over.
+    /// Tells a replica that it is about to be shut down. If it is the primary, it gives up that
+    /// role so that another replica can take over.
     pub fn retire(&mut self, me: ReplicaId) {
         self.schedule(Duration::ZERO, me, WorldEvent::Input(Input::Retire));
     }
@@ -472,7 +475,8 @@ impl World {
         self.machine(me).foreign = true;
     }
 
-    /// Cuts the power, and restores an earlier image of the disk, which makes it an old disk.
+    /// Cuts the power, and restores an earlier image of the disk. The disk is marked as rolled back
+    /// ([`DiskCondition::old`]).
     pub fn roll_back(&mut self, me: ReplicaId, image: &Image) {
         self.end(me, CrashKind::PowerCut);
         self.inject(Fault::RolledBackDisk, format_args!("r{me}"));

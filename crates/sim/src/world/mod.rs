@@ -107,7 +107,7 @@ pub struct World {
     pub(crate) levels: LevelChecker,
     /// Every event that any replica has reported, in order.
     pub replica_events: Vec<(ReplicaId, Event)>,
-    /// Responses that nobody has collected yet.
+    /// The responses to calls, kept until a test or a simulated client removes them.
     pub responses: BTreeMap<CallToken, Response>,
     cluster: ClusterId,
     /// The cluster's identity after the latest offline recovery or restore, if there has been one.
@@ -254,8 +254,8 @@ impl World {
         );
     }
 
-    /// How long a replica may take to answer a call: its own deadline, plus a margin for a slow
-    /// clock.
+    /// How long a replica may take to answer a call: its own call timeout, plus an eighth and 100
+    /// ms in case its clock runs slow.
     fn time_limit(&self) -> Duration {
         self.setup.tuning.call_timeout * 9 / 8 + millis(100)
     }
@@ -334,7 +334,8 @@ impl World {
             Input::Disconnected(peer) => replica.disconnected(now, peer),
             Input::CancelRead(token) => replica.cancel_reads(&[token].into()),
             Input::Retire => replica.retire(now),
-            // These inputs were meant for a process that has since crashed.
+            // Ignore a call or a job's result that was meant for an earlier process on this
+            // machine, which has since crashed.
             Input::Call(..) | Input::Done { .. } => {}
         }
     }
@@ -592,9 +593,10 @@ impl World {
         self.replica_events.push((me, event));
     }
 
-    /// Runs a job on the replica's own thread if the job allows that, as the server does. A third
-    /// of such jobs are handed to a simulated thread pool instead, as they would be when the
-    /// server's event loop is busy.
+    /// Runs a job on the replica's own thread if the job allows that, as the server does, and
+    /// otherwise hands it to a simulated thread pool. A third of the jobs that could run inline go
+    /// to the pool anyway, as they would when the server's event loop is busy. So does a job that
+    /// turns out to need the disk.
     fn start_job(&mut self, me: ReplicaId, job: Job) {
         let name = job.name();
         let lane = job.lane();
@@ -706,8 +708,9 @@ impl World {
         );
     }
 
-    /// Passes a disk's newly durable blocks to the checkers, and its faults to the trace.
-    /// `is_by_replica` tells whether a replica, and not an offline tool, wrote the blocks.
+    /// Passes a disk's newly durable blocks and its removed files to the checkers, and adds its
+    /// faults to the trace. `is_by_replica` is true if a replica wrote the blocks, and false if an
+    /// offline tool did.
     fn observe_disk(&mut self, me: ReplicaId, is_by_replica: bool) {
         let mut drive = self.machines[me.index()].disk.drive();
         let settled = std::mem::take(&mut drive.medium.settled);

@@ -35,13 +35,13 @@ pub struct Link {
 /// The probability of each random fault, for any one message.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct MessageFaultRates {
-    /// The message is dropped.
+    /// The probability that the message is dropped.
     pub loss: f64,
-    /// The message is delivered twice.
+    /// The probability that the message is delivered twice.
     pub repetition: f64,
-    /// The message is delayed by up to two seconds.
+    /// The probability that the message is delayed by up to two seconds.
     pub delay: f64,
-    /// The message is corrupted.
+    /// The probability that the message is corrupted in transit, so that the receiver discards it.
     pub garbling: f64,
 }
 
@@ -110,9 +110,11 @@ const LIMIT: usize = ReplicaId::LIMIT as usize;
 #[derive(Default)]
 pub struct Network {
     links: [[Link; LIMIT]; LIMIT],
-    /// With limited bandwidth: when each machine will have sent all that it has queued.
+    /// For each machine, the time at which it will have sent every message that it has queued. This
+    /// is used only if bandwidth is limited.
     sending_until: [Duration; LIMIT],
-    /// With limited bandwidth: when the last message on each link arrives.
+    /// For each sender and receiver, the arrival time of the last message sent between them. This
+    /// keeps messages in order, and is used only if bandwidth is limited.
     last_arrival: [[Duration; LIMIT]; LIMIT],
     /// The rates of random faults on all links.
     pub fault_rates: MessageFaultRates,

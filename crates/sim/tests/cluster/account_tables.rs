@@ -9,8 +9,9 @@ use mendlog_store::{FileName, TableKind};
 
 use crate::fixtures::*;
 
-/// Starts six replicas with five account tables that are older than both their checkpoints. Also
-/// returns a payment between accounts in two of those tables, and the tables' files.
+/// Starts six replicas, each with five account tables that are older than the two checkpoints that
+/// a replica keeps. Also returns a payment between accounts in two of those tables, and the tables'
+/// files.
 fn six_with_account_tables() -> (Cluster, Paid, Vec<FileName>) {
     let (mut cluster, _) = six_with_history();
     cluster.commit_all((5..=16).map(|id| Operation::Account(account(id))));

@@ -42,7 +42,8 @@ fn with_epochs(buckets: u8) -> Cluster {
     )
 }
 
-/// Pays every 20 ms, and returns the longest that any payment was missing from the first bucket.
+/// Commits a payment about every 20 ms for `span`. Returns the longest time that any payment was
+/// committed but not yet in the first bucket.
 fn pay_for(cluster: &mut Cluster, span: Duration) -> Duration {
     let end = cluster.world.now() + span;
     let mut waiting = Vec::new();

@@ -107,8 +107,8 @@ fn a_queued_statement_whose_caller_has_gone_is_not_run() {
         token
     };
 
-    // With the read lane stalled, these eight reads occupy every job that the background budget
-    // allows, so later reads must queue.
+    // F runs at most eight of these reads at once. With its read lane stalled, the first eight
+    // never finish, so later reads must queue.
     cluster.assert_converges().stall([F], Lane::Read);
     let running = [(); 8].map(|()| read(&mut cluster));
     let [gone, waiting] = [(); 2].map(|()| read(&mut cluster));
@@ -141,8 +141,9 @@ fn a_backup_keeps_only_two_windows_of_batches_that_come_before_their_turn() {
             .hold(Messages::of("prepare").to([F]))
             .commit_blocks(1 + early);
 
-        // Deliver the batches in reverse order, so that the backup must buffer them. Once its
-        // buffer is full, it drops even the first batch, and must pull that batch instead.
+        // Deliver the batches in reverse order, so that the backup must buffer them until the
+        // earliest arrives. If the buffer is full by then, the backup drops the earliest batch too.
+        // It could get that batch only by pulling it, which this test prevents.
         for batch in cluster.take_held(Messages::all()).into_iter().rev() {
             cluster.deliver([batch]).run_for(millis(1));
         }
@@ -189,8 +190,8 @@ fn a_catch_up_goes_past_lost_blocks_but_does_not_pile_them_up() {
         .iter()
         .for_each(|paid| _ = cluster.damage_with([A, B, C, D, E], paid.position, Corruption::Zero));
 
-    // A state transfer runs six steps at once, of two blocks each. It stops starting new steps when
-    // four times that many are waiting for lost blocks.
+    // A state transfer runs six fetches at once, of two blocks each. It starts no more once 4 × 6
+    // fetches are waiting for lost blocks, which bounds how many blocks it reports as lost.
     let lost = cluster
         .begin_rebuild(F)
         .run_for(seconds(3))

@@ -12,8 +12,9 @@ use mendlog_store::{Address, FileName, Store, TableKind, TableWriter};
 
 use crate::fixtures::*;
 
-/// Stalls F's next checkpoint, and damages every file that it is being built from. Returns F's
-/// commit position at that moment.
+/// Stalls F's next checkpoint, and flips a bit in the first block of each of F's files except the
+/// superblock's. Then lets the checkpoint proceed. Returns F's commit position at the time of the
+/// damage.
 fn damage_under_a_checkpoint(cluster: &mut Cluster) -> Position {
     cluster
         .stall([F], Lane::Background)
@@ -293,7 +294,8 @@ pub fn forge_checkpoint(cluster: &mut Cluster, replica: u8) {
             .flatten()
             .collect();
         let mut writer = TableWriter::new(&store, name);
-        // A table this small is either one leaf, or a few leaves and a root.
+        // Rewrite only the table's leaf blocks, since the writer computes the root. A table this
+        // small is either a single leaf, or a few leaves followed by a root.
         blocks[..(count - 1).max(1)]
             .iter()
             .for_each(|leaf| writer.push(&replace(leaf.body(), &old, &new)));

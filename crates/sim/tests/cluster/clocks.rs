@@ -8,8 +8,9 @@ use mendlog_sim::{Cluster, Messages, RuleAction, hold, millis, seconds, transfer
 
 use crate::fixtures::*;
 
-/// Restarts only A to D after an outage, with the clocks of C and D wrong by `error` seconds. The
-/// replicas have no way to tell which pair is right.
+/// Stops all replicas for 20 s, and restarts only A to D, with the clocks of C and D wrong by
+/// `error` seconds. The replicas have no way to tell whether A and B or C and D have the right
+/// time.
 fn split(cluster: &mut Cluster, error: i64) -> &mut Cluster {
     cluster
         .stop(ALL)

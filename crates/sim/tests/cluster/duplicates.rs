@@ -10,8 +10,8 @@ use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
 use crate::fixtures::*;
 use crate::startup::contents;
 
-/// Returns the real cluster and a running copy of it. Replica A leads the same view in both, and
-/// all twelve boot IDs differ.
+/// Returns the real cluster and a running copy of it. Replica A leads the same view in both, but
+/// each of the twelve processes has a different random boot ID.
 fn with_running_copy() -> (Cluster, Cluster) {
     let mut real = six();
     let mut copy = six();
@@ -29,8 +29,9 @@ fn with_running_copy() -> (Cluster, Cluster) {
     (real, copy)
 }
 
-/// Runs both clusters for a second, delivering the copy's messages for E to the real E, as if its
-/// `--peers` had the real address.
+/// Runs both clusters for a second, and delivers the messages that the copy's network holds back
+/// (those for E) to the real E. This imitates a copy whose `--peers` option has the real E's
+/// address.
 fn run_with_real_address_for_e(real: &mut Cluster, copy: &mut Cluster) {
     for _ in 0..50 {
         let misdirected = copy.run_for(millis(20)).take_held(Messages::all());

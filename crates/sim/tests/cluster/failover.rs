@@ -9,7 +9,7 @@ use mendlog_store::{FileName, TableKind};
 
 use crate::fixtures::*;
 
-/// The labels of the reasons that have been counted.
+/// The labels of the reasons whose count is above zero.
 fn labels(counts: ReasonCounts) -> Vec<&'static str> {
     counts
         .iter()
@@ -126,7 +126,8 @@ fn links_that_all_become_slow_at_once_cause_no_view_change() {
     }
 }
 
-/// Repeatedly freezes the replicas that `whom` selects, for 70 ms every 1.5 s.
+/// Freezes some replicas for 70 ms and then runs for 1.5 s, `rounds` times over. `whom` chooses the
+/// replicas to freeze, given the cluster and its current primary.
 fn stall_briefly(cluster: &mut Cluster, whom: fn(&Cluster, u8) -> Vec<u8>, rounds: u32) {
     for _ in 0..rounds {
         let primary = cluster.primary();

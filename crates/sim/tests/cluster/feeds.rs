@@ -44,8 +44,8 @@ fn follow_all(cluster: &mut Cluster, pause: Duration, limit: Option<usize>) {
     }
 }
 
-/// Commits requests that each have a transfer within a bank, transfers between banks, and one that
-/// is refused.
+/// Commits `requests` requests. Each has a transfer within bank 1, three transfers between banks,
+/// and a transfer that is refused because its account does not exist.
 fn pay(cluster: &mut Cluster, requests: usize) {
     for _ in 0..requests {
         let transfers = [(1, 2), (1, 20), (20, 30), (30, 99), (1, 20)];
@@ -154,8 +154,8 @@ fn a_damaged_bank_index_is_repaired_by_the_read_that_meets_it() {
     cluster.assert_converges().settle();
     let expected = first_page(&mut cluster, A, bank(3));
 
-    // A small segment index has four leaves: the block map, the outcomes, the bank index's
-    // directory, and its keys. Damage the last two.
+    // A small segment index has four leaf blocks. The last two hold the index of entries by bank
+    // (its directory and its keys), which a bank's feed reads. Damage those two.
     let segment = tables(&cluster, TableKind::SegmentIndex)[1];
     for leaf in [2, 3] {
         cluster.damage_block([F], (segment, leaf), Corruption::FlipBit);
@@ -190,8 +190,8 @@ fn a_subscriber_gets_through_history_on_disks_too_slow_for_a_full_page() {
     let mut setup = Setup::of(6);
     setup.tuning.call_timeout = seconds(1);
     let mut cluster = with_three_banks(setup);
-    // Alternate the banks' entries, so that no two of bank 2's are in adjacent blocks and each
-    // costs a separate read.
+    // Alternate payments that involve bank 2 with payments that do not. No two of bank 2's entries
+    // are then in adjacent blocks, so each costs a separate disk read.
     for _ in 0..600 {
         cluster.commit(transfer(1, 20, 1));
         cluster.commit(transfer(1, 2, 1));

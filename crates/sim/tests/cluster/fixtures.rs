@@ -4,7 +4,8 @@ use mendlog_ledger::Operation;
 use mendlog_sim::{Cluster, Paid, Setup, seconds, transfer};
 use mendlog_store::{FileName, TableKind};
 
-/// The six replicas. The clusters below start with `A` as their primary.
+/// The number of the first of six replicas, `A` to `F`. The clusters that this module builds start
+/// with `A` as their primary, unless their documentation says otherwise.
 pub const A: u8 = 0;
 pub const B: u8 = 1;
 pub const C: u8 = 2;

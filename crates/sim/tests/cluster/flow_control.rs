@@ -32,7 +32,8 @@ fn the_backlog_of_an_outage_drains_at_nearly_the_peak_throughput() {
     Scenario::draw(SCENARIO).check(Requirement::Drain);
 }
 
-/// Sends a request with this many transfers as a bank, and does not wait.
+/// Sends `replica` a request of `transfers` transfers from `bank`, and does not wait for the
+/// answer.
 fn send(cluster: &mut Cluster, replica: u8, bank: u32, transfers: usize) -> CallToken {
     let numbered = cluster.request_all(vec![Operation::Transfer(transfer(1, 2, 1)); transfers]);
     let id = RequestId {

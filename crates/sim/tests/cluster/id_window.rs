@@ -17,8 +17,8 @@ const WINDOW: IdWindow = IdWindow {
     entries: 20,
 };
 
-/// The configuration of three replicas with a small ID window, which delete history as soon as it
-/// is archived.
+/// The configuration of a cluster of three replicas that has a small ID window, and that deletes
+/// local history as soon as it is archived.
 fn with_window() -> Setup {
     Setup {
         id_window: Some(WINDOW),

@@ -8,8 +8,8 @@ use mendlog_sim::{Cluster, Messages, Setup, millis, replicas, seconds, transfer}
 
 use crate::fixtures::*;
 
-/// Sends steady payments for this long, while every `Prepare` message from the given replicas is
-/// lost.
+/// Starts six replicas, and sends 25 payments a second for `span_seconds`, while every `Prepare`
+/// message from the replicas in `from` is lost. Returns the cluster.
 fn paying_while_pushes_are_lost(from: impl IntoIterator<Item = u8>, span_seconds: u64) -> Cluster {
     let mut cluster = six();
     cluster.lose(Messages::of("prepare").from(from));

@@ -178,8 +178,8 @@ fn limits_and_counts_of_holds_come_back_from_a_checkpoint_and_reach_an_empty_dis
 fn a_backlog_of_expiries_delays_neither_another_banks_expiry_nor_its_payments() {
     const FLOOD: usize = 40_000;
     let mut cluster = with_two_banks(six());
-    // Flood as bank 1 and as the operator. The operator's holds are on the honest bank's own
-    // account.
+    // Place a flood of holds from two senders: bank 1 and the operator. The operator's holds are on
+    // an account of bank 2, the honest bank whose own hold must still expire on time.
     for _ in 0..FLOOD / 20_000 {
         cluster.commit_all(vec![Operation::Transfer(hold(10, 2, 1, 2)); 10_000]);
         let flood = request(&mut cluster, 1, 1, hold(1, 2, 1, 2), 10_000);

@@ -218,9 +218,9 @@ fn a_pruned_hold_still_has_its_state_and_a_pruned_entry_its_time() {
     cut_off_from_archive(&mut cluster, []).assert_guarantees_hold();
 }
 
-/// A search of all history for one ID is a small request, but its job makes several round trips for
-/// every epoch. This test imitates such long jobs by slowing the buckets while one bank's reads
-/// start.
+/// A search of all history for one transfer ID is a small request, but it makes several round trips
+/// to the archive for every epoch. This test imitates such long reads by making the buckets slow
+/// while bank 1's reads start. Bank 2's read must still be answered.
 #[test]
 fn one_banks_slow_reads_of_the_archive_leave_room_for_another_banks() {
     let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));

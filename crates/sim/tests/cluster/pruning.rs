@@ -62,7 +62,7 @@ pub fn prune(
     );
 }
 
-/// Six replicas, and a payment that they have all pruned.
+/// Starts six replicas, and returns them with a payment that they have all pruned from their disks.
 fn six_pruned() -> (Cluster, Paid) {
     let mut cluster = Cluster::led_by(A, archived(6, Duration::ZERO));
     let paid = cluster.commit(transfer(1, 2, 100));
@@ -70,7 +70,8 @@ fn six_pruned() -> (Cluster, Paid) {
     (cluster, paid)
 }
 
-/// Makes every call from these replicas to the archive hang from now on.
+/// Makes every call from these replicas to the archive hang from now on, and lets the other
+/// replicas' calls through. An empty list therefore ends the outage.
 pub fn cut_off_from_archive(
     cluster: &mut Cluster,
     whom: impl IntoIterator<Item = u8>,
@@ -302,8 +303,8 @@ fn history_that_only_the_primary_still_has_is_not_requested_from_each_backup_fir
 #[test]
 fn a_replica_that_lacks_history_which_its_peers_have_pruned_leaves_the_view_change_to_them() {
     let mut setup = archived(6, Duration::ZERO);
-    // Make `window_blocks` longer than the whole log, so that no replica is barred from being a
-    // candidate merely for lagging by more than that.
+    // Make the replication window longer than the whole log. A replica that lags by more than the
+    // window may not be a candidate, and that rule must not be what stops B in this test.
     setup.tuning.window_blocks = 4096;
     let mut cluster = Cluster::led_by(A, setup);
     let paid = cluster.commit(transfer(1, 2, 100));

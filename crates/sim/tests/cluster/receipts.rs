@@ -72,7 +72,8 @@ fn extends(cluster: &mut Cluster, trusted: Checkpoint) -> bool {
     }
 }
 
-/// Commits requests of these sizes, and returns the last position.
+/// Commits one request for each of `sizes`, with that many transfers. Returns the position of the
+/// last committed entry.
 fn pay_in_requests(cluster: &mut Cluster, sizes: impl IntoIterator<Item = u64>) -> Position {
     for size in sizes {
         cluster.commit_all((0..size).map(|_| Operation::Transfer(transfer(1, 2, 1))));
@@ -138,7 +139,9 @@ fn a_log_that_is_never_idle_is_signed_once_a_second() {
 #[test]
 fn three_signatures_of_six_make_no_receipt_and_payments_do_not_wait_for_more() {
     let mut cluster = six();
-    // A, B and C each hear of four equal roots, and sign. D hears of none, and does not.
+    // A replica signs a tree root once it knows that four replicas have computed the same root. A,
+    // B and C reach four, and sign. D receives no roots and does not sign, so a receipt is one
+    // signature short.
     let roots = Messages::of("tree-root");
     cluster.crash([E, F]).lose(roots.clone().to([D]));
     let paid = cluster.commit(transfer(1, 2, 1));
@@ -287,7 +290,8 @@ fn after_a_restore_only_checkpoints_from_before_the_fork_are_extended() {
     cluster.start(ALL).open(&plan);
     assert!(!extends(&mut cluster, after_fork));
 
-    // The new log reaches exactly the size that the old one signed, with other entries.
+    // Extend the restored log with new entries until its tree is exactly as large as a tree that
+    // was signed before the restore. The two trees then have the same size but different entries.
     let missing = dropped - cluster.world.truth.commit_position();
     pay_in_requests(&mut cluster, [missing]);
     let primary = cluster.primary();
@@ -317,7 +321,8 @@ fn an_offline_recovery_keeps_the_tree_and_changes_the_origin() {
 #[test]
 fn a_replica_whose_memory_has_gone_wrong_signs_nothing_and_is_reported() {
     let (mut cluster, _) = six_with_history();
-    // An account's currency changes on F alone, so F gives the next payment another outcome.
+    // Change an account's currency in F's checkpoint only, so that F computes a different outcome
+    // for the next payment than its peers do.
     forge_checkpoint(cluster.run_for(millis(100)).crash([F]), F);
     cluster.lose(Messages::of("gossip").to([F])).start([F]);
     let request = cluster.request(transfer(1, 2, 1));

@@ -1,5 +1,5 @@
-//! Recomputing tables from the log when no replica has an intact copy, and not waiting for a peer
-//! that cannot.
+//! Tests that a replica recomputes a table from the log when no replica has an intact copy, and
+//! that it does not keep waiting for a peer whose own recomputation is stuck.
 
 use mendlog_base::Position;
 use mendlog_ledger::{Transfer, TransferKind};
@@ -197,7 +197,8 @@ fn a_full_replica_whose_state_machine_waits_for_a_lost_block_recomputes_it() {
         runs.iter().for_each(|&file| drive.medium.lose_file(file))
     });
 
-    // Send a duplicate, whose ID must be looked up in the lost runs.
+    // Send a duplicate transfer. Checking its ID requires the runs of the ID index, which have been
+    // lost.
     cluster.submit(A, x.transfer);
     let nearly_full = cluster.settle().world.setup.tuning.reserve_bytes - 1;
     assert_eq!(cluster.leave_room(ALL, nearly_full * 7 / 8).balance(2), 100);

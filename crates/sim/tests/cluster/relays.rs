@@ -16,7 +16,8 @@ fn six_relaying() -> Cluster {
     cluster
 }
 
-/// Makes ten payments, and returns how many copies of their batches each replica sent.
+/// Makes ten payments, and returns how many log blocks each replica pushed to its peers meanwhile.
+/// Each payment is one block.
 fn copies_for_ten(cluster: &mut Cluster) -> [u64; 6] {
     let pushed =
         |cluster: &Cluster| ALL.map(|replica| cluster.status(replica).counters.pushed_blocks);
@@ -29,8 +30,8 @@ fn copies_for_ten(cluster: &mut Cluster) -> [u64; 6] {
     std::array::from_fn(|replica| after[replica] - before[replica])
 }
 
-/// Makes enough payments for each backup to relay some, and returns how many took longer than a
-/// heartbeat.
+/// Makes 15 payments, which is enough for each backup to be the relay for some. Returns how many
+/// took longer than 25 ms, and asserts that none took longer than 65 ms.
 fn slow_payments(cluster: &mut Cluster) -> usize {
     let is_slow = |_: &u32| {
         let token = cluster.submit(A, transfer(1, 2, 1));

@@ -271,8 +271,9 @@ fn an_interrupted_repair_of_an_uncommitted_block_leaves_no_new_damage_after_it()
     cluster.assert_converges().assert_repairs();
 }
 
-/// Starts F while its log cannot be read, so that its uncommitted blocks become a hole. F then
-/// pulls the view's log, and crashes after it has written its superblock but before any log write.
+/// Starts F while its log cannot be read, so that its uncommitted blocks become a hole: a range of
+/// its log that it must fetch again. F then pulls the current view's log, and crashes after it has
+/// written its superblock but before any log write.
 fn crash_while_filling_a_hole(cluster: &mut Cluster) -> &mut Cluster {
     let pulled = || Messages::of("pulled").to([F]);
     let outage = Outage::Reads {

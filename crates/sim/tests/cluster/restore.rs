@@ -15,7 +15,8 @@ use mendlog_store::{Address, BLOCK_SIZE, FileName};
 use crate::checkpoints::forge_checkpoint;
 use crate::fixtures::*;
 
-/// Six replicas with an epoch every few payments, which delete history as soon as they may.
+/// Starts six replicas that end an epoch every few payments, and that delete local history as soon
+/// as it is archived.
 fn with_epochs(buckets: u8) -> Cluster {
     Cluster::led_by(
         A,
@@ -27,7 +28,8 @@ fn with_epochs(buckets: u8) -> Cluster {
     )
 }
 
-/// Six replicas with the server's sizes, so that no epoch ends.
+/// Starts six replicas with one bucket and the server's default sizes, so that no epoch ends during
+/// a test.
 fn with_bucket() -> Cluster {
     Cluster::led_by(
         A,
@@ -45,7 +47,7 @@ fn pay(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
 }
 
 /// Makes the bucket unreachable, and then commits `count` payments, which are therefore not
-/// archived.
+/// archived. Afterwards it crashes every replica and makes the bucket reachable again.
 fn pay_unarchived(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
     cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Unreachable);
     let paid = pay(cluster, count);
@@ -190,9 +192,9 @@ fn salvage_splices_a_block_that_is_damaged_on_every_disk() {
     assert_goes_on(&mut cluster, &plan);
 }
 
-/// In this test the disks have pruned the block before the damaged ones, so its hash, which
-/// splicing needs, is only in the archive. That is always so for the first block after pruned
-/// history.
+/// Splicing rebuilds a block from several damaged copies, and needs the hash of the previous block.
+/// In this test no disk has that previous block, so its hash must come from the archive. The same
+/// is true of the first block after pruned history.
 #[test]
 fn salvage_splices_blocks_with_no_header_left_whose_parent_is_on_no_disk() {
     let mut cluster = with_bucket();

@@ -1,5 +1,5 @@
-//! Data directories in which some files have been restored from a backup, a peer or another
-//! founding.
+//! Tests of data directories in which some files have been replaced by copies from a backup, from a
+//! peer, or from an earlier cluster with the same name.
 
 use mendlog_base::ReplicaId;
 use mendlog_replica::StopReason;
@@ -12,7 +12,8 @@ use mendlog_store::{FileName, MAX_BATCH_BLOCKS};
 use crate::fixtures::*;
 use crate::startup::{SLOTS, contents, copy_sectors};
 
-/// A log length that is greater than the most that a crash can leave beyond the superblock's head.
+/// A number of log blocks that is greater than the most that a crash can leave beyond the head
+/// recorded in the superblock.
 const LONG_LOG_BLOCKS: usize = 300 + MAX_BATCH_BLOCKS;
 
 /// Restores the selected files from a backup of each of these stopped replicas.

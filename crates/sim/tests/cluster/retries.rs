@@ -28,7 +28,8 @@ fn case_17_a_retry_crosses_a_failover() {
         panic!("it was refused")
     };
 
-    // No backup has applied the request yet, so the retry is logged too, as a placeholder.
+    // No backup has applied the request yet, so the new primary does not recognize the retry and
+    // logs it too. The retry's entry is a placeholder that has no effect.
     assert_ran_once(cluster.crash([A]).heal(), C, &request, receipt);
 }
 

@@ -128,8 +128,8 @@ fn the_background_scrub_counts_as_done_the_tables_that_were_dropped_before_it_ca
             it.status(F).scrub_progress > 12.0 / 13.0
         });
 
-    // There are now 24 segments. Compaction has removed every other table that the scrub had
-    // listed, so only the log's last block is left to read.
+    // The log now has 24 segments. Compaction has removed the other tables that the scrub had
+    // listed, so the scrub has only the log's last block left to read.
     cluster.commit_blocks(24).run_for(millis(20));
     let most = (0..2000)
         .map(|_| cluster.run_for(millis(1)).status(F).scrub_progress)

@@ -11,8 +11,8 @@ use crate::fixtures::*;
 
 const SPAN: Duration = millis(150);
 
-/// Sends single transfers to the primary at a steady rate. Returns the number of batches, and their
-/// total bytes of padding.
+/// Sends `per_second` single transfers a second to the primary, for [`SPAN`]. Returns how many
+/// batches the primary sealed, and how many bytes of their blocks are padding.
 fn batches_and_padding(disk_latency: Duration, per_second: u32) -> (u64, usize) {
     let mut cluster = Cluster::led_by(
         A,
@@ -54,8 +54,8 @@ fn lingers() -> u64 {
 fn a_fast_disk_gets_batches_more_often_than_the_linger_and_no_more_padding_than_it_allows() {
     let (batches, padding) = batches_and_padding(micros(5), 60_000);
     assert!(batches > lingers() * 3 / 2, "only {batches} batches");
-    // Allow a few extra blocks, because the primary's moving average of padding takes some batches
-    // to rise.
+    // Allow eight extra blocks of padding. The primary limits padding by a moving average, which
+    // starts low and takes several batches to catch up with the real rate.
     assert!(
         padding <= (lingers() as usize + 8) * BLOCK_SIZE,
         "{padding} bytes of padding"

@@ -11,7 +11,8 @@ use mendlog_state::{Found, MAX_EXPIRIES, Query};
 use crate::fixtures::*;
 use crate::pruning::{archived, cut_off_from_archive, pass_epochs, prune};
 
-/// Opens accounts 1001, 1002 and so on, each at the bank with its own number.
+/// Opens `count` accounts, numbered from 1001. Each belongs to a bank with the same number as the
+/// account.
 fn open_banks(cluster: &mut Cluster, count: u64) {
     let of_own_bank = |id| Account {
         bank: BankId(id as u32),
@@ -34,8 +35,8 @@ fn every_cycle_can_be_read_after_pruning_and_a_restart() {
     for round in 1..=4 {
         let payments = (1001..=1000 + BANKS).map(|bank| transfer(bank, 1, round));
         cluster.commit_all(payments.map(Operation::Transfer));
-        // Close two cycles. The first has totals that fill more than one leaf, and the second has
-        // no totals.
+        // Close two settlement cycles. The first has so many banks' totals that they fill more than
+        // one block of a table, and the second has no totals.
         ends.push(cluster.commit_all([close, close]).first);
         if round < 4 {
             pass_epochs(&mut cluster, 1);

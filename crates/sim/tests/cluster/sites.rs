@@ -8,7 +8,8 @@ use mendlog_state::{Found, Query};
 
 use crate::fixtures::*;
 
-/// Starts sites of A and B, C and D, and E and F, with a round trip of 10 ms between any two.
+/// Starts six replicas in three sites (A and B, C and D, E and F), with a round trip of 10 ms
+/// between any two sites.
 fn three_sites() -> Cluster {
     let mut cluster = six();
     for site in [[A, B], [C, D], [E, F]] {
@@ -139,7 +140,8 @@ fn reads_go_on_when_full_disks_block_a_batch_whose_ack_the_primary_has_shared() 
         .submit(A, transfer(1, 2, 1));
     assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
 
-    // Send the reads so close together that one is always waiting.
+    // Send a read every 2 ms, which is less than a round trip between sites, so that some read is
+    // always waiting for its answer.
     let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(1)]));
     let reads: Vec<_> = (0..1000)
         .map(|_| cluster.run_for(millis(2)).call(C, read.clone()))
@@ -231,8 +233,8 @@ fn rule_12_a_backup_counts_no_ack_from_an_earlier_view() {
 #[test]
 fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
     let mut cluster = three_sites();
-    // C is told where A put its write in the batch, and then A crashes with the only copy of that
-    // batch.
+    // The primary A tells C where in a batch it has put the write that C forwarded. A then crashes
+    // with the only copy of that batch.
     cluster
         .lose(Messages::of("prepare"))
         .lose(Messages::of("pulled"))
@@ -243,8 +245,8 @@ fn a_frontend_does_not_answer_from_another_views_batch_of_the_same_length() {
         .run_for(millis(30))
         .crash([A]);
 
-    // B puts another payment at the same position, and C applies it. C's own write has not reached
-    // B yet.
+    // The new primary B puts another payment at the position that A gave to C's write, and C
+    // applies that payment. The write that C forwarded has not reached B yet.
     cluster
         .clear_rules_for("prepare")
         .clear_rules_for("pulled")

@@ -14,7 +14,8 @@ use mendlog_store::{BLOCK_SIZE, FileName, superblock};
 use crate::fixtures::*;
 use crate::offline_tools::interrupt_repair;
 
-/// The superblock's six slots: the even pair, the odd pair and the spare pair.
+/// The six blocks that hold copies of the superblock: two for even sequence numbers, two for odd
+/// ones, and two in the spare file.
 pub const SLOTS: [BlockLocation; 6] = [
     (FileName::Superblock, 0),
     (FileName::Superblock, 256),
@@ -175,8 +176,8 @@ fn superblocks_that_become_readable_again_do_not_outrank_a_later_promise() {
     cluster.stop([A]).start([F]).assert_converges();
     let view = cluster.status(F).view;
 
-    // Bring back one sector of the old superblock, as if it had never been overwritten. F must
-    // still start in the newer view.
+    // Bring back one sector of the old superblock, as if that sector had never been overwritten. F
+    // must still start in the newer view.
     cluster.crash(ALL).tamper([F], |drive| {
         copy_sectors(&hidden, &mut drive.medium, SLOTS[0], 1)
     });
@@ -246,8 +247,8 @@ fn power_cuts_that_destroy_every_write_in_flight_on_every_disk_cost_nothing() {
 }
 
 /// A destroyed superblock together with a damaged log can make a replica lose its state, so random
-/// runs combine these faults on only a few disks. This test combines them on more. The cluster may
-/// then stop serving, but it must lose nothing.
+/// runs combine these faults on only a few disks at once. This test combines them on more disks
+/// than the guarantees tolerate. The cluster may then stop serving, but it must lose nothing.
 #[test]
 fn a_destroyed_superblock_beside_a_damaged_log_on_most_disks_loses_nothing() {
     let mut destroyed_superblocks = 0;
@@ -434,8 +435,8 @@ fn a_power_cut_in_the_repair_of_a_spliced_block_does_not_take_the_last_copies_of
             .run_for(millis(200));
         cluster.damage([A], first).damage([B, C], first + 1);
 
-        // A has the only copy of the second entry. Its power fails before its peers can get the
-        // repaired block.
+        // A has the only intact copy of the block's second entry. Cut A's power while it repairs
+        // the block, before its peers can fetch the repaired block.
         cluster
             .tamper([A], |drive| drive.medium.destroys_writes = true)
             .crash_after([A], calls % 4);
@@ -685,12 +686,14 @@ fn a_stray_sector_is_not_believed_while_the_rest_of_the_superblock_cannot_be_rea
 
 #[test]
 fn a_slot_from_an_earlier_founding_is_not_believed_while_it_is_the_only_one_that_can_be_read() {
-    // Checkpoints make the earlier founding's spare slots record a log that is not empty.
+    // Use small segments, so that the earlier cluster takes checkpoints. Each checkpoint updates
+    // the spare superblock, which then records a log that is not empty.
     let mut setup = Setup::of(6);
     setup.geometry.segment_blocks = 16;
     let mut cluster = Cluster::led_by(A, setup);
     let earlier = cluster.earlier_founding(40).remove(usize::from(F)).medium;
-    // F's disk has no log, which could have shown that the slot belongs to another ledger.
+    // Give F a newly formatted disk, with one superblock slot from the earlier cluster. The disk
+    // has no log blocks, so none can reveal that the slot belongs to another ledger.
     cluster.crash([F]).format([F]).tamper([F], |drive| {
         copy_sectors(&earlier, &mut drive.medium, SLOTS[5], 8)
     });

@@ -8,7 +8,7 @@ use mendlog_store::{BLOCK_SIZE, TableKind};
 
 use crate::fixtures::*;
 
-/// Starts six replicas that take no checkpoints, with a window of this many blocks.
+/// Starts six replicas that take no checkpoints, with a replication window of `blocks` log blocks.
 fn six_with_window(blocks: u64) -> Cluster {
     let mut setup = Setup::of(6);
     setup.tuning.window_blocks = blocks;
@@ -16,8 +16,8 @@ fn six_with_window(blocks: u64) -> Cluster {
     Cluster::led_by(A, setup)
 }
 
-/// Starts six replicas of which F has been wiped, has taken a peer's checkpoint, and has begun to
-/// fetch a long history.
+/// Starts six replicas, and wipes F. Returns when F has installed a peer's checkpoint but has
+/// fetched less than half of the history before it. Also returns a payment from that history.
 fn six_with_one_rebuilding() -> (Cluster, mendlog_sim::Paid) {
     let (mut cluster, x) = six_with_history();
     cluster
@@ -501,8 +501,8 @@ fn a_rebuild_goes_on_across_new_checkpoints_and_a_restart() {
 /// The time that a message takes to or from the distant replica.
 const FAR: std::time::Duration = millis(25);
 
-/// Starts six replicas with 200 epochs of history, so that the manifest has many blocks and lists
-/// many small runs. F is stopped, wiped, and far from the others.
+/// Starts a cluster of six with 200 epochs of history, so that the manifest has many blocks and
+/// lists many small index runs. F is left stopped and wiped, with a delay of [`FAR`] on its links.
 fn six_with_many_epochs() -> Cluster {
     let mut setup = Setup::of(6).tiny();
     setup.geometry.epoch_tiers = 1;

@@ -62,9 +62,10 @@ fn a_candidate_whose_own_reads_hang_soon_leaves_the_view_change_to_another() {
 
 #[test]
 fn a_candidate_whose_disk_hangs_while_it_checks_the_voters_commit_points_soon_gives_up() {
-    // To check C's commit point, B needs a hash from its own disk. If that point is before B's
-    // checkpoint, the look-up runs in the first of these lanes, and otherwise B learns the hash
-    // from a job in the second. Test both cases.
+    // To check C's commit point, the candidate B needs the hash of the block at that point in its
+    // own log. If the point is before B's checkpoint, B reads the hash in the read lane. Otherwise
+    // B learns it from a job in the background lane. Test both cases, by stalling each lane in
+    // turn.
     for (setup, lane) in [
         (Setup::of(6).tiny(), Lane::Read),
         (Setup::of(6), Lane::Background),

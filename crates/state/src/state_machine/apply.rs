@@ -323,6 +323,10 @@ impl StateMachine {
                         .claim(&[(key, position)], |_| taken[nth] = true);
                 }
             }
+            // The ledger cannot see the index or the archive, so it takes one `taken` flag for each
+            // operation to learn what they rule out. For a transfer, the flag means that its ID is
+            // in use. A move of the horizon has no ID, so the same flag tells the ledger that the
+            // new horizon is invalid and must be refused.
             if let [Operation::Control(Control::MoveHorizon(to))] = *operations {
                 taken[0] = !id_window::is_sound(to, catalog, ledger.window(), *archive);
             }

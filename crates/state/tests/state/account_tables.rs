@@ -73,7 +73,8 @@ fn a_manifest_waits_for_its_own_account_tables_and_lists_no_later_one() {
 
 #[test]
 fn large_account_tables_and_a_small_snapshot_load_as_the_same_state_machine() {
-    // Each of these account tables takes two steps to write, and two to read.
+    // Make each account table so large that its maintenance task needs two steps to write it, and
+    // startup needs two steps to read it.
     let mut rig = Rig::new(Geometry {
         segment_blocks: 16,
         account_table_accounts: 90_000,

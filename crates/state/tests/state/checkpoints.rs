@@ -175,8 +175,8 @@ fn the_backlog_counts_unwritten_segments_and_clears_without_more_batches() {
     rig.maintenance.extend(std::iter::from_fn(|| {
         rig.state_machine.next_maintenance_task()
     }));
-    // These are the two flush tasks of each of the first two segments, which may finish in any
-    // order.
+    // The first four maintenance tasks write the first two segments, with two tasks for each
+    // segment. They may finish in any order, so run them in reverse.
     let kinds: Vec<_> = rig.maintenance.iter().map(|it| it.kind).collect();
     assert_eq!(
         kinds,

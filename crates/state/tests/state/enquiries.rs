@@ -9,7 +9,7 @@ use mendlog_store::Geometry;
 use crate::rig::{Rig, TINY};
 use crate::traffic::{Traffic, account, payment, request, transfer};
 
-/// The banks that own accounts 1, 2 and 3.
+/// The bank that owns account 1. `PAYEE` owns account 2, and `STRANGER` owns account 3.
 const PAYER: BankId = BankId(2);
 const PAYEE: BankId = BankId(3);
 const STRANGER: BankId = BankId(1);

@@ -1,5 +1,5 @@
-//! What a bank's feed costs to read, and where a cursor gets its pages. The simulator checks their
-//! contents too.
+//! Tests of how many disk reads a bank's feed costs, and of whether a cursor gets its pages from
+//! the in-memory tail or from the disk. The simulator's tests check the pages' contents.
 
 use std::sync::Arc;
 
@@ -77,8 +77,8 @@ fn a_bank_that_is_far_behind_reads_only_the_blocks_with_its_own_entries() {
         Some((21, rig.head().position))
     );
     assert!(cursor.is_finished());
-    // With no cache at all, each entry costs a read of its log block, of its row in the segment
-    // index, and of the Merkle tree above that row.
+    // The store has no cache, so each entry in the feed costs reads of its log block, of its row in
+    // the segment index, and of the index's Merkle tree nodes above that row.
     assert!(
         rig.head().blocks > 1500 && reads < 150,
         "{reads} reads in {} blocks",
@@ -132,8 +132,8 @@ fn the_first_page_is_never_from_the_tail_which_may_be_behind() {
         read_history(&rig.state_machine, &mut cursor).entries.len(),
         1
     );
-    // The cursor is now ahead of the newest entry in the tail, so reading the tail must not move
-    // it.
+    // The cursor is now ahead of the newest entry in the in-memory tail, so reading the tail must
+    // not move the cursor back.
     assert_eq!(
         cursor.read_tail(&tail),
         Some(Page {

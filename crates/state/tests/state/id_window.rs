@@ -164,7 +164,8 @@ impl Archived {
         self.rig.state_machine = local;
     }
 
-    /// Commits one request, and gives its outcomes if it ran.
+    /// Commits one request, and returns its outcomes. Returns `None` if the request did not run,
+    /// because it was a retry or its number had lapsed.
     fn send(&mut self, request: &Request) -> Option<Vec<Outcome>> {
         self.rig.commit(std::slice::from_ref(request));
         match &self.rig.log[self.rig.log.len() - 1].1[0] {
@@ -219,8 +220,8 @@ fn a_retry_from_before_the_window_gets_its_first_answer_from_the_archive_or_none
     let first = request(1, 1, [payment(1, 1, 2), payment(2, 1, 99)]);
     archived.send(&first).unwrap();
     archived.forget();
-    // Reuse the first transfer ID of the old request, so that the ID index now leads to another
-    // request.
+    // Let a new request reuse the ID of the old request's first transfer, so that the ID index now
+    // maps that ID to the new request.
     assert_eq!(archived.outcome(2, 1, transfer(1, 3, 4)), Outcome::Accepted);
 
     let found = archived.reading_archive().look_up_retry(&first).unwrap();
@@ -278,7 +279,7 @@ fn a_batch_that_was_resolved_before_the_horizon_moved_is_judged_by_the_new_one()
 #[test]
 fn a_batch_that_was_resolved_before_its_client_left_memory_does_not_make_it_a_stranger() {
     let mut archived = Archived::new(GEOMETRY);
-    // These clients fill the in-memory client table.
+    // Send requests from two more clients, which fills the in-memory client table.
     archived.fill();
     archived.outcome(1, 1, transfer(1, 1, 2));
     archived.rig.finish_maintenance();
@@ -580,8 +581,9 @@ fn a_statement_from_before_the_window_starts_near_its_page_and_not_at_the_window
         };
         for before in (0..end.0).step_by(37) {
             let [_, steady, _, _] = [1, 2, 3, 5].map(|id| reads_for(id, before));
-            // Walking the links back from the ID window, without skip keys, would take up to 3,000
-            // reads.
+            // A statement follows each entry's link to the account's previous entry, and skip keys
+            // in the index let it start near the wanted page. Without them, walking back from the
+            // newest entry would take up to 3,000 reads.
             assert!(steady < 400, "{steady} reads for the page before {before}");
         }
     });

@@ -57,8 +57,8 @@ impl Model {
         self.ledger.window().horizon
     }
 
-    /// Whether the request's number is at or below its client's request floor, because the client
-    /// used this number or a higher one before the ID window.
+    /// Whether the request may no longer run, because its client used this request number or a
+    /// higher one in an entry that has since left the ID window.
     pub fn has_lapsed(&self, id: RequestId) -> bool {
         let mut higher = self.requests.range(
             id..=RequestId {

@@ -74,7 +74,9 @@ impl Rig {
             .map_or(Head::GENESIS, |(batch, _)| batch.head())
     }
 
-    /// Logs a batch a fifth of a second after the last, with any expiries that are due.
+    /// Seals a batch of these requests and any expiries that are due, 200 ms after the previous
+    /// batch. The batch is written to the log and applied to the model, but not to the state
+    /// machine.
     pub fn seal(&mut self, requests: &[Request]) -> Batch {
         let now = self.head().time + Duration::from_millis(200);
         let expiries = self.state_machine.expiries(now);
@@ -162,7 +164,8 @@ impl Rig {
         }
     }
 
-    /// Starts again from a checkpoint, and gives the batches that must be replayed.
+    /// Opens a new state machine from `checkpoint`, or from an empty ledger if that is `None`.
+    /// Returns the batches after the checkpoint, which the caller must replay.
     pub fn reopen(
         &mut self,
         checkpoint: Option<Checkpoint>,

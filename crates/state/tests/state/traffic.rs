@@ -83,7 +83,8 @@ impl Traffic {
         requests.collect()
     }
 
-    /// Returns a new request, whose ID may have been used before.
+    /// Returns a random request. Its request ID is drawn from a small range, so an earlier request
+    /// may have had the same ID.
     pub fn request(&mut self) -> Request {
         let numbers = self.sent.len() as u64 / 3 + 2;
         let client = ClientId(self.rng.u128(1..4));

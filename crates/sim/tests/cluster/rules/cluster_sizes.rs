@@ -3,8 +3,8 @@
 use mendlog_replica::Event;
 use mendlog_sim::{Cluster, Setup, transfer};
 
-/// Starts a cluster led by replica 0, and stops all but a bare majority. Returns it with the
-/// replicas that are up.
+/// Starts a cluster led by replica 0, and stops all but a bare majority. Returns the cluster and
+/// the numbers of the replicas that are still up.
 fn bare_majority(replicas: u8) -> (Cluster, Vec<u8>) {
     let mut cluster = Cluster::led_by(0, Setup::of(replicas));
     cluster.stop(replicas / 2 + 1..replicas);

@@ -1,6 +1,6 @@
-//! Rule 17: a disk from the same founding whose committed log has forked, such as one from a
-//! staging cluster that began as a copy of the real disks. Only hashes can tell it from the
-//! cluster's own.
+//! Rule 17: a replica whose disk has this cluster's identity but whose committed log has forked
+//! from the cluster's. An example is a disk from a staging cluster that began as a copy of the real
+//! disks. Only the log's hashes can tell such a disk from the cluster's own.
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
@@ -13,7 +13,8 @@ use mendlog_store::FileName;
 
 use crate::fixtures::*;
 
-/// Creates two clusters with the same founding, and commits different entries on them. The staging
+/// Creates a real and a staging cluster with the same identity, and makes their logs differ. Each
+/// commits one payment that the other lacks, and `real` or `staging` further blocks. The staging
 /// cluster also goes through `views` more view changes. Returns the real cluster, its last payment,
 /// and the staging cluster's disks.
 fn fork(

@@ -15,7 +15,8 @@ const OUTDATED: StopReason = StopReason::LevelNotOffered {
     offered: OLD.level,
 };
 
-/// A cluster that was founded with the old release on these replicas, and the new on the rest.
+/// Starts a new cluster in which the replicas in `old` run the old release, and the others run the
+/// new release.
 fn founded_with_old(old: impl IntoIterator<Item = u8>, setup: Setup) -> Cluster {
     let mut cluster = Cluster::formatted(setup);
     cluster.install(old, OLD).start(0..6);
@@ -38,7 +39,8 @@ fn roll(cluster: &mut Cluster, whom: impl IntoIterator<Item = u8>, release: Rele
     cluster.assert_converges();
 }
 
-/// A cluster at the old level, whose replicas all run the new release.
+/// Starts a cluster at the old compatibility level, and upgrades every replica to the new release
+/// without raising the level.
 fn ready_to_raise(setup: Setup) -> Cluster {
     let mut cluster = founded_with_old(0..6, setup);
     roll(&mut cluster, 0..6, NEW);
@@ -156,7 +158,8 @@ fn rule_18_a_raise_is_refused_while_a_replica_is_old_or_out_of_reach() {
         Err(Rejection::LevelNotOffered(replicas([backup])))
     );
 
-    // A replica that is down for good is replaced, and the level can then be raised.
+    // While a replica is down for good, the level cannot be raised. Replace it with a replica on a
+    // blank disk, after which the raise succeeds.
     cluster
         .wipe([backup])
         .start([backup])
@@ -184,7 +187,8 @@ fn rule_18_replicas_that_are_rolled_back_after_their_offer_stop_and_never_ack_th
     assert!(cluster.response(token).is_err());
     assert_eq!(cluster.status(primary).level, OLD.level);
 
-    // The primary has the raise in its log, so it cannot go back although the raise is uncommitted.
+    // The primary has the raise in its log, so it cannot be downgraded to the old release, although
+    // the raise is uncommitted.
     assert_old_is_refused(cluster.crash([primary]), primary);
     cluster
         .stop(0..6)
@@ -237,8 +241,9 @@ fn rule_18_a_disk_with_an_uncommitted_raise_requires_its_level_through_restarts(
 fn rule_18_a_raise_reaches_the_log_only_after_the_superblock_requires_its_level() {
     let mut cluster = ready_to_raise(Setup::of(6));
     let backup = (cluster.primary() + 1) % 6;
-    // Hold up the backup's periodic check of its superblock. The log may be written during a check,
-    // but the superblock may not.
+    // Stall the backup's superblock lane until its periodic check of the superblock is stuck there.
+    // During that check the backup may write its log but not its superblock, which gives it the
+    // chance to write the raise too early.
     cluster
         .run_for(seconds(1))
         .stall([backup], Lane::Superblock);
@@ -300,7 +305,8 @@ fn rule_18_a_running_old_release_takes_no_checkpoint_from_newer_peers() {
         .start([backup]);
     cluster.commit_blocks(60).run_for(seconds(10));
 
-    // Two newer peers are too few to stop the replica, which must still take nothing from them.
+    // The backup hears only two peers at the newer level, which are too few to make it stop. It
+    // must still accept no log blocks from them.
     let durable = cluster.status(backup).durable;
     let unheard = cluster.all_but([primary, backup])[1..].to_vec();
     cluster.heal().cut(unheard, [backup]).run_for(seconds(10));

@@ -20,8 +20,8 @@ fn rule_2_two_wiped_holders_and_two_non_holders_do_not_lose_an_entry() {
         .wipe([C, D])
         .start([C, D, E, F])
         .assert_refuses_writes();
-    // After a restart their disks are no longer blank, so only the flag in the superblock says that
-    // they are empty.
+    // Restart C and D. Their disks are no longer blank, so only a flag in their superblocks now
+    // records that they have lost their state.
     cluster.reboot([C, D]).assert_refuses_writes();
     cluster.start([A, B]).assert_converges().assert_holds(x);
 }
@@ -285,9 +285,10 @@ fn rule_9_a_half_copied_log_does_not_outrank_a_whole_one() {
     cluster.heal().assert_serves().assert_holds(x);
 }
 
-/// Rule 9 says that a replica raises its log view only when it has the view's whole starting log. A
-/// replica that has copied none of that log is also stopped by rule 17. So this test has the
-/// replica copy part of it, which leaves only rule 9 to protect the entry.
+/// Rule 9 says that a replica raises its log view (VSR's last normal view) only when it has the
+/// view's whole starting log. Rule 17 would also protect the entry if the replica had copied none
+/// of that log. So this test has the replica copy part of the log, which leaves only rule 9 to
+/// protect the entry.
 #[test]
 fn rule_9_a_log_that_was_copied_in_part_does_not_outrank_a_whole_one() {
     let mut cluster = six();
