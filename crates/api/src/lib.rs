@@ -16,5 +16,5 @@ pub use mendlog::v1::*;
 /// The proto and the health service as an encoded `FileDescriptorSet`, for server reflection.
 pub const FILE_DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
-/// The most accounts, transfers or IDs that one request may carry.
+/// The most accounts, transfers, controls or IDs that one request may carry.
 pub const MAX_ITEMS: usize = 10_000;

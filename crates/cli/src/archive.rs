@@ -22,8 +22,8 @@ use tokio::task::spawn_blocking;
 use crate::error::{Error, Exit, Result};
 use crate::output;
 
-/// The delays between a command's attempts to reach a store. They outlast a brief outage, and still
-/// report a wrong URL quickly.
+/// The delays between a command's attempts to reach a store. Together they are long enough to
+/// outlast a brief outage, and short enough that a wrong URL is reported quickly.
 const RETRY_PAUSES: [Duration; 3] = [
     Duration::from_millis(100),
     Duration::from_millis(500),
@@ -88,8 +88,8 @@ impl ArchiveFlags {
         self.urls()?.iter().map(open).collect()
     }
 
-    /// Like [`Self::open`], for commands that cannot work without the stores: each must exist, and
-    /// failed calls are retried.
+    /// Like [`Self::open`], for commands that cannot work without the stores: each store must
+    /// exist, and a call that cannot reach its store is retried.
     pub fn open_with_retries(&self) -> Result<Vec<Arc<dyn Bucket>>> {
         let retrying = |bucket| Arc::new(Retrying(bucket)) as Arc<dyn Bucket>;
         Ok(self
@@ -106,12 +106,13 @@ fn usage(message: String) -> Error {
         .exit(Exit::Usage)
 }
 
-/// Completes with an error if a store's first answer shows that it belongs to another ledger.
-/// Otherwise it never completes.
+/// Reads each store's identity once, and completes with an error if a store belongs to another
+/// ledger or has an unsupported format version. Otherwise this future never completes.
 ///
-/// It runs alongside the replica, so a slow or unreachable store delays nothing. The replica never
-/// writes to such a store anyway: this only turns a line in its status into an error that the
-/// operator cannot miss. A store that is found to be wrong later does not stop a running replica.
+/// The check runs alongside the replica, so a slow or unreachable store delays nothing. The replica
+/// never writes to another ledger's store anyway: the check only turns a line in the replica's
+/// status into an error that the operator cannot miss. A store that is found to be wrong later does
+/// not stop a running replica.
 pub async fn find_foreign_store(buckets: &[Arc<dyn Bucket>], replica: Handle) -> Error {
     let read = |bucket: &Arc<dyn Bucket>| {
         let bucket = bucket.clone();
@@ -181,8 +182,8 @@ pub fn explain(error: RestoreError) -> Error {
     }
 }
 
-/// A store whose calls are retried, so that one dropped connection does not end a long command. Its
-/// errors include the store's name.
+/// A store whose calls are retried if it is unreachable, so that one dropped connection does not
+/// end a long command. The store's name is added to each `Unavailable` error.
 struct Retrying(Arc<dyn Bucket>);
 
 impl Retrying {

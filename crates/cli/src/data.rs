@@ -112,8 +112,8 @@ impl Member {
         ReplicaId(self.replica)
     }
 
-    /// The cluster's configuration, given its number of replicas. `flag` names the source of that
-    /// number in error messages.
+    /// The cluster's configuration, given its number of replicas. `flag` is the flag that gave that
+    /// number, such as `--peers`, and is quoted in error messages.
     pub fn cluster(&self, replicas: usize, flag: &str) -> Result<Cluster> {
         if !(1..=usize::from(ReplicaId::LIMIT)).contains(&replicas) {
             let error = format!(
@@ -212,10 +212,10 @@ pub fn unusable(data: &Path, error: DirectoryError) -> Error {
     })
 }
 
-/// Adds advice to an error from reading the superblock in `data`.
+/// Adds advice to an error from reading or formatting the replica's files in `data`.
 pub fn unreadable(data: &Path, error: OpenError) -> Error {
     let mut failure = Error::new(format!("cannot use {}: {error}", data.display()));
-    // Give an I/O error its own exit code. Code 1 would be misleading, since for `verify` it means
+    // Exit with code 2 after an I/O error. Code 1 would be misleading, since for `verify` it means
     // damage and for `inspect` it means that the entry is absent.
     if matches!(error, OpenError::Io(_)) {
         failure = failure.exit(Exit::Usage);

@@ -1,6 +1,7 @@
 //! Advice for the errors that the TLS and HTTP/2 libraries give when a connection is misconfigured.
 //!
-//! These are matched by their text, because that is all that survives the client's retries.
+//! The errors are matched by their text, because the client keeps only the text of a library's
+//! error.
 
 /// Fragments of library messages, and the advice for each.
 const HINTS: [(&[&str], &str); 5] = [

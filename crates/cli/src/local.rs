@@ -175,7 +175,8 @@ impl LocalCluster {
         ]);
         command.args(self.archive.iter().flat_map(|url| ["--archive", url]));
         command.envs(crate::settings::from_file());
-        // Remove the environment variables that the user may have set for a real cluster.
+        // Remove the configuration file, archive and security settings that the user's environment
+        // may have for a real cluster. The replica inherits all other settings.
         for name in [
             "CONFIG",
             "ARCHIVE",
@@ -255,7 +256,7 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Stops every replica with SIGTERM.
+    /// Stops every replica with SIGTERM, and kills any that has not exited after five seconds.
     pub async fn stop_all(&mut self) {
         let stop = async |mut child: Child| {
             if let Some(process) = child.id().and_then(|id| Pid::from_raw(id as i32)) {
@@ -285,14 +286,15 @@ impl LocalCluster {
         replica
     }
 
-    /// Waits until all running replicas are undamaged, caught up and in one view. Returns the
-    /// primary's status.
+    /// Waits until all running replicas are serving in one view, with no damaged or missing blocks.
+    /// Returns the primary's status.
     pub async fn settle(&mut self) -> Result<GetStatusResponse> {
         let began = Instant::now();
         while began.elapsed() < SETTLE_TIMEOUT {
             let primary = self.settled().await;
-            // Watch for an exit even if the cluster looks healthy. If a replica could not bind its
-            // ports, the answers came from another process.
+            // Watch for an exit even if the cluster looks healthy. A replica exits if it cannot
+            // bind its ports, and in that case the healthy status came from another process that
+            // holds those ports.
             if let Ok(replica) = tokio::time::timeout(POLL_PERIOD, self.next_exit()).await {
                 return Err(self.exit_error(replica));
             }

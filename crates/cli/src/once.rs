@@ -43,8 +43,8 @@ pub trait Item: Sized {
     fn id(&self) -> Self::Id;
     /// Whether the item is chained to the next one.
     fn is_linked(&self) -> bool;
-    /// Writes those of 1 to 10,000 items that have not been written yet, and returns the result of
-    /// each.
+    /// Writes each of `items` that has not been written before, and returns a result for every
+    /// item. There must be from 1 to 10,000 items.
     async fn write(client: &Client, items: &[Self]) -> Result<Vec<WriteResult>>;
 }
 
@@ -109,7 +109,8 @@ impl Item for Account {
     }
 }
 
-/// For each account, a result of "accepted earlier" if it exists with the same attributes.
+/// For each account, returns a result of "accepted earlier" if the account exists with the same
+/// attributes, and otherwise `None`.
 async fn already_open(client: &Client, accounts: &[Account]) -> Result<Vec<Option<WriteResult>>> {
     let ids: Vec<AccountId> = accounts.iter().map(|account| account.id).collect();
     let states = client.accounts(&ids).await?;

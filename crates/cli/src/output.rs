@@ -29,7 +29,8 @@ pub struct Format {
 }
 
 impl Format {
-    /// Prints `values` as JSON lines, or as the text that `for_people` returns.
+    /// Prints `values` as JSON lines with `--json`, and otherwise as the text that `for_people`
+    /// returns. Prints nothing if `values` is empty.
     pub fn print<T: Serialize>(
         self,
         values: &[T],
@@ -142,7 +143,8 @@ pub fn time(nanoseconds: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_nanos(nanoseconds)).to_string()
 }
 
-/// Formats a duration in the one unit that suits it.
+/// Formats a duration in the largest unit, from minutes to years, of which it has at least two. A
+/// duration under two minutes is shown in seconds.
 pub fn span(length: Duration) -> String {
     let units = [
         ("years", 365.0 * 86_400.0),

@@ -74,7 +74,8 @@ fn find_logged_events(directory: &Path, names: &mut BTreeSet<String>) {
     }
 }
 
-// One test covers both sections, because two would rewrite the file at the same time.
+// One test covers both the flags and the events, because two tests would rewrite
+// `docs/reference.md` at the same time.
 #[test]
 fn the_reference_lists_every_flag_and_event() {
     let mut flags = String::new();

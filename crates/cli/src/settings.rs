@@ -1,11 +1,12 @@
 //! Merges the sources of a flag's value: the command line first, then the environment, then the
 //! `--config` file.
 //!
-//! Every flag has an environment variable. Flags that several commands share, and all of `start`'s,
-//! have a plain one such as `MENDLOG_TLS_CA`. The rest include their command's name, as in
-//! `MENDLOG_BENCH_RATE`. The file is TOML, and its keys mirror the variables: `tls-ca = "ca.pem"`,
-//! or `rate = 5` under `[bench]`. Its values are appended to the command line, so clap validates
-//! all three sources alike, and a new flag needs no code here.
+//! Every flag has an environment variable. The connection flags, and all of `start`'s, declare a
+//! variable that is the same for every command, such as `MENDLOG_TLS_CA`. A flag that declares none
+//! gets a variable that includes its command's name, as in `MENDLOG_BENCH_RATE`. The file is TOML,
+//! and its keys mirror the variables: `tls-ca = "ca.pem"`, or `rate = 5` under `[bench]`. Its
+//! values are appended to the command line, so clap validates all three sources alike, and a new
+//! flag needs no code here.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -89,7 +90,8 @@ fn flags_from_file(
             flags.push(format!("--{flag}={value}").into());
             continue;
         }
-        // A switch is given once for true, and a counter such as `--trace` that many times.
+        // This flag takes no value. Pass it once if the setting is true, and not at all if it is
+        // false. If the setting is a number, as for `--trace`, repeat the flag that many times.
         let times = match value.to_lowercase().as_str() {
             "true" | "yes" | "on" => 1,
             "false" | "no" | "off" => 0,
@@ -181,7 +183,8 @@ fn flatten(
     Ok(())
 }
 
-/// Formats a TOML value as it would be written on the command line.
+/// Formats a TOML value as it would be written on the command line. Returns `None` for a value that
+/// no flag can take, such as a table.
 fn to_argument(value: &Value) -> Option<String> {
     match value {
         Value::String(text) => Some(text.clone()).filter(|text| !text.contains('\0')),

@@ -14,12 +14,13 @@ use crate::error::{Error, Exit};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Tuning")]
 pub struct TuningFlags {
-    /// The longest silence before a primary is replaced. Keep it well above the longest round trip
+    /// How long the primary may be silent before it is replaced. Keep it well above the longest
+    /// round trip
     #[arg(long, value_name = "TIME", env = "MENDLOG_TIMEOUT", value_parser = parse_period)]
     #[arg(default_value = format_duration(Tuning::default().timeout))]
     timeout: Duration,
-    /// Small batches are spaced so that at most 4 KiB of padding is written in this time. With 0,
-    /// only the disk's speed spaces them
+    /// Each batch is padded to whole blocks. Small batches are delayed so that at most 4 KiB of
+    /// padding is written in this time. With 0, a batch waits only for the disk
     #[arg(long, value_name = "TIME", env = "MENDLOG_LINGER", value_parser = humantime::parse_duration)]
     #[arg(default_value = format_duration(Tuning::default().linger))]
     linger: Duration,
@@ -46,8 +47,9 @@ pub struct TuningFlags {
     /// How to write the log
     #[arg(long, value_name = "KIND", env = "MENDLOG_IO", default_value = "auto")]
     io: Io,
-    /// Threads that serve clients. Raise it if those named clients-N are nearly always busy
-    /// [default: 1 or 2]
+    /// How many threads serve clients. Raise it if `top -H` shows that these threads (clients-0,
+    /// clients-1 and so on) are nearly always busy [default: 2, or 1 on a machine with only one or
+    /// two cores]
     #[arg(long, value_name = "N", env = "MENDLOG_CLIENT_THREADS")]
     pub client_threads: Option<NonZero<u8>>,
 }

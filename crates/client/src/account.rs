@@ -34,7 +34,8 @@ pub struct Account {
     pub bank: u32,
     /// The currency code: three capital letters, as in ISO 4217.
     pub currency: String,
-    /// How far below zero `balance - held` may go.
+    /// How far below zero the balance may go once open holds are subtracted, in the currency's
+    /// minor units.
     pub overdraft_limit: u64,
 }
 
@@ -92,7 +93,9 @@ pub struct AccountState {
 }
 
 impl AccountState {
-    /// The most that a transfer or a hold could debit now.
+    /// The most that the balance, the open holds and the overdraft limit allow to be debited now.
+    /// This ignores freezes and net debit caps, and is negative if the account is beyond its
+    /// overdraft limit.
     pub fn available(&self) -> i128 {
         i128::from(self.balance) - i128::from(self.held) + i128::from(self.account.overdraft_limit)
     }

@@ -12,8 +12,9 @@ use tokio::time::Instant;
 use crate::batcher::Batcher;
 use crate::request::Request;
 
-/// A payment is sent only if its remaining time is more than this multiple of the last measured
-/// latency, since the next answer may be slower.
+/// Once a payment has used half of its time, it is sent only if the remaining time is more than
+/// this multiple of the last measured latency. The margin is needed because the next answer may be
+/// slower.
 const MARGIN: u32 = 2;
 
 /// The latest measurement of a stream's latency.

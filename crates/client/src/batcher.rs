@@ -8,8 +8,9 @@
 //!
 //! A payment is *waiting* until it is put in a request. If it fails while waiting, it has certainly
 //! not run. Afterwards it is *in flight*, and without an answer its outcome is unknown. So a
-//! payment with too little time left is not sent. Otherwise, once the backlog took a whole deadline
-//! to clear, every payment would run but none would be answered in time.
+//! payment with too little time left is not sent. Without that rule, a long backlog could make
+//! every payment wait until just before its deadline. Every payment would then run, but none would
+//! be answered in time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -24,11 +25,13 @@ use crate::link::Failure;
 use crate::request::{Answered, Items, Numbering, Request};
 use crate::{Error, Options, Receipts, Result, Transfer, Unresolved};
 
-/// The most transfers in flight, which is enough to keep a cluster busy. More would only lengthen
-/// its queues, and increase what must be resent after a failure.
+/// No further request is sent while this many transfers are in flight. This many are enough to keep
+/// a cluster busy. More would only lengthen the cluster's queues, and increase what must be resent
+/// after a failure.
 const MAX_ITEMS_IN_FLIGHT: usize = 4 * MAX_ITEMS;
-/// The most requests that may be in flight just after a stream has failed. The cluster may have
-/// been too busy to answer, and resending everything at once would make that worse.
+/// The most requests that may be in flight just after a stream has failed for a reason other than
+/// reported overload. The cluster may have been too busy to answer, and resending everything at
+/// once would make that worse.
 const WINDOW_AFTER_FAILURE: usize = 32;
 /// How many requests each answer adds to the window of in-flight requests, unless the last failure
 /// was overload. After a fail-over a busy bank has thousands of payments waiting, and merely
@@ -108,8 +111,8 @@ impl InflightRequest {
         self.shares.iter().map(|(_, caller)| caller.latest()).min()
     }
 
-    /// Gives each caller its part of the answer. If `answer` is an error, each caller is normally
-    /// told that its outcome is unknown.
+    /// Gives each caller its part of the answer. If `answer` is an error other than `Invalid`, each
+    /// caller is told that its outcome is unknown.
     pub fn complete(self, answer: Result<Receipts>) {
         for (items, caller) in self.shares {
             caller.respond(match &answer {
@@ -136,8 +139,9 @@ pub(crate) struct Batcher {
     items_in_flight: usize,
     /// Whether the current stream has answered any request.
     stream_has_answered: bool,
-    /// The most requests that may be in flight. Overload halves it, any other failure cuts it to
-    /// [`WINDOW_AFTER_FAILURE`], and each answer grows it.
+    /// The most requests that may be in flight. Overload sets this limit to half of the requests
+    /// that were in flight, and any other failure cuts it to at most [`WINDOW_AFTER_FAILURE`]. Each
+    /// answer adds `growth` to it, up to `max_window`.
     window: usize,
     growth: usize,
     max_window: usize,
@@ -306,7 +310,7 @@ impl Batcher {
         self.stream_has_answered = false;
     }
 
-    /// Removes the requests that are queued for resending.
+    /// Removes and returns the requests that are queued for resending.
     pub fn take_resends(&mut self) -> Vec<InflightRequest> {
         std::mem::take(&mut self.to_resend).into_values().collect()
     }
@@ -318,7 +322,8 @@ impl Batcher {
             .for_each(|payment| payment.caller.respond(Err(error.clone())));
     }
 
-    /// Fails each caller whose deadline has passed, with `cause`.
+    /// Fails each caller whose deadline has passed. A caller whose payment was never sent gets the
+    /// error `cause`, and any other is told that its outcome is unknown.
     pub fn expire(&mut self, now: Instant, cause: &Error) {
         let mut waiting = Vec::from(std::mem::take(&mut self.waiting));
         for payment in waiting.extract_if(.., |payment| payment.caller.deadline <= now) {

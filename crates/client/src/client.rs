@@ -224,8 +224,8 @@ impl Client {
     }
 
     /// Searches the history before the ID window for the caller's earlier entries with the IDs of
-    /// `transfers`. It skips IDs that were already found in the window (`recent`), and transfers
-    /// that were created after the window's start.
+    /// `transfers`. It skips IDs that `recent` has from the window with an outcome other than
+    /// `TooOld`, and transfers that were created after `window_start`.
     async fn archived_owners(
         &self,
         transfers: &[Transfer],
@@ -421,8 +421,8 @@ impl Client {
     }
 
     /// Reads a bank's limits and its number of open holds. A bank may ask only about itself, by
-    /// passing its own number or `None`. For the operator, `None` returns the defaults, and then
-    /// every bank that has its own limit or an open hold.
+    /// passing its own number or `None`. For the operator, `None` returns the default limits,
+    /// followed by the limits of every bank that has a limit of its own or an open hold.
     pub async fn limits(&self, bank: Option<u32>) -> Result<Vec<BankLimits>> {
         self.read(1, |services| async move {
             let answer = services

@@ -95,7 +95,7 @@ pub enum Control {
         /// The new limit.
         overdraft_limit: u64,
     },
-    /// Suspends a bank, resumes it, or suspends it and expires all holds on its accounts.
+    /// Suspends a bank, resumes it, or suspends it and expires all holds that debit its accounts.
     SetBankStatus {
         /// The bank's number.
         bank: u32,
@@ -145,8 +145,8 @@ pub enum Limit {
     NewClientsPerHour,
     /// How many accounts a bank may open for itself.
     OwnAccounts,
-    /// The most payments that a bank may have returned, in part or in full. Only payments made in
-    /// the last 30 days count.
+    /// How many different payments a bank may pay back with returns, in part or in full. Only
+    /// payments made in the last 30 days count toward the limit.
     ReturnedPayments,
 }
 

@@ -12,7 +12,8 @@ use uuid::Uuid;
 use crate::transfer::id_from_wire;
 use crate::{Account, Control, Transfer, TransferKind};
 
-/// The ledger's final decision on one account or transfer. `Display` gives a short explanation.
+/// The ledger's final decision on one account, transfer or control. `Display` gives a short
+/// explanation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize)]
 #[serde(rename_all = "snake_case")]
 #[allow(missing_docs, reason = "`Display` below says what each means")]
@@ -117,7 +118,7 @@ impl Outcome {
     }
 }
 
-/// The durable answer for one account or transfer.
+/// The durable answer for one account, transfer or control.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Receipt {
     /// The item's permanent position in the log. Refused items are logged too, and so also have

@@ -52,7 +52,7 @@ pub enum Error {
     #[error("{0}")]
     NotFound(String),
     /// The ledger has been restored to a point before a feed's cursor, so some of the entries that
-    /// were read are no longer in the log. The message says from where to resume.
+    /// were read are no longer in the log. The message gives the position from which to resume.
     #[error("{0}")]
     StaleCursor(String),
     /// The cluster is not in a state that allows the call, for example because not every replica
@@ -97,7 +97,8 @@ pub(crate) fn require(holds: bool, rule: &str) -> Result<()> {
 
 impl Request {
     /// Returns the error to give the caller whose items are `items`, when the request failed with
-    /// `error` after an attempt that may have run. The result is normally [`Error::Unknown`].
+    /// `error` after an attempt that may have run. The result is [`Error::Unknown`] unless `error`
+    /// is [`Error::Invalid`].
     pub fn in_doubt(self: &Arc<Self>, items: Range<usize>, error: Error) -> Error {
         let cause = match error {
             // An invalid request is rejected on every attempt, so no earlier attempt can have run

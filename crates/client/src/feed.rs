@@ -145,9 +145,10 @@ impl Feed {
 
     /// Returns the next entries, at least one, or `None` at the end of the feed.
     ///
-    /// This waits indefinitely while the cluster is healthy but has nothing new. It fails if no
-    /// replica has been healthy for the length of the client's deadline. After an error, or after
-    /// dropping the future, you can call this again without losing any entry.
+    /// This waits indefinitely while the cluster is healthy but has nothing new. It fails if the
+    /// client's deadline passes without any replica being healthy, or on an error that retrying
+    /// cannot cure. After an error, or after dropping the future, you can call this again without
+    /// losing any entry.
     pub async fn next(&mut self) -> Result<Option<Vec<Entry>>> {
         loop {
             match self.next_or_progress().await? {

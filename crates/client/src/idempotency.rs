@@ -46,7 +46,7 @@ impl Owners {
         }
     }
 
-    /// Whether the first transfer with `id` was found.
+    /// Whether an earlier transfer with `id` was found.
     pub fn contains(&self, id: Uuid) -> bool {
         self.0.contains_key(&id)
     }
@@ -64,7 +64,8 @@ impl Owners {
     /// sent earlier with the same ID.
     ///
     /// A chain must never appear partly accepted. So if only some of the chain's transfers were
-    /// accepted earlier, as part of a different chain, those transfers get `None`.
+    /// accepted earlier, which means that they were sent in a different chain, this returns `None`
+    /// for them.
     pub fn first_receipts(&self, chain: &[Transfer]) -> Vec<Option<Receipt>> {
         let first_receipt = |transfer: &Transfer| {
             let same = self

@@ -47,8 +47,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(10);
 const REUSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long connecting, the TLS handshake and the opening status call may take together.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(6);
-/// After a failed connection attempt, further attempts fail with the same error for about this long
-/// instead of connecting again.
+/// After a failed connection attempt, further attempts fail with the same error instead of
+/// connecting again, for a random 50 to 100% of this time.
 const REDIAL_GAP: Duration = Duration::from_millis(100);
 /// The HTTP/2 receive window of a stream, in bytes. It is far below the connection's window, so
 /// that an unread feed cannot block the answers to payments.
@@ -155,7 +155,7 @@ impl From<ConnectError> for Failure {
     }
 }
 
-/// The result of opening a link, and when it was known.
+/// The result of opening a link, and the time at which the attempt ended.
 type Opened = (Result<Arc<Services>, Failure>, Instant);
 
 /// The client's use of one replica, from switching to it until the next failure. It connects on
@@ -213,7 +213,8 @@ impl Link {
         self.opening.get_or_init(begin).clone().await.0
     }
 
-    /// Whether the link has opened successfully. A link that failed to open is never retried.
+    /// Whether the link has opened successfully. A link that failed to open never tries again: see
+    /// [`Self::renewed`].
     pub fn is_open(&self) -> bool {
         matches!(self.opened(), Some((Ok(_), _)))
     }
@@ -297,7 +298,7 @@ impl Services {
             .unwrap_or(Err(Failure::Silent(limit)))
     }
 
-    /// Whether the replica answers, and is not still recovering after a start.
+    /// Whether the replica answers a status call, with a role other than `Recovering`.
     pub async fn is_up(&self) -> bool {
         self.role()
             .await

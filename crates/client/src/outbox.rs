@@ -20,8 +20,8 @@ use tokio::sync::mpsc;
 use crate::link::{Services, Transport};
 use crate::request::Request;
 
-/// The request body of a stream. Sending never blocks, and the batcher's window bounds what is
-/// buffered.
+/// The request body of a stream. Sending never blocks. The buffer stays bounded because the batcher
+/// limits the number of requests in flight.
 pub(crate) struct Outbox(mpsc::UnboundedSender<Bytes>);
 
 /// The receiving half of a stream.

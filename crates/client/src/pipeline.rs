@@ -1,8 +1,8 @@
 //! The background task that sends a client's transfers, over one stream at a time with many
 //! requests in flight.
 //!
-//! Whatever it is waiting for (a connection, an answer or the end of a back-off), it also accepts
-//! new payments and enforces callers' deadlines. It ends when the last clone of its client is
+//! While the task waits for a connection, an answer or the end of a back-off, it also accepts new
+//! payments and enforces callers' deadlines. The task ends when the last clone of its client is
 //! dropped.
 
 use std::pin::{Pin, pin};
@@ -194,8 +194,9 @@ impl Pipeline {
 
     fn enqueue(&mut self, command: Command) {
         match command {
-            // The request to resolve has already timed out on this stream, which has never answered
-            // anything and so may be dead. Resend it as a unary call, which can try other replicas.
+            // The caller is resolving a request that is still in flight on this stream. The stream
+            // has never answered anything, and so may be dead. Resend the request as a unary call,
+            // which can try other replicas.
             Command::Resolve(write, caller) if self.batcher.is_on_silent_stream(&write.request) => {
                 self.send_unary(InflightRequest::for_one(*write, caller));
             }

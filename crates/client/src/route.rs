@@ -27,8 +27,9 @@ use crate::link::{Address, Failure, Link, Services};
 use crate::request::{Items, Request};
 use crate::{Error, Options, Receipts, Result};
 
-/// The longest timeout for one attempt. A replica promises an answer or an error within 5 s, so
-/// waiting much longer is useless.
+/// The timeout of an attempt stops growing at this value, unless [`Options::attempt_timeout`] is
+/// itself longer. A replica promises an answer or an error within 5 s, so waiting much longer is
+/// useless.
 const MAX_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 /// How much each item of a request adds to the timeout of an attempt.
 const TIMEOUT_PER_ITEM: Duration = Duration::from_micros(50);
@@ -38,9 +39,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// The longest back-off delay.
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// How long a replica may keep reporting overload before the client switches to another replica. A
-/// bank's share and rate limits are the same at every replica, so switching usually gains nothing.
-/// The client does switch in the end, in case this one replica has a poor link or is short of
-/// memory.
+/// bank's share of capacity and its rate limits are the same at every replica, so switching usually
+/// gains nothing. The client does switch in the end, in case this one replica has a poor link or is
+/// short of memory.
 const MAX_OVERLOADED: Duration = Duration::from_secs(3);
 /// The longest that a healthy cluster keeps a write queued: 750 ms at the receiving replica, 750 ms
 /// at the primary, and a margin. Resending the write sooner would only add a copy to the same
@@ -54,7 +55,8 @@ const WRITES_AT_ONCE: usize = 32;
 /// because a status call needs no primary, and so never waits for a fail-over.
 const SLOW_OPEN_DIVISOR: u32 = 4;
 /// If a write times out but the replica's status shows that it is up, the write waits longer before
-/// trying another replica. The extra wait is this multiple of [`Options::attempt_timeout`].
+/// trying another replica. The extra wait is at least this multiple of
+/// [`Options::attempt_timeout`].
 const EXTRA_WAIT_FACTOR: u32 = 2;
 /// The index of the home replica, which is the client's first choice, in its list of addresses.
 const HOME: usize = 0;
@@ -64,7 +66,8 @@ const PROBES: u32 = 3;
 /// Counters of a client's retries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// How often the client switched to another replica.
+    /// How many times the client left a replica after a failure or lasting overload. Switching back
+    /// to the first-choice replica is not counted.
     pub moves: u64,
     /// How often the cluster told the client to slow down.
     pub overloads: u64,
@@ -197,9 +200,9 @@ impl Route {
     }
 
     /// Returns the link to the next replica, so that it can be opened while `link` is slow to open.
-    /// Returns `None` if `link` is to the client's first-choice (home) replica. When many clients
-    /// start together every replica is slow to answer, and extra connection attempts would not
-    /// help.
+    /// Returns `None` if `link` is no longer in use. Also returns `None` if `link` is to the
+    /// client's first-choice (home) replica, because every replica is slow to answer when many
+    /// clients start together, and extra connection attempts would not help then.
     fn parallel_link(&self, link: &Arc<Link>) -> Option<Arc<Link>> {
         let state = self.state.lock();
         (state.current != HOME && Arc::ptr_eq(&state.links[state.current], link))
@@ -298,7 +301,7 @@ impl Route {
             state => state.renew(HOME),
         };
         let attempt_timeout = Retries::default().attempt_timeout(self, &self.latency, 0);
-        // Allow twice the timeout, because the read may need a dial and a status call first.
+        // Allow twice the timeout, because the probe may need a dial and a status call first.
         matches!(
             timeout(attempt_timeout.saturating_mul(2), home.probe()).await,
             Ok(Ok(()))
@@ -559,7 +562,8 @@ impl Retries {
                 self.overloaded_since = None;
                 self.failures += 1;
                 self.silences += u32::from(matches!(failure, Failure::Silent(_)));
-                // Try each replica without delay, and back off for longer after each full round.
+                // Go on to the next replica without delay. Back off only after every replica has
+                // been tried, and for longer after each such round.
                 let rounds = self.failures / replicas as u32;
                 if self.failures.is_multiple_of(replicas as u32) {
                     rounds
@@ -598,8 +602,8 @@ impl Retries {
     }
 }
 
-/// The `nth` back-off delay. It doubles each time, with jitter so that clients do not retry
-/// together.
+/// The `nth` back-off delay, or zero if `nth` is 0. The delay doubles each time up to
+/// [`MAX_PAUSE`], and has jitter so that clients do not retry together.
 fn pause(nth: u32) -> Duration {
     let Some(doublings) = nth.checked_sub(1) else {
         return Duration::ZERO;

@@ -129,9 +129,9 @@ impl Client {
         .await
     }
 
-    /// Reads what is needed to return the payment at a position. It fails with
-    /// [`Error::NotFound`](crate::Error::NotFound) unless that is an accepted immediate transfer or
-    /// post which names one of the caller's accounts.
+    /// Reads what is needed to pay back the payment at a log position. It fails with
+    /// [`Error::NotFound`](crate::Error::NotFound) unless the entry there is an accepted immediate
+    /// transfer or post that names one of the caller's accounts.
     ///
     /// ```no_run
     /// # async fn example(client: mendlog_client::Client) -> mendlog_client::Result<()> {

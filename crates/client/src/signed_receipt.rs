@@ -104,7 +104,8 @@ impl ReceiptKeys {
 
     /// Verifies that the checkpoint in `proof` is signed and extends `trusted`, and returns that
     /// checkpoint. `trusted` is the [text](Checkpoint::text) of a checkpoint that you verified
-    /// earlier, or `None` for your first. The signatures of `trusted` are not checked again.
+    /// earlier, or `None` if you have not verified one yet. The signatures of `trusted` are not
+    /// checked again.
     pub fn verify_consistency(
         &self,
         trusted: Option<&str>,
@@ -123,7 +124,8 @@ fn decode_entry(leaf: &VerifiedLeaf) -> Option<Entry> {
         entry.client_id = Uuid::from_u128(opening.client_id);
         entry.request_number = opening.request_number;
     }
-    // An outcome with no operation means that the operation is of a kind that was added later.
+    // Refuse an entry that has an outcome but no operation, because its operation is of a kind that
+    // this client does not know. A placeholder for a retry has neither, and is accepted.
     (entry.outcome.is_some() == entry.operation.is_some()).then_some(entry)
 }
 
@@ -145,8 +147,8 @@ impl Client {
         .await
     }
 
-    /// Fetches a recent checkpoint, with the proof that it extends `trusted`, as text. Pass both to
-    /// [`ReceiptKeys::verify_consistency`].
+    /// Fetches a recent checkpoint, with the proof that it extends `trusted`, as text. Pass
+    /// `trusted` and that text to [`ReceiptKeys::verify_consistency`].
     ///
     /// A log that is shorter than `trusted` gives [`Error::Precondition`].
     pub async fn consistency_proof(&self, trusted: Option<&str>) -> Result<String> {

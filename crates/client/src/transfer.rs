@@ -95,7 +95,7 @@ impl Original {
     }
 }
 
-/// A payment, a hold, or the closing of a hold.
+/// A payment, a hold, the closing of a hold, or the return of a payment.
 ///
 /// Each transfer is created with a random ID. If a payment must survive a crash of *your* process,
 /// give it an ID that you have stored ([`Transfer::with_id`]). When it is resent with the same ID
@@ -204,7 +204,7 @@ impl Transfer {
         }
     }
 
-    /// Sets the text that appears in statements.
+    /// Sets the reference, a text of at most 35 bytes that appears in statements.
     pub fn with_reference(self, reference: impl Into<String>) -> Self {
         Self {
             reference: reference.into(),
@@ -297,8 +297,8 @@ impl Transfer {
     }
 }
 
-/// The current time in nanoseconds since 1970, rounded down to a whole second, which takes less
-/// space in the log.
+/// The current time in nanoseconds since 1970, rounded down to a whole second because such a time
+/// takes less space in the log.
 pub(crate) fn date_now() -> u64 {
     let now = nanos_since_1970(SystemTime::now());
     now - now % 1_000_000_000

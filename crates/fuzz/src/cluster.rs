@@ -1,10 +1,11 @@
 //! The `cluster` fuzz target: running replicas that receive forged messages and restart on forged
 //! superblocks.
 //!
-//! The simulator's world would stop at the first violated guarantee, and forgeries can violate any.
-//! So this target has its own simpler world, which runs in lockstep and has no checkers. The input
-//! also restarts, wipes, damages and partitions replicas, so that forgeries reach them in every
-//! role and with every kind of request outstanding.
+//! This target cannot use the simulator, which stops at the first violated guarantee, because a
+//! forged message can violate any guarantee. It has its own simpler `World`, which runs the
+//! replicas in lockstep and checks no guarantees. The input also restarts, wipes, damages and
+//! partitions replicas, so that forgeries reach them in every role and with every kind of request
+//! outstanding.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -201,8 +202,8 @@ impl World {
         }
     }
 
-    /// Sends an edited copy of an earlier message, possibly to another replica or from another
-    /// sender.
+    /// Sends one or eight edited copies of an earlier message. The replica `other` may replace the
+    /// message's receiver or its sender.
     fn replay(&mut self, other: ReplicaId, input: &mut Input) {
         let Some(mut packet) = self.last_messages.get(input.of(&MESSAGE_KINDS)).cloned() else {
             return;
@@ -224,7 +225,7 @@ impl World {
     }
 
     /// Applies edits to a message and recomputes its hashes and checksum. Returns `None` if the
-    /// result does not decode.
+    /// result does not decode, or if its sender or receiver is not running.
     fn forge(&self, packet: Packet, edits: &Edits, input: &mut Input) -> Option<Packet> {
         let cluster = self.setup.cluster().id();
         let mut original = Vec::new();
@@ -278,9 +279,9 @@ impl World {
         let Some(mut copy) = superblock::read(disk).newest else {
             return;
         };
-        // Keep only the part of the superblock that holds the replica's state, so that the edits
-        // land there. Edits to the padding would change nothing, and edits to the cluster's name
-        // would only make startup refuse the disk.
+        // Aim the edits at the part of the superblock that holds the replica's state. Cut off the
+        // padding, where an edit would change nothing. Seven times in eight, also spare the first
+        // 31 bytes, where an edit to the cluster's name would only make startup refuse the disk.
         copy.contents.truncate(
             copy.contents
                 .iter()
@@ -310,7 +311,8 @@ impl World {
         input.reach("superblock");
     }
 
-    /// Corrupts one block on this replica or on all, sometimes giving it a valid hash.
+    /// Corrupts one block, either on replica `me` or on every replica, and sometimes gives the
+    /// block a valid hash. Then has `me` scrub its disk.
     fn damage(&mut self, me: ReplicaId, input: &mut Input) {
         let spots: Vec<_> = {
             let medium = &self.machines[me.index()].disk.drive().medium;

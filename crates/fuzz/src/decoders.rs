@@ -10,7 +10,8 @@ use mendlog_store::{BLOCK_SIZE, Batch, Block, ChainSplicer, FileName, LogBlock, 
 use crate::Input;
 use crate::sample::{self, LEDGER};
 
-/// The `requests` target: decodes an edited request, an operation and a file name.
+/// The `requests` target: decodes an edited request, and then tries to decode the rest of the input
+/// as an operation and as a file name.
 pub fn requests(input: &mut Input) {
     let mut bytes =
         borsh::to_vec(&sample::request(input.below(3) as u64)).expect("a Vec takes any write");
@@ -37,8 +38,9 @@ pub fn requests(input: &mut Input) {
     }
 }
 
-/// The `blocks` target: corrupts three copies of a batch of several blocks, and then parses and
-/// splices them.
+/// The `blocks` target: makes three copies of a batch of several blocks, and corrupts about half of
+/// the blocks in each. It then parses the copies, and tries to splice the original blocks together
+/// from them.
 pub fn blocks(input: &mut Input) {
     let requests: Vec<Request> = (0..30).map(sample::request).collect();
     let batch = mendlog_state::seal(LEDGER, Head::GENESIS, View(1), Timestamp(1), &requests, &[]);

@@ -49,7 +49,7 @@ impl<'a> Input<'a> {
         &choices[self.below(choices.len())]
     }
 
-    /// Draws a number at or next to a power of two, where limits and overflows tend to be.
+    /// Draws a number within two of a power of two, where limits and overflows tend to be.
     pub fn edge(&mut self) -> u64 {
         let exponent = if self.one_in(2) {
             *self.of(&[32, 40, 64, 64])
@@ -69,8 +69,8 @@ impl<'a> Input<'a> {
         )
     }
 
-    /// Draws eight alternative edits, which write the same number at eight consecutive offsets. At
-    /// least one of them is then aligned with the start of a field.
+    /// Draws eight alternative edits, which write the same number at eight consecutive offsets.
+    /// Trying them all makes it likely that one starts at the first byte of a field.
     pub fn edits_at_each_offset(&mut self) -> Vec<Edits> {
         let first = self.below(256);
         let change = Change::Word(self.edge(), *self.of(&[8, 8, 4]));

@@ -6,8 +6,9 @@
 //! table. The checksums and hashes are then recomputed, or left broken. Whatever decodes is also
 //! *used*: applied, queried, compacted, or passed to a running replica.
 //!
-//! This does not test the guarantees. A peer that sends false messages with valid checksums can
-//! make a cluster stop or answer wrongly. It only must not be able to crash a replica.
+//! The targets do not test the cluster's safety or liveness. A peer that sends false messages with
+//! valid checksums can make a cluster stop or answer wrongly. The only requirement is that such a
+//! peer cannot crash a replica.
 //!
 //! `cargo test` runs each target on fixed random inputs, and on every input that once failed.
 //! `scripts/fuzz.sh` runs them under libFuzzer, guided by coverage.

@@ -1,4 +1,4 @@
-//! Valid requests and queries of every kind, which the fuzz targets then corrupt or run.
+//! Valid sample requests and queries, which the fuzz targets then corrupt or run.
 
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{
@@ -13,7 +13,7 @@ use mendlog_store::{BLOCK_SIZE, LedgerId};
 pub const LEDGER: LedgerId = LedgerId(7);
 
 /// Builds the `nth` sample request. The first opens accounts. Each later one makes a payment,
-/// places holds, and closes two holds of the request before it.
+/// places holds, and tries to post one hold and void another from the previous request.
 pub fn request(nth: u64) -> Request {
     let caller = if nth.is_multiple_of(2) {
         Caller::Operator
@@ -63,7 +63,7 @@ fn transfer_id(request: u64, item: u64) -> TransferId {
     TransferId(u128::from(request * 8 + item + 1))
 }
 
-/// Queries of every kind about the sample requests.
+/// Queries of several kinds about the accounts and transfers in the sample requests.
 pub fn queries() -> [Query; 10] {
     [
         Query::Positions(None),

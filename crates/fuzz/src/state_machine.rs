@@ -175,7 +175,8 @@ impl Harness {
         Ok(())
     }
 
-    /// Runs every sample query and retry look-up, and returns the first error.
+    /// Runs every sample query, looks up each sample request as a retry, and computes the state
+    /// hash. Returns an error if any of these failed.
     fn ask(&self) -> Result<(), Fault> {
         let mut results = Vec::new();
         for caller in [Caller::Operator, Caller::Bank(BankId(1))] {

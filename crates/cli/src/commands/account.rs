@@ -65,7 +65,7 @@ struct Freeze {
 Example:
   mendlog account set-limit 12 --overdraft-limit 50000")]
 struct SetLimit {
-    /// How far below zero each may go, in minor units
+    /// How far below zero each account's balance may go, in minor units
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount, allow_negative_numbers = true)]
     overdraft_limit: u64,
     #[command(flatten)]
@@ -86,13 +86,13 @@ struct Create {
     /// The new accounts' numbers
     #[arg(required = true, value_name = "ACCOUNT", value_parser = parse_account)]
     ids: Vec<AccountId>,
-    /// The number of the member bank that owns them
+    /// The number of the member bank that owns the accounts
     #[arg(long, value_parser = parse_bank)]
     bank: u32,
     /// Three capital letters, such as GBP
     #[arg(long)]
     currency: String,
-    /// How far below zero each may go, in minor units
+    /// How far below zero each account's balance may go, in minor units
     #[arg(long, value_name = "AMOUNT", default_value_t = 0, value_parser = parse_amount)]
     #[arg(allow_negative_numbers = true)]
     overdraft_limit: u64,

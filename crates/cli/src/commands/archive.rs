@@ -1,4 +1,5 @@
 //! `mendlog archive verify`: reads the archive back and verifies it, and can replay its log.
+//! `mendlog archive accept-loss`: lets writes resume although archived entries are lost.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

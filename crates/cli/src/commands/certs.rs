@@ -44,7 +44,7 @@ Examples:
   mendlog certs --dir certs --cluster harrowgate --issue bank-901
   mendlog certs --dir certs --cluster harrowgate --issue replica-2 --hosts c,10.0.1.7")]
 pub struct Args {
-    /// Where to write them
+    /// Where to write the certificates and keys
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
     /// The cluster's name
@@ -132,8 +132,8 @@ pub fn run(args: Args) -> Result {
 }
 
 /// Makes sure that `dir` has a CA and a certificate for each of `holders`, for a local cluster at
-/// `host`. Replica certificates are always reissued, since the host may have changed. Existing
-/// client certificates are kept, since they may have been copied elsewhere.
+/// `host`. Replica certificates are always reissued, since the host may have changed. Unless the CA
+/// is new, existing client certificates are kept, since they may have been copied elsewhere.
 pub fn provide(dir: &Path, cluster: &str, host: IpAddr, holders: &[Identity]) -> Result {
     let args = Args {
         dir: dir.into(),
@@ -175,8 +175,8 @@ impl Args {
         replicas.chain(banks).chain([Identity::Operator]).collect()
     }
 
-    /// Checks `--cluster` against the existing certificates. A typo would replace a good
-    /// certificate with one that no replica accepts.
+    /// Checks `--cluster` against the operator's certificate in `--dir`, if there is one. A typo
+    /// would replace a good certificate with one that no replica accepts.
     fn check_cluster(&self) -> Result {
         let path = self.dir.join(format!("{}.pem", Identity::Operator));
         let Ok(earlier) = CertificateDer::from_pem_file(&path) else {

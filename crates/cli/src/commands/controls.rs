@@ -8,7 +8,7 @@ use crate::connect::Cluster;
 use crate::error::{Error, Exit, Result};
 use crate::output::{self, Format};
 
-/// The flags of every command that only sends controls.
+/// The output and connection flags of the commands that use [`Controlling::send`].
 #[derive(clap::Args)]
 pub struct Controlling {
     #[command(flatten)]

@@ -126,7 +126,8 @@ pub async fn run(args: Args) -> Result {
 }
 
 /// The calling bank's number. It is found from `GetPositions`, which shows a bank only its own
-/// position.
+/// position. Fails unless the answer lists exactly one bank, so the operator normally has to give
+/// `--bank`.
 async fn only_bank(client: &Client) -> Result<u32> {
     match client.positions(None).await?.banks.as_slice() {
         [only] => Ok(only.bank),

@@ -42,11 +42,11 @@ pub struct Args {
     /// How many replicas to run [default: as many as last time, or 6]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=16))]
     replicas: Option<u8>,
-    /// Where to keep their data and logs
+    /// Where to keep the replicas' data and logs
     #[arg(long, value_name = "DIR", default_value = "mendlog-data")]
     data: PathBuf,
-    /// Where the first listens for clients. The rest take the next ports, peers those 100 higher,
-    /// and consoles those 200 higher
+    /// Where replica 0 listens for clients. The other replicas take the next ports. Each replica's
+    /// peer port is 100 above its client port, and its console's is 200 above
     #[arg(long, value_name = "IP:PORT", default_value = DEFAULT_LISTEN, value_parser = listen)]
     listen: SocketAddr,
     /// Use mutual TLS, so that each bank has only its real rights. It writes certificates, and a
@@ -90,8 +90,8 @@ pub async fn run(args: Args) -> Result {
 impl Args {
     /// Prepares the cluster, and formats its directories if this is the first run.
     fn open(&self) -> Result<LocalCluster> {
-        // This marker file is written once all replicas are formatted. From then on, an empty
-        // directory means a lost disk, and must not be formatted again.
+        // This file holds the number of replicas, and is written once all of them are formatted.
+        // From then on, an empty directory means a lost disk, and must not be formatted again.
         let founded = self.data.join("replicas");
         let last_time = match fs::read_to_string(&founded) {
             Err(error)
@@ -155,7 +155,8 @@ impl Args {
         self.banks.unwrap_or(DEFAULT_BANKS)
     }
 
-    /// Issues the certificates that are missing, and writes each client's `--config` file.
+    /// Issues new certificates to the replicas and to any client that has none, writes each
+    /// client's `--config` file, and makes `cluster` use TLS.
     fn set_up_tls(&self, cluster: &mut LocalCluster) -> Result {
         // The paths are absolute, so that the files work from any directory.
         let directory = std::path::absolute(self.data.join("certs"))?;

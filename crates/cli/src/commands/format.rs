@@ -23,8 +23,8 @@ pub struct Args {
     replicas: usize,
     /// The ID window: how long a transfer's ID is remembered for detecting duplicates, if there is
     /// an archive. Give a time, and optionally a count of entries, which is otherwise 4 billion for
-    /// each 24h. An ID is forgotten only when both have passed. Use the same value on all replicas
-    /// [default: 24h]
+    /// each 24h. An ID is forgotten only when that time has passed and that many newer entries have
+    /// been logged. Use the same value on all replicas [default: 24h]
     #[arg(long, value_name = "TIME[,ENTRIES]", env = "MENDLOG_ID_WINDOW", value_parser = parse_id_window)]
     id_window: Option<IdWindow>,
 }

@@ -15,7 +15,7 @@ use crate::output::Format;
 /// Show where an entry's own bytes are in a stopped replica's log
 ///
 /// It changes nothing. It exits with 1 if this replica does not hold the entry, and with 2 if a
-/// file that might cannot be read.
+/// file that might hold the entry cannot be read.
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

@@ -88,7 +88,8 @@ struct Values {
     /// How many transfers, of any kind, a bank may send in a second
     #[arg(long, value_name = "N", value_parser = parse_value)]
     transfers_per_second: Option<Value>,
-    /// How many new client IDs a bank may use in an hour. Each run of a mendlog command uses one
+    /// How many new client IDs a bank may use in an hour. Each run of a mendlog command that writes
+    /// uses one
     #[arg(long, value_name = "N", value_parser = parse_value)]
     new_clients_per_hour: Option<Value>,
     /// How many accounts a bank may open for itself

@@ -46,7 +46,7 @@ pub struct Args {
     cluster: Cluster,
 }
 
-/// What `--progress` prints.
+/// The JSON object that `--progress` prints, which says how far the log has been read.
 #[derive(serde::Serialize)]
 struct Progress {
     through_position: u64,

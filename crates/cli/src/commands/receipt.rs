@@ -131,8 +131,8 @@ struct Trust {
 }
 
 impl Trust {
-    /// Reads the text of the trusted checkpoint, which may be part of a receipt or of a
-    /// consistency proof.
+    /// Reads the text of the checkpoint in the `--trusted` file, which holds a checkpoint, a
+    /// receipt or a consistency proof. Returns `None` if the flag was not given.
     fn checkpoint(&self) -> Result<Option<String>> {
         let Some(path) = &self.trusted else {
             return Ok(None);
@@ -140,7 +140,9 @@ impl Trust {
         let text = read(path)?;
         let flag = format!("--trusted {}", path.display());
         let receipt = text.parse::<Receipt>();
-        // A consistency proof covers only the checkpoint of a receipt, so the entry is checked here.
+        // If the file is a receipt, check that its entry is in its checkpoint's tree. The
+        // consistency check that follows uses only the checkpoint, and would not notice a forged
+        // entry.
         if receipt.as_ref().is_ok_and(|it| !it.is_included()) {
             return Err(not_verified(VerifyError::NotIncluded).during(flag));
         }
@@ -284,8 +286,9 @@ fn list_of(keys: &[PublicKey]) -> Result<String> {
             "each replica needs a --receipt-key of its own, and --addresses must name only one cluster",
         )
     };
-    // Verifiers accept keys of several origins, so one replica that claimed to be a restored
-    // cluster of one could sign receipts by itself.
+    // Refuse keys that name different logs (origins). A verifier's list may hold keys of several
+    // origins, so a dishonest replica could otherwise claim to be a restored cluster of one
+    // replica, and then sign receipts by itself.
     if keys
         .iter()
         .any(|key| key.name.origin != keys[0].name.origin)
@@ -294,7 +297,8 @@ fn list_of(keys: &[PublicKey]) -> Result<String> {
     }
     let lines: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
     let list = lines.join("\n");
-    // A list that verifiers refuse verifies no receipt, not even an old one.
+    // Check that a verifier can parse the list. Appending an invalid list to a verifier's file of
+    // keys would stop it from verifying any receipt, even an old one.
     list.parse::<ReceiptKeys>()
         .map_err(|error| refuse(&error))?;
     Ok(list)

@@ -1,7 +1,8 @@
 //! `mendlog simulate`: runs many deterministic simulations of a cluster under faults, on all cores.
 //!
-//! Each simulation depends only on its seed, and runs on one thread. Results are combined by
-//! addition, so the digest and the tables are the same on any number of cores.
+//! Each simulation depends only on its seed, and runs on one thread. Results are combined in a way
+//! that does not depend on their order, so the digest and the tables are the same on any number of
+//! cores.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

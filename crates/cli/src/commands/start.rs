@@ -49,8 +49,8 @@ pub struct Args {
     /// Where to serve /metrics, /livez, /readyz and the console, to anyone who can reach it
     #[arg(long, value_name = "HOST:PORT", env = "MENDLOG_HTTP", value_parser = address)]
     http: Option<String>,
-    /// Show each bank's series in /metrics on --http, which asks for no certificate. Otherwise they
-    /// are summed there
+    /// Show each bank's own metrics in /metrics on --http, although that port asks for no
+    /// certificate. Without this flag, that page shows only sums over all banks
     #[arg(long, env = "MENDLOG_BANK_METRICS", value_parser = clap::builder::BoolishValueParser::new())]
     bank_metrics: bool,
     #[command(flatten)]

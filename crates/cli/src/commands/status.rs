@@ -155,8 +155,8 @@ pub async fn ask(replicas: &[Replica]) -> Vec<Report> {
     .await
 }
 
-/// Drops trailing addresses that are beyond the cluster's size and did not answer. The default list
-/// has six, but `mendlog dev` may be running fewer.
+/// Drops the last reports if their addresses did not answer and there are more addresses than
+/// replicas. The default `--addresses` has six, but `mendlog dev` may be running fewer replicas.
 fn drop_surplus(reports: &mut Vec<Report>) {
     if let Some(replicas) = reports
         .iter()
@@ -204,8 +204,8 @@ fn describe(reports: &[Report]) -> String {
         .join("\n")
 }
 
-/// One line for each build that the replicas run, with what it offers. The replicas are listed only
-/// if their builds differ.
+/// One line for each build that the replicas run, with its wire versions and the level that it
+/// offers. The replicas are listed only if their builds differ.
 fn versions(reports: &[Report]) -> Vec<String> {
     let mut builds = BTreeMap::<String, BTreeSet<u32>>::new();
     for status in reports.iter().flat_map(|report| &report.status) {
@@ -258,7 +258,8 @@ fn receipts(reports: &[Report]) -> Option<String> {
 }
 
 /// One line for each store of the archive, and one for each distinct error that replicas report
-/// about it.
+/// about that store. Further lines name the replicas that were started without a store that other
+/// replicas have.
 fn archive_lines(reports: &[Report]) -> Vec<String> {
     let mut stores = BTreeMap::<&str, Vec<(u32, &StoreStatus)>>::new();
     let mut without = BTreeSet::new();
@@ -277,8 +278,8 @@ fn archive_lines(reports: &[Report]) -> Vec<String> {
     }
     let mut lines = Vec::new();
     for (url, views) in &stores {
-        // Replicas take turns to upload, so show the store's status from the replica that knows of
-        // the latest upload.
+        // Replicas take turns to upload, so show the store's status from the replica that reports
+        // the highest uploaded position.
         let best = views.iter().map(|(_, store)| store);
         let best = best.max_by_key(|store| (store.uploaded_position, store.lag_milliseconds));
         lines.extend(best.map(|store| {
@@ -356,8 +357,9 @@ pub fn mismatches(reports: &[Report]) -> Vec<String> {
             "the replicas hold different ledgers under one name: {groups}"
         ));
     }
-    // The replicas have split into two groups that ignore each other. Report only the replicas in
-    // the smaller group as the ones that differ.
+    // If the replicas have split into two groups that ignore each other, each group reports the
+    // other as foreign. List a replica only if at least as many replicas ignore it as are in its
+    // own group, so that the larger group is not blamed.
     let size_of_side = |replica| {
         members
             .values()

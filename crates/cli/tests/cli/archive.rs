@@ -47,13 +47,15 @@ impl Cluster {
     }
 
     /// Makes payments in bulk until `is_done` returns true for the number of archived epochs.
-    /// Returns the number of archived epochs and the commit position, both read after that.
+    /// Returns the number of archived epochs and the commit position, both read after the last
+    /// payment.
     async fn pay_until(&self, is_done: impl Fn(u32) -> bool) -> (u32, u64) {
         let client = self.client();
         let status = async || self.replica(0).status().await.unwrap();
         eventually(async || {
-            // Slow down if the log is ahead of the archive. Extra entries would not be archived any
-            // sooner, and would only give the test more to read afterwards.
+            // Send fewer payments if the log is more than about two epochs ahead of the archive.
+            // Extra entries would not be archived any sooner, and would only give the test more to
+            // read afterwards.
             let status = status().await;
             let is_waiting =
                 status.commit_position > 150_000 * u64::from(status.archive.archived_epochs + 2);
@@ -68,9 +70,9 @@ impl Cluster {
         (status.archive.archived_epochs, status.commit_position)
     }
 
-    /// Makes payments until replica 0 has deleted the start of its log, and a restore would begin
-    /// from a checkpoint that records that history as archived. From an earlier checkpoint, a
-    /// restore would copy the history back to the disks.
+    /// Makes payments until replica 0 has deleted the start of its log, and then until the archive
+    /// has a checkpoint that was taken after the deletion. A restore from an earlier checkpoint
+    /// would copy the deleted history back to the disks.
     async fn until_pruned(&self, url: &str) {
         let is_pruned = |_| !self.data(0).join("log-00000000").exists();
         let (mut epochs, pruned_by) = self.pay_until(is_pruned).await;
@@ -92,7 +94,8 @@ impl Cluster {
         }
     }
 
-    /// Runs a restore that must succeed, and returns its plan.
+    /// Runs `mendlog restore`, asserts that it exits with 0, and returns its plan. The plan is
+    /// carried out only if `flags` confirms it.
     fn restore(&self, flags: &str) -> Value {
         let said = self.run(&format!("restore --json {flags}")).assert_ok();
         serde_json::from_str(said.lines().next().unwrap()).unwrap()
@@ -159,9 +162,10 @@ async fn an_entry_destroyed_on_all_six_disks_is_repaired_from_s3() {
     }
 }
 
-/// How many payments a restore loses depends on the machine's speed, so the bound of two seconds is
-/// tested in the simulator instead. This test checks that only the end of the log is lost, and
-/// nothing that the status had reported as archived.
+/// How many payments a restore loses depends on the machine's speed, so the promise that at most
+/// the last two seconds are lost is tested in the simulator instead. This test checks that only the
+/// end of the log is lost, and that every entry which the status had reported as archived is
+/// restored.
 #[tokio::test]
 async fn six_disks_wiped_under_load_are_restored_from_s3() {
     let s3 = S3Server::start();
@@ -260,7 +264,8 @@ async fn with_three_sound_disks_as_well_as_s3_nothing_is_lost() {
     let mut cluster = Cluster::archiving(6, &url).await;
     let load = Load::start(&cluster).await;
     cluster.until_archived(100).await;
-    // Make the archive fall behind, so that the restore certainly needs the disks.
+    // Make uploads fail by using a wrong key. The archive then falls behind, so the restore
+    // certainly needs the disks.
     s3.set_secret_key("wrong");
     load.assert_goes_on().await;
     cluster.destroy();
@@ -403,7 +408,8 @@ async fn a_restore_that_is_run_by_mistake_leaves_a_running_cluster_alone() {
         .run(&format!("{restore} --replica 4 --confirm 1234"))
         .assert_fails(1, "confirm it there first");
 
-    // Make a payment between the plan and its confirmation, at the prompt and by `--yes`.
+    // Freeze the restore after it has printed its plan, and archive another payment meanwhile. The
+    // restore must then refuse the stale plan, whether it is confirmed at the prompt or by `--yes`.
     for flags in ["", "--yes"] {
         let (mut keyboard, terminal) = pseudo_terminal();
         let mut command = cluster.command();

@@ -105,8 +105,8 @@ async fn a_stall_is_charged_to_all_that_fell_due_in_it_and_a_fail_over_loses_not
         "{report}"
     );
     // A benchmark that waited for each answer before sending again (a closed loop) would have had
-    // only six slow requests. This one keeps sending at its rate, so hundreds are slow and the
-    // stall shows at p90.
+    // only six slow requests, one for each client. This run keeps sending at its fixed rate, so
+    // hundreds are slow and the stall shows at p90.
     assert!(report["wait_ms"]["p90"].as_f64() > Some(400.0), "{report}");
 }
 

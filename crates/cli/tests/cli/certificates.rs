@@ -126,8 +126,8 @@ async fn only_a_replicas_own_certificate_lets_anyone_speak_as_it() {
     ];
     let mut cluster = Cluster::certified(3);
     cluster.certs("--dir foreign --replicas 3");
-    // Only a connection with the real replica's certificate is accepted, and so only there is the
-    // invalid frame decoded and reported.
+    // Only a connection with the real replica's certificate is accepted, so only that connection
+    // may cause this error about the invalid frame to be logged.
     let read = mendlog_replica::Message::decode(mendlog_store::ClusterId(0), &[])
         .unwrap_err()
         .to_string();
@@ -306,9 +306,9 @@ async fn idle_connections_with_or_without_a_certificate_crowd_out_neither_banks_
     let mut modest = dial(&cluster, "certs/bank-1", &cluster.address(0));
     assert_served(&mut modest);
 
-    // The test needs this connection to stay open while the others are dialed. A replica closes an
-    // HTTP/1 connection after 20 s idle, and on a busy machine the dialing can take longer, so make
-    // a call on it every 8 s.
+    // The test needs the connection `modest` to stay open while 300 others are dialed. A replica
+    // closes an HTTP/1 connection after 20 s idle, and on a busy machine the dialing can take
+    // longer, so make a call on `modest` every 8 s.
     let mut last_call = Instant::now();
     let mut _greedy = Vec::new();
     for _ in 0..300 {

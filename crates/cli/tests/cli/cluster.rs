@@ -1,8 +1,8 @@
 //! The test harness: clusters of real `mendlog` processes.
 //!
 //! Each test process has its own loopback address, derived from its process ID, and each cluster
-//! has its own range of ports on that. So nothing can take a port while its replica is down, even
-//! if other copies of the tests are running.
+//! has its own range of ports on that address. So nothing can take a port while its replica is
+//! down, even if other copies of the tests are running.
 
 use std::fs::{self, File};
 use std::net::Ipv4Addr;
@@ -140,7 +140,8 @@ impl Cluster {
         Self::formatted_with(replicas, &[])
     }
 
-    /// `member_flags` are given to both `format` and `start`.
+    /// A cluster that is formatted but not started. `member_flags` are given to both `format` and
+    /// `start`.
     pub fn formatted_with(replicas: usize, member_flags: &'static [&'static str]) -> Self {
         let cluster = Self::unformatted(replicas, member_flags);
         for replica in cluster.all() {
@@ -236,8 +237,9 @@ impl Cluster {
         command
     }
 
-    /// Runs a command line, split at spaces, in the cluster's root. There, replica 2's data
-    /// directory is `2`.
+    /// Runs `mendlog` with the arguments in `line`, which is split at spaces. The working directory
+    /// is the cluster's root, in which each data directory is named after its replica's number, so
+    /// `--data 2` means replica 2's directory.
     pub fn run(&self, line: &str) -> Ran {
         Ran::of(self.command().args(line.split_whitespace()))
     }
@@ -353,7 +355,8 @@ impl Cluster {
             .collect()
     }
 
-    /// Waits until all running replicas are healthy and in one view. Returns the primary's number.
+    /// Waits until all running replicas are healthy and in one view, and one of them is the
+    /// primary. Returns the primary's number.
     pub async fn settle(&mut self) -> usize {
         let replicas = self.running();
         eventually(async || {

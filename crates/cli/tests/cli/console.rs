@@ -12,8 +12,8 @@ use crate::curl;
 use crate::operating::{get, sample};
 use crate::tls::BANK_METRICS;
 
-/// Requests `path` on replica 0's client port, with a holder's certificate and more flags for
-/// `curl`.
+/// Requests `path` on replica 0's client port, with the certificate `holder` (such as
+/// `certs/bank-1`) and extra `flags` for `curl`. Returns the HTTP status and the body.
 fn fetch_as(cluster: &Cluster, holder: &str, path: &str, flags: &[&str]) -> (u16, String) {
     let [ca, cert, key] = cluster.files_of(holder);
     let mut curl = Command::new("curl");
@@ -84,8 +84,9 @@ async fn a_web_page_cannot_use_the_operators_certificate_to_call_the_api() {
     ];
     assert_eq!(fetch_as(&cluster, "certs/operator", path, &call).0, 200);
 
-    // Send this POST without a body. The replica refuses it without reading one, and curl could
-    // then report a connection reset instead of the refusal.
+    // Send this POST without a body. The replica refuses the request from its headers alone. If
+    // there were a body, the replica would leave it unread, and curl might report a connection
+    // reset instead of the refusal.
     let from_page = [
         "--request",
         "POST",

@@ -39,8 +39,8 @@ pub fn get(url: &str) -> Result<(u16, String), String> {
         .map(|(status, body)| (status, String::from_utf8(body).unwrap()))
 }
 
-/// Makes a call with one request. Returns the first response, or else the error's code or `curl`'s
-/// error message.
+/// Makes a call with one request. Returns the first response. On failure, returns the API's error
+/// code, or `curl`'s error message if `curl` itself failed.
 pub fn call(mut curl: Command, url: &str, request: &Value) -> Result<Value, String> {
     let streams = url.ends_with("StreamTransfers") || url.ends_with("ReadLog");
     let request = request.to_string();

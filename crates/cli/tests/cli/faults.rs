@@ -333,8 +333,9 @@ async fn invalid_frames_after_a_good_hello_harm_nobody() {
     };
     let (_, answer) = greet(&[0; 8]);
 
-    // Send every kind of frame with each of these bodies, and then an oversized frame, which must
-    // make the replica close the link.
+    // Send every kind of frame with each of these bodies, each on a new connection. Follow each
+    // frame with the length prefix of an oversized frame, which makes the replica close the
+    // connection.
     let most = u64::MAX;
     let sample = format!(
         r#"{{"lag":{most},"scrub_progress":-1e308,"latencies":[[{most},{most}],[0,{most}]]}}"#
@@ -357,8 +358,8 @@ async fn invalid_frames_after_a_good_hello_harm_nobody() {
             .unwrap();
         socket.read_to_end(&mut Vec::new()).ok();
     }
-    // Wait until the console has processed the status samples from its peers, which it does once a
-    // second.
+    // One of the bodies above is a status sample with extreme values. Give the console time to
+    // process that sample, which it does once a second.
     tokio::time::sleep(Duration::from_millis(1200)).await;
 
     open_accounts(&cluster.client_of(0)).await;

@@ -110,8 +110,9 @@ async fn a_stalled_follower_falls_back_to_history_and_rejoins_while_another_goes
     let start = stalled.position();
     read_through(&mut prompt, start).await;
 
-    // Write more than the in-memory tail (131,072 entries) and the HTTP/2 window (4 MiB, at over
-    // 100 bytes an entry) hold together.
+    // Write 200,000 entries, so that the stalled follower falls behind the replica's in-memory tail
+    // of the log. The tail holds 131,072 entries, and the follower's HTTP/2 window of 4 MiB buffers
+    // at most about 40,000 more.
     let long_payment = |_| payment(1, 2).with_reference("x".repeat(35));
     for _ in 0..20 {
         let _ = operator

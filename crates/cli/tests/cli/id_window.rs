@@ -9,7 +9,7 @@ use crate::cluster::{Cluster, Ran, eventually};
 use crate::load::pay_all;
 use crate::payments::{balance, json_of};
 
-/// One replica with an archive, a window of two seconds, and accounts 1 to 4.
+/// One replica with an archive, an ID window of two seconds and 1,000 entries, and accounts 1 to 4.
 async fn with_short_window() -> Cluster {
     let mut cluster = Cluster::unformatted(1, &["--geometry=tiny"]);
     let mut format = cluster.member("format", 0);
@@ -29,7 +29,8 @@ async fn with_short_window() -> Cluster {
     cluster
 }
 
-/// Makes payments between other accounts until everything logged so far has left the ID window.
+/// Makes payments from account 3 to account 4, which the tests do not check, until everything
+/// logged so far has left the ID window.
 async fn forget(cluster: &Cluster) {
     let client = cluster.client();
     let marker = Transfer::new(AccountId(3), AccountId(4), 1);
@@ -112,7 +113,8 @@ async fn commands_that_are_run_again_after_the_window_pay_nothing_twice() {
         .unwrap();
     assert!(found.entries.is_empty() && found.not_in_window.is_empty());
 
-    // New IDs are still paid, with a date or without, and the old hold can still be found.
+    // A payment with a new ID is still accepted if it has no date or a current one, but is refused
+    // if its date is before the ID window. The old hold can still be posted.
     let new = || format!("pay --from 1 --to 2 --amount 10000 --id {}", Uuid::new_v4());
     cluster.run(&new()).assert_ok();
     cluster

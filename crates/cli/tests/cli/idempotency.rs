@@ -13,7 +13,7 @@ use crate::payments::{balance, with_accounts};
 /// An environment variable with the replicas' addresses. It is set when this test binary is rerun
 /// as the client that will be killed.
 const VICTIM_CLIENT: &str = "DOOMED_CLIENT_OF";
-/// How many jobs that client sends before it waits to be killed.
+/// The most jobs that the client which will be killed can send. After these it waits.
 const JOBS_BEFORE_KILL: u128 = 100;
 const JOBS: u128 = 150;
 /// What one job moves from account 1 to account 2.

@@ -17,8 +17,8 @@ async fn an_import_that_is_killed_with_the_primary_is_finished_by_running_it_aga
     const LINES: i64 = 100_000;
     let mut cluster = with_accounts(3).await;
     let mut file = "from,to,amount,linked\n".to_owned();
-    // Use chains of three, so that they cross the boundaries between requests, and repeated lines,
-    // each of which must be paid.
+    // Link the lines in chains of three, so that a request of 2,000 lines would end inside a chain.
+    // Many lines are identical, and each of them must be paid.
     for line in 1..=LINES {
         writeln!(
             file,

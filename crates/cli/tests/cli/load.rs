@@ -1,5 +1,5 @@
-//! A background load of payments that continues while a test injects faults, and the check of
-//! everything that it had acknowledged.
+//! A background load of payments that continues while a test injects faults, and a check that the
+//! log holds every payment that the cluster acknowledged.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -71,8 +71,8 @@ impl Load {
         .await;
     }
 
-    /// Stops the load. Asserts that the log holds exactly the acknowledged payments, and that the
-    /// replicas agree.
+    /// Stops the load. Asserts that the transfers in the log are exactly the acknowledged payments,
+    /// and that the replicas agree.
     pub async fn assert_nothing_lost(self, cluster: &mut Cluster) {
         self.progress.ending.store(true, Relaxed);
         let mut paid = Paid::new();

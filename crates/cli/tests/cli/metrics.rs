@@ -185,8 +185,8 @@ async fn without_a_quorum_pay_gives_the_replicas_reason() {
 async fn without_a_quorum_a_read_does_not_blame_the_addresses() {
     let mut cluster = Cluster::of(3).await;
     cluster.kill([1, 2]);
-    // The replica has not noticed the fault yet, so its first refusals do not give the fault as
-    // their reason.
+    // Read at once, before replica 0 has noticed that it has lost its quorum. Its first refusals
+    // then give some other reason, and the command must still recognize that a replica answered.
     let read = cluster.run("account show 1 --deadline 5s");
     let read = read.assert_fails(5, "help: a replica answered");
     assert!(!read.stderr.contains("--addresses"), "{read:#?}");

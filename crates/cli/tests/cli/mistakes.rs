@@ -126,7 +126,7 @@ fn a_directory_of_another_format_version_is_refused_and_left_as_it_was() {
         let cluster = Cluster::formatted(1);
         for (file, mut bytes) in contents(&cluster.data(0)) {
             // Change the format version in each sector of the superblock. A sector starts with a
-            // hash of the rest, then a magic word, and then the version.
+            // hash of its remaining bytes, then a magic word, and then the version.
             for sector in bytes
                 .chunks_mut(512)
                 .filter(|sector| sector[Hash::SIZE..].starts_with(b"mendlog"))

@@ -35,8 +35,8 @@ fn block(byte: u8) -> Bytes {
     vec![byte; BLOCK_SIZE].into()
 }
 
-/// The first byte of each of a file's first blocks, read through the disk layer. It is 0 for a
-/// block that does not exist.
+/// The first byte of each of a file's first `BLOCKS` blocks, read through the disk layer. The byte
+/// is 0 for a block that does not exist.
 fn first_bytes<const BLOCKS: usize>(disk: &FileDisk, file: FileName) -> [u8; BLOCKS] {
     let contents = disk.read(file, 0, BLOCKS).unwrap();
     std::array::from_fn(|index| contents.get(index * BLOCK_SIZE).copied().unwrap_or(0))
@@ -86,7 +86,7 @@ fn a_flush_makes_a_files_name_durable() {
         }
 
         // The process that created a file may have been killed before it flushed the directory, so
-        // a later process must flush it.
+        // a later process must flush the directory.
         disk.write(FileName::LogFile(1), 0, &[block(2)]).unwrap();
         drop(disk);
         disk = FileDisk::open(&path).unwrap();
@@ -181,8 +181,8 @@ fn with_replicas(io: Io, test: impl AsyncFnOnce(&VolatileStorage) + Send) {
     });
 }
 
-/// Whether the kernel allows io_uring. If it does, a setup call with a null pointer fails with
-/// `EFAULT` rather than being forbidden.
+/// Whether the kernel allows io_uring. This makes a setup call with a null pointer, which fails
+/// with `EFAULT` if io_uring is allowed, and with another error if it is not.
 fn machine_has_io_uring() -> bool {
     // SAFETY: the kernel validates the null pointer, and returns an error.
     unsafe {

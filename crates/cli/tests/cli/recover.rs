@@ -192,8 +192,8 @@ async fn one_disk_is_recovered_machine_by_machine_and_a_longer_log_that_was_left
         "the disk that was left out has been written to"
     );
 
-    // Planning again from the saved surveys still shows the operator what the disk that was left
-    // out would have added.
+    // Plan again from the saved surveys plus disk 5, which was left out. The new plan shows the
+    // operator that disk 5 holds ten more entries.
     let fuller = first_line(
         &cluster
             .run(&format!("recover --data 5 {surveys} --json"))

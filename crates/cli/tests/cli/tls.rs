@@ -43,7 +43,7 @@ impl Cluster {
         cluster
     }
 
-    /// A healthy cluster with TLS, and an account N for each bank N.
+    /// A healthy cluster with TLS, in which banks 1, 2 and 3 own accounts 1, 2 and 3 respectively.
     pub async fn secure(replicas: usize) -> Self {
         Self::certified(replicas).start_with_banks().await
     }

@@ -31,7 +31,7 @@ fn steps() -> Vec<(&'static str, String)> {
     steps
 }
 
-/// Hides what differs between runs, and nothing else.
+/// Masks the parts of a command's output that differ between runs: times, IDs and log positions.
 #[derive(Default)]
 struct Mask {
     /// The order in which each ID first appeared. IDs are replaced by this index, so that the

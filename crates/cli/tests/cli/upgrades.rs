@@ -20,7 +20,8 @@ fn install(cluster: &mut Cluster, level: Level) {
     });
 }
 
-/// Restarts replicas one at a time, as the procedure says, and makes a payment after each.
+/// Restarts `replicas` one at a time as the release that offers `level`, and makes a payment after
+/// each restart. Returns the final output of `mendlog status`.
 fn roll(cluster: &mut Cluster, replicas: impl IntoIterator<Item = usize>, level: Level) -> String {
     install(cluster, level);
     for replica in replicas {
@@ -80,8 +81,9 @@ async fn a_cluster_goes_forward_and_back_until_its_level_is_raised() {
 
 #[test]
 fn every_command_refuses_a_directory_of_a_level_that_this_build_lacks() {
-    // A sector of the superblock has a 33-byte preamble, the cluster's name and other settings, and
-    // the replica's number. The required level comes next. A future level may change all the rest.
+    // A sector of the superblock starts with a 33-byte preamble, the cluster's name and other
+    // settings, and the replica's number. The required level comes next. A future level may change
+    // the layout after that, so the test fills the later bytes with garbage.
     let required_level_at = 33 + (4 + NAME.len() + 22) + 1;
     let future = NEW.0 + 1;
     let cluster = Cluster::formatted(1);

@@ -89,8 +89,8 @@ impl VolatileStorage {
         self.0.lock().cut_power(directory).unwrap();
     }
 
-    /// Makes the next flush of a file fail, and then every `period`th one. A period of 0 makes only
-    /// that one fail.
+    /// Makes the next flush of any file fail, and then every `period`th flush. With a period of 0,
+    /// only the next flush fails. A synchronous write counts as a flush.
     pub fn fail_flushes(&self, period: u32) {
         let mut model = self.0.lock();
         model.flushes_before_failure = Some(0);
@@ -163,7 +163,7 @@ struct Model {
     /// Each directory's entries as of its last flush, with a handle that keeps the inode's number
     /// in use.
     directories: BTreeMap<Inode, BTreeMap<OsString, (Inode, File)>>,
-    /// How many more flushes of files succeed before one fails, if any is to fail.
+    /// How many more flushes of files will succeed before one fails. `None` if no flush is to fail.
     flushes_before_failure: Option<u32>,
     failure_period: u32,
     failed_flushes: u32,
@@ -232,7 +232,8 @@ impl Model {
         }
     }
 
-    /// Handles a write. The supervisor performs it itself, so that it cannot overlap a flush.
+    /// Handles a write. The supervisor performs the write on the caller's behalf, so that the write
+    /// cannot overlap a flush.
     fn write(&mut self, call: &SystemCall) -> io::Result<Handled> {
         let Some(write) = call.to_write()? else {
             return Ok(Handled::ByKernel);
@@ -243,7 +244,8 @@ impl Model {
     }
 
     /// Performs the writes in an io_uring's submission queue, so that the model sees them. The
-    /// kernel then performs again those that succeeded, which writes the same bytes.
+    /// kernel then repeats each write that succeeded, which is harmless because the bytes are the
+    /// same.
     fn submit(&mut self, call: &SystemCall) -> io::Result<Handled> {
         uring::Queue::of(call)?.for_each_write(|write| {
             self.ring_writes += 1;
@@ -434,8 +436,8 @@ impl SystemCall {
             || self.open_flags()? & libc::O_DSYNC != 0)
     }
 
-    /// Copies a write's bytes from the caller. `None` if it has no offset, or the descriptor is
-    /// read-only.
+    /// Copies a write's bytes from the caller. `None` if the write has no explicit offset, or the
+    /// descriptor is read-only.
     fn to_write(&self) -> io::Result<Option<Write>> {
         let offset = self.argument(3) as i64;
         if offset < 0 || self.open_flags()? & libc::O_ACCMODE == libc::O_RDONLY {

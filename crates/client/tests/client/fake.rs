@@ -2,7 +2,7 @@
 //! moment.
 //!
 //! They serve real gRPC on loopback, and share one log. Each request runs once per client ID and
-//! number, and a few special amounts produce errors. There are no other ledger rules.
+//! number, and a few special amounts produce refusals or errors. There are no other ledger rules.
 
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
@@ -44,7 +44,8 @@ pub enum Step {
     RunThenFreeze,
     /// Runs a write, fails its call, and then answers nothing at all.
     RunThenFailAndFreeze,
-    /// Accepts every write on a stream, but never runs or answers any of them.
+    /// Never runs or answers the call. If this step is next when a stream of writes opens, every
+    /// write on that stream is received and ignored.
     Swallow,
 }
 
@@ -214,7 +215,8 @@ impl Replica {
         self.run_step(|| self.0.shared.run(request)).await
     }
 
-    /// Waits for the entry after `position`, and returns it as the script directs.
+    /// Waits for the entry after `position`. The script's next step then decides whether the entry
+    /// is returned, delayed or replaced by an error.
     async fn entry_after(self, position: u64) -> Result<ReadLogResponse, ConnectError> {
         let mut log = self.0.shared.log.subscribe();
         let transfer = log

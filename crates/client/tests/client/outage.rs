@@ -154,8 +154,8 @@ async fn unknown_outcomes_share_the_stream_and_do_not_each_make_a_call() {
     let brief = client.with_deadline(SOON);
     let answers = join_all((0..100).map(|_| brief.pay(of(5)))).await;
 
-    // Resolve twice: first while the original request is still in flight, and then when it has to
-    // be resent.
+    // Resolve the writes twice. The first time, the original request is still in flight. The second
+    // time it has been answered, so the client must resend it.
     for _ in 0..2 {
         let resolved = join_all(answers.iter().map(async |answer| match answer {
             Err(Error::Unknown(write)) => client.resolve(write).await.unwrap().first_position,

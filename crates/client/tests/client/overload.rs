@@ -13,8 +13,9 @@ use crate::{long_timeouts, of};
 /// The longest that a write can wait in a replica's queue and then in the primary's.
 const QUEUED: Duration = Duration::from_millis(1500);
 
-/// Returns client options with which a write would leave a replica after 1.2 s, unless the
-/// replica's status showed that it was healthy.
+/// Returns client options with which an unanswered write moves to another replica after 1.2 s
+/// (three attempt timeouts), which is less than [`QUEUED`]. The write waits longer only if the
+/// replica's status shows that the replica is serving.
 fn options() -> Options {
     Options {
         attempt_timeout: Duration::from_millis(400),

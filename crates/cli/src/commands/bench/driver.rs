@@ -1,5 +1,6 @@
 //! The benchmark's load generator. Each of a few threads has its own runtime, clients and
-//! [`Tally`]. They share only the [`ExpectedBalances`].
+//! [`Tally`]. The threads share only what is in [`Shared`], which includes the
+//! [`ExpectedBalances`].
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -41,15 +42,16 @@ const MAX_IN_FLIGHT: usize = 16_384;
 /// How many times the benchmark tries to resolve a write with an unknown outcome, so that it can
 /// still check the balances.
 const RESOLVE_ATTEMPTS: usize = 3;
-/// After a run's duration has ended, it waits for answers for at most this multiple of
-/// `--deadline`.
+/// After `--duration` has passed, the benchmark goes on resolving unknown outcomes and voiding
+/// holds for at most this multiple of `--deadline`.
 const DEADLINES_TO_FINISH: u32 = 2;
 
 /// The state that the load threads share.
 struct Shared<'a> {
     args: &'a Args,
     expected: &'a ExpectedBalances,
-    /// The client options of each bank that sends, or of the operator alone.
+    /// The client options of each bank that sends. Without `--bank-certs`, the only item is the
+    /// operator's options.
     options: Vec<Options>,
     ticks: Vec<Notify>,
     connected: Barrier,
@@ -61,8 +63,8 @@ struct Shared<'a> {
 /// Sends the load for the run's duration, and returns the merged results of all threads.
 pub fn run(args: &Args, expected: &ExpectedBalances) -> Result<Tally> {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    // Use up to eight load threads. Four would be nearly saturated at 150,000 single transfers a
-    // second, and would add to the measured latency.
+    // By default, use half the cores for load threads, up to eight. Four threads would be nearly
+    // saturated at 150,000 single transfers a second, and would add to the measured latency.
     let usual_threads = (cores / 2).clamp(1, 8);
     let threads = args
         .threads
@@ -169,7 +171,8 @@ struct Sender {
     bank: Option<u32>,
     /// The fraction of an open loop's requests that this client sends.
     share: f64,
-    /// The client's counters after it had connected, which are subtracted from the run's.
+    /// The client's retry counters just after it connected. They are subtracted from its final
+    /// counters, so that retries while connecting are not reported.
     stats_at_start: Stats,
     open_holds: RefCell<VecDeque<Transfer>>,
 }
@@ -318,8 +321,9 @@ impl<'a> Driver<'a> {
         answer.is_ok()
     }
 
-    /// The sender's client, with its deadline cut to the end of the run. `None` once the run has
-    /// ended.
+    /// Returns the sender's client, with its deadline shortened if a call could outlast the run.
+    /// The run ends [`DEADLINES_TO_FINISH`] deadlines after `--duration`, and from then on this
+    /// returns `None`.
     fn client_within_run(&self, sender: &Sender) -> Option<Client> {
         let args = self.shared.args;
         let end = args

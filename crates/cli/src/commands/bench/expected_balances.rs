@@ -37,11 +37,11 @@ pub struct ExpectedBalances {
     pub banks: u32,
     /// The number of the first bank.
     pub first_bank: u32,
-    /// For each bank, the digest of what its feed must contain, and the last position in it. Empty
-    /// without `--followers`.
+    /// For each bank, the digest of what its feed must contain, and the position of the last entry
+    /// that the feed must contain. Empty without `--followers`.
     feeds: Vec<Mutex<(FeedDigest, u64)>>,
-    /// The reference time for holds. Each hold's `reference` text carries its scheduled send time
-    /// as an offset from this instant.
+    /// The reference time for holds. Each hold's `reference` text carries its scheduled send time,
+    /// in microseconds since this instant. The text is set only with `--payee-posts`.
     epoch: Instant,
     balances: Vec<AtomicI64>,
     /// Accounts with holds that an earlier, interrupted run left open.
@@ -114,7 +114,8 @@ impl ExpectedBalances {
         Ok(expected)
     }
 
-    /// Opens one range of accounts. Returns those that already have open holds.
+    /// Opens the accounts in `page` that do not exist yet, and records the balances of the rest.
+    /// Returns the accounts that already have open holds.
     async fn open_page(&self, client: &Client, page: Range<u64>) -> Result<Vec<AccountId>> {
         let bank = |id| self.bank_of(id).expect("the page is of our accounts");
         let ours = |id| Account::new(id, bank(id), "XTS").with_overdraft_limit(i64::MAX as u64 / 2);

@@ -25,7 +25,8 @@ use crate::error::Result;
 /// How often the end of the run checks whether the followers have caught up.
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 
-/// A follower counts as behind while its entries are older than this on arrival.
+/// A follower counts as behind when an entry reaches it more than this long after the entry was
+/// logged.
 const BEHIND: Duration = Duration::from_secs(1);
 
 /// All the followers of a run, on their own threads.
@@ -69,8 +70,8 @@ struct Seen {
     settled: Latencies,
     behind_until: Duration,
     unanswered_posts: usize,
-    /// This follower's counts of wrong and unknown answers, and the list of holds that it left
-    /// open.
+    /// This follower's counts of wrong and unknown answers, and the accounts whose holds it failed
+    /// to post.
     tally: Tally,
 }
 
@@ -279,7 +280,8 @@ impl Follower {
                 seen.tally.wrong(what);
             }
             seen.through = entry.position;
-            // Skip transfers between accounts that are not part of this run.
+            // Skip entries that are not transfers, and transfers whose debit account is not one of
+            // this run's accounts.
             let Some(transfer) = entry
                 .transfer()
                 .filter(|it| self.expected.bank_of(it.debit).is_some())

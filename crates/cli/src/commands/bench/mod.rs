@@ -198,8 +198,8 @@ pub async fn run(args: Args) -> Result {
         followers =
             Some(Followers::start(&args, &expected, (first_entry.incarnation(), log_end)).await?);
     }
-    // Close this client, which would sit idle for the whole run. The load threads have their own
-    // clients, and a new one is made afterwards for the checks.
+    // Close this client, which would otherwise sit idle for the whole run. The load threads have
+    // their own clients, and a new client is made afterwards for the checks.
     drop(client);
     let mut tally = driver::run(&args, &expected)?;
     let mut feeds = None;

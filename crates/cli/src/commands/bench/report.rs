@@ -13,7 +13,7 @@ use super::tally::{Latencies, Step, Tally, latency_histogram};
 
 /// The width of the sliding window in which the worst p99 is found.
 const WINDOW: Duration = Duration::from_secs(10);
-/// The report warns if a load thread was busy for this percentage of the run.
+/// The report warns if a load thread was busy for at least this percentage of the run.
 const BUSY_WARNING_PERCENT: u8 = 80;
 
 /// The results of a run. Counts are of transfers, not of requests.
@@ -226,7 +226,8 @@ fn sum(steps: &[Step]) -> Latencies {
     })
 }
 
-/// The ten-second window with the highest p99, starting at any step. A shorter run is one window.
+/// The ten-second window with the highest p99 latency. A window may start at any interval of the
+/// timeline. A run of less than ten seconds counts as one window.
 fn worst_window(steps: &[Step], interval: Duration) -> Window {
     let width = steps_in(WINDOW, interval).min(steps.len());
     let mut waits = sum(&steps[..width]);

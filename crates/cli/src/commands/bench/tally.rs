@@ -7,10 +7,10 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use mendlog_client::{AccountId, Receipts, Transfer};
 
-/// How many transfers each thread samples uniformly from the run, to look up afterwards.
+/// The most transfers that each thread samples at random from the run, to look up afterwards.
 const SAMPLE: usize = 2_500;
 
-/// A histogram of latencies in microseconds, with one value per transfer and a precision of 1%.
+/// A histogram of latencies in microseconds, with a precision of 1%.
 pub type Latencies = Histogram<u64>;
 
 /// An empty latency histogram.
@@ -23,9 +23,9 @@ pub fn latency_histogram() -> Latencies {
 pub struct Step {
     /// The latencies of the transfers that were due in this interval.
     pub waits: Latencies,
-    /// Transfers that were answered in this interval.
+    /// How many transfers were answered in this interval.
     pub answered: u64,
-    /// Transfers that were due in this interval, and were dropped or never answered.
+    /// How many transfers were due in this interval, and were dropped or never answered.
     pub lost: u64,
 }
 
@@ -55,11 +55,12 @@ pub struct Tally {
     /// The fraction of the run for which the busiest thread was working. Near 1, answers wait to be
     /// read and latencies are inflated.
     pub busy: f64,
-    /// Transfers that were never sent, because the backlog was too long.
+    /// How many transfers were never sent, because the backlog was too long or they were already a
+    /// whole deadline late.
     pub shed: u64,
-    /// Transfers that were sent and not answered.
+    /// How many transfers were handed to a client and got no outcome.
     pub failed: u64,
-    /// The failed transfers that may have run.
+    /// How many transfers got no outcome and may have run.
     pub unknown: u64,
     /// How often clients switched replicas.
     pub moves: u64,

@@ -47,8 +47,9 @@ impl<'a> Workload<'a> {
         }
     }
 
-    /// Generates a request of `size` transfers. It closes the client's `open_holds` before starting
-    /// new payments. With a `bank`, new payments debit that bank's accounts.
+    /// Generates a request of `size` transfers. The request starts with posts and voids of the
+    /// client's `open_holds`, and new payments fill any room that is left. If `bank` is given, the
+    /// new payments debit that bank's accounts.
     pub fn request(
         &mut self,
         size: usize,

@@ -78,7 +78,8 @@ impl Banks {
             .ok_or_else(|| Error::new("no payment has been acknowledged"))
     }
 
-    /// The longest gap between two answers since this method was last called.
+    /// The longest time without an answer since this method was last called, including the time
+    /// since the latest answer.
     pub fn take_longest_pause(&self) -> Duration {
         let mut history = self.history.lock();
         std::mem::take(&mut history.longest_pause).max(history.last_answer.elapsed())

@@ -241,8 +241,8 @@ async fn compare_hashes(cluster: &mut LocalCluster) -> Result {
                 .map(|replica| replica.state_hash()),
         )
         .await?;
-        // Retry until all replicas are at one position. A backup learns of the last commit slightly
-        // after the client does.
+        // Retry for a few seconds, until all replicas are at one position. A backup learns of the
+        // last commit slightly after the client does.
         if hashes
             .iter()
             .all(|hash| hash.position == hashes[0].position)

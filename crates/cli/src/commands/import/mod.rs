@@ -20,7 +20,8 @@ use crate::once::{Item, WriteResult};
 use crate::output::{self, Format};
 use crate::payment::parse_time;
 
-/// The most lines per request. Only a single chain that is longer may exceed it.
+/// The most lines per request. As an exception, a chain with more lines than this is sent whole, in
+/// a request of its own.
 const LINES_PER_REQUEST: usize = 2_000;
 
 /// Make the transfers, or open the accounts, of a CSV file

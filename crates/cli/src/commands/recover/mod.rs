@@ -307,8 +307,9 @@ fn take_survey(path: &Path, assignment: Option<&Assignment>) -> Result<Survey, S
     })
 }
 
-/// Gets confirmation of the plan, from `--confirm` or at a prompt. If it returns false, it has
-/// printed what to do next.
+/// Gets confirmation of the plan, from `--confirm` or at a prompt. If this function returns false,
+/// it has told the operator that nothing was changed, and how to apply the plan if it can be
+/// applied.
 fn is_confirmed(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<bool> {
     let token = plan.token().to_string();
     if let Some(given) = &args.confirm {

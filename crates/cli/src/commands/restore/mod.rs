@@ -26,8 +26,8 @@ use crate::output::Format;
 /// If the last entry of a plan is younger than this, the old cluster may still be running.
 const RECENT_ENTRY: Duration = Duration::from_secs(60);
 
-/// How long to watch the archive for new entries in that case. A running cluster uploads several
-/// times in this period.
+/// How long to watch the archive for new entries if the old cluster may still be running. A running
+/// cluster uploads several times in this period.
 const WATCH_ARCHIVE: Duration = Duration::from_secs(3);
 
 /// Make a new cluster from the archive, and from any disks that survive
@@ -55,8 +55,8 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     archive: ArchiveFlags,
-    /// The directories of stopped replicas of the old cluster, which are only read. With three of
-    /// six, nothing that was acknowledged is lost
+    /// The directories of stopped replicas of the old cluster, which are only read. With sound and
+    /// current disks from three of six replicas, nothing that was acknowledged is lost
     #[arg(long, value_name = "DIR", num_args = 1.., required_unless_present = "archive")]
     salvage: Vec<PathBuf>,
     /// The new directories on this machine. Without any, the plan is only shown, or published if
@@ -99,7 +99,7 @@ pub struct Args {
     /// creates
     #[arg(long, value_name = "INCARNATION")]
     confirm: Option<u64>,
-    /// Carry out the plan without a prompt, unless it needs a person's attention
+    /// Carry out the plan without a prompt, unless the plan has warnings
     #[arg(long, conflicts_with = "confirm")]
     yes: bool,
     #[command(flatten)]
@@ -118,9 +118,10 @@ enum HistoryFlag {
 #[derive(PartialEq)]
 enum Confirmation {
     Withheld,
-    /// By `--confirm` or `--yes`, in this run or in the interrupted run that it resumes.
+    /// The plan was confirmed by `--confirm` or `--yes`, or this run resumes an interrupted restore
+    /// that was already confirmed.
     ByFlag,
-    /// By typing the incarnation, which may be long after the plan was made.
+    /// The operator typed the new incarnation at the prompt, possibly long after the plan was made.
     AtPrompt,
 }
 
@@ -177,7 +178,9 @@ pub fn run(args: Args) -> Result {
     if confirmation == Confirmation::Withheld {
         return Ok(());
     }
-    // A rehearsal is expected to lag the real cluster, and stops nothing.
+    // If the old cluster may have archived more entries since the plan was made, plan again and
+    // compare. A rehearsal skips this check, because it is expected to lag the real cluster and
+    // does not stop that cluster.
     if is_new && plan.has_archive && !plan.is_rehearsal {
         let may_be_running = ends_recently(&plan);
         if may_be_running {
@@ -221,8 +224,8 @@ pub fn run(args: Args) -> Result {
     )
 }
 
-/// Whether the last entry that `plan` keeps is within [`RECENT_ENTRY`] of this machine's time, or
-/// later.
+/// Whether the last entry that `plan` keeps was logged less than [`RECENT_ENTRY`] ago by this
+/// machine's clock. An entry whose time is in the future also counts as recent.
 fn ends_recently(plan: &Plan) -> bool {
     UNIX_EPOCH + Duration::from_nanos(plan.kept.time.0) + RECENT_ENTRY > SystemTime::now()
 }
@@ -253,8 +256,8 @@ fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {
     }
 }
 
-/// The plan of an interrupted restore in these directories, if any. Fails if a directory holds
-/// anything else.
+/// The plan of an interrupted restore in these directories, if any. Fails if a directory has files
+/// but no plan.
 fn find_begun_plan(directories: &[PathBuf]) -> Result<Option<Plan>> {
     let mut begun: Option<Plan> = None;
     for path in directories {
@@ -405,7 +408,8 @@ impl Args {
         Ok(())
     }
 
-    /// A warning for a command that has the flags of a drill, but lacks `--rehearsal`.
+    /// Returns a warning if the command looks like a drill (`--replicas 1` and no `--salvage`) but
+    /// lacks `--rehearsal`, and so would stop the real cluster.
     fn drill_concern(&self, plan: &Plan) -> Option<String> {
         let stops_the_cluster = plan.has_archive && !plan.is_rehearsal;
         (stops_the_cluster && self.replicas == Some(1) && self.salvage.is_empty()).then(|| {

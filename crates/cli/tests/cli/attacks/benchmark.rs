@@ -82,8 +82,8 @@ impl Waits {
     }
 }
 
-/// The honest bank's call `number`: usually a single payment, but one in twenty is a hold and one
-/// in fifty is a batch of 300.
+/// Makes the honest bank's call `number`, and returns whether it was accepted. Most calls are a
+/// single payment, but one in twenty is a hold and one in fifty is a batch of 300 payments.
 async fn pay(client: Client, number: u32) -> bool {
     let from = AccountId(1);
     let to = AccountId(2);
@@ -99,7 +99,7 @@ async fn pay(client: Client, number: u32) -> bool {
 }
 
 /// The longest delay in expiring one of the honest bank's holds, by the log's timestamps. `None` if
-/// a hold has not expired.
+/// a hold has not expired, or if the log could not be read.
 async fn worst_lateness(client: &Client) -> Option<Duration> {
     let mut feed = client.read_log(0);
     let mut open = HashMap::new();

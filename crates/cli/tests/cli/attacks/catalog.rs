@@ -1,8 +1,9 @@
 //! The catalog of attacks. Each entry becomes a test, and a row of the benchmark.
 //!
 //! An entry says who attacks (a `bank`, or a `stranger` without a certificate), and lists refusal
-//! reasons, one of which `mendlog_refusals_total` must show. A bank that breaks no limit must be
-//! identifiable by its busy time instead.
+//! reasons, one of which `mendlog_refusals_total` must show. If a bank's attack lists no reasons,
+//! the bank must instead stand out in `mendlog_bank_busy_seconds_total`. A stranger's attack that
+//! lists no reasons need not show in the metrics.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -131,8 +132,8 @@ attacks! {
         attacker.http2(60, 4, NoWindow, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
     }
 
-    /// Sends each byte of a body next to a large meaningless frame, to keep a whole read buffer
-    /// allocated per byte.
+    /// Sends each byte of a body next to a large meaningless frame, in an attempt to make the
+    /// replica keep a whole read buffer allocated for each byte.
     bank buffer_pinning [] |attacker| {
         let pair = [frame(DATA, 0, 1, b" "), frame(UNKNOWN, 0, 0, &[0; MAX_FRAME - 100])].concat();
         let frames = |id| if id == 1 { head(1, CREATE_TRANSFERS, JSON, &[]) } else { pair.repeat(10) };
@@ -146,9 +147,10 @@ attacks! {
         attacker.http2(30, 200, NoWindow, |id| call(id, GET_ACCOUNTS, JSON, request.as_bytes())).await
     }
 
-    /// Sends calls, and never reads its sockets. The replica must stop it in one of two ways: by
-    /// disconnecting it when the unread responses exceed its memory quota, or by refusing its calls
-    /// at the quota and then closing the stalled connections.
+    /// Sends calls, and never reads the responses from its sockets. The replica must stop the
+    /// attacker in one of two ways: by disconnecting it when the unread responses exceed the bank's
+    /// memory quota, or by refusing the bank's calls at the quota and then closing the stalled
+    /// connections.
     bank stalled_connections ["memory_overdraft", "memory_reclaimed"] |attacker| {
         let requests = reflection_request().repeat(100);
         attacker.http2(60, 256, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
@@ -179,8 +181,9 @@ attacks! {
         attacker.http2(60, 256, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }
 
-    /// Opens four times the streams that a connection may have. The HTTP/2 library closes such a
-    /// connection, either before or after the bank reaches its limit on open calls.
+    /// Opens four times as many streams on each connection as the replica allows. The HTTP/2
+    /// library closes such a connection, either before or after the bank reaches its limit on open
+    /// calls.
     bank health_watches_beyond_the_stream_limit ["open_calls", "http2_abuse"] |attacker| {
         attacker.http2(60, 4 * 2016, Read, |id| call(id, WATCH_HEALTH, GRPC, &prefixed(&[]))).await
     }

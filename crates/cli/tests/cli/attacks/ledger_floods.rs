@@ -13,7 +13,8 @@ use tokio::time::Instant;
 use super::catalog::Attack;
 use super::wire::{Attacker, keep_up, post};
 
-/// How long each attack runs. This leaves time to reach a limit, and for its holds to expire.
+/// How long each attack runs, in seconds. This is long enough for an attack to reach its limit, and
+/// for an expiry flood's holds to expire.
 pub const SECONDS: u32 = 40;
 /// The time from the start of an expiry flood until all its holds expire.
 const FALLS_DUE: Duration = Duration::from_secs(25);
@@ -66,7 +67,7 @@ pub const ALL: &[Attack] = &[
     },
 ];
 
-/// Sends about `count` transfers in full requests.
+/// Sends about `count` transfers, in requests of [`MAX_ITEMS`] transfers each.
 async fn flood(client: &Client, count: usize, transfer: impl Fn() -> Transfer) {
     let sender = async || {
         for _ in 0..count / MAX_ITEMS / IN_FLIGHT {

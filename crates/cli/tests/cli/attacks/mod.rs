@@ -28,11 +28,12 @@ use wire::Attacker;
 /// The honest bank's certificate. Attackers are banks 2 and up, and bank N owns account N.
 const HONEST: &str = "certs/bank-1";
 
-/// How much a replica's memory may grow under attack. The quota allows a bank 96 MiB, and the rest
-/// is for decoding and the allocator.
+/// How much a replica's memory may grow under attack. A bank may use up to 96 MiB before it is
+/// disconnected, and the rest of this allowance covers decoding and the allocator's overhead.
 const MOST_GROWTH_MIB: u64 = 200;
 
-/// A started cluster with TLS, and certificates and accounts for banks 1 to `banks`.
+/// A started cluster with TLS, and certificates and accounts for banks 1 to `banks`. Banks 1 to 3
+/// always exist.
 async fn cluster_of(replicas: usize, banks: u32) -> Cluster {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(
@@ -139,7 +140,9 @@ fn samples(page: &str, metric: &str, bank: &str) -> BTreeMap<String, f64> {
         .collect()
 }
 
-/// Checks that the metrics identify `bank` as the attacker, and returns the evidence.
+/// Checks that the metrics show the attack, and returns the evidence. An attack with a certificate
+/// must be attributed to `bank`, and one without to the label `none`. An attack with neither a
+/// certificate nor a refusal reason needs no evidence.
 fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
     let label = if attack.has_certificate {
         bank.to_string()
@@ -167,10 +170,10 @@ fn evidence(page: &str, attack: &Attack, bank: u32) -> Result<String, String> {
     }
 }
 
-/// Whether bank 2 has been reconnecting for ten seconds, and yet has stayed within the documented
-/// limit of 256 connections at once and then 50 a second. A badly overloaded machine may be unable
-/// to complete handshakes faster than that limit, and the replica is then right to refuse none of
-/// them.
+/// Whether the attack is a flood of handshakes that has run for at least ten seconds and made at
+/// least 100 of them, and yet has stayed within the documented limit of 256 connections at once and
+/// then 50 a second. A badly overloaded machine may be unable to complete handshakes faster than
+/// that limit, and the replica is then right to refuse none of them.
 fn is_within_connection_rate(page: &str, attack: &Attack, elapsed: Duration) -> bool {
     let handshakes: f64 = samples(page, "bank_handshakes_total", "2").values().sum();
     let allowed = 256.0 + 50.0 * elapsed.as_secs_f64();
@@ -189,8 +192,8 @@ fn peak_memory(pid: u32) -> u64 {
     line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10
 }
 
-/// Has one bank attack one replica. The replica must identify the bank, keep its memory bounded,
-/// and serve another bank that connects meanwhile.
+/// Runs one attack against a single replica. The replica must show the attack in its metrics (see
+/// [`evidence`]), keep its memory bounded, and serve an honest bank that connects meanwhile.
 async fn assert_withstands(attack: &Attack) {
     let cluster = cluster_of(1, 2).await;
     let http = cluster.http_address(0);
@@ -244,8 +247,8 @@ async fn assert_withstands(attack: &Attack) {
 }
 
 /// Runs an attack until the metrics page satisfies `has_run_its_course`, and checks throughout that
-/// the replica's memory stays bounded. [`assert_withstands`] stops at the first evidence, which for
-/// a slow attack comes before it could hold much memory.
+/// the replica's memory stays bounded. [`assert_withstands`] stops at the first evidence, and a
+/// slow attack shows in the metrics before it has made the replica use much memory.
 async fn assert_stays_small(attack: &Attack, has_run_its_course: impl Fn(&str) -> bool) {
     let cluster = cluster_of(1, 2).await;
     let before = peak_memory(cluster.pid(0));

@@ -47,7 +47,8 @@ pub struct Attacker {
     pub http_port: SocketAddr,
     /// An ordinary client of that replica, with this bank's certificate.
     pub client: Client,
-    /// A client with the operator's certificate, for attacks that change a limit or must have none.
+    /// A client with the operator's certificate, for attacks that change a bank's limit or that
+    /// need a sender with no limits.
     pub operator: Client,
     tls: Arc<ClientConfig>,
 }
@@ -112,8 +113,9 @@ impl Attacker {
             .await
     }
 
-    /// Keeps `connections` HTTP/2 connections open. Each sends `frames(stream)` for `streams` new
-    /// streams, and then waits to be closed.
+    /// Keeps `connections` HTTP/2 connections open. Each connection calls `frames` with `streams`
+    /// successive stream IDs and sends the results. It then waits until the replica closes it, and
+    /// is reopened.
     pub async fn http2(
         &self,
         connections: usize,
@@ -141,7 +143,8 @@ impl Attacker {
             let mut wire = self.connect().await?;
             wire.write_all(&preface).await?;
             wire.flush().await?;
-            // Acknowledge the replica's settings, after which its larger windows apply.
+            // Wait for the first byte of the replica's SETTINGS frame, and acknowledge that frame.
+            // The replica's larger flow control windows apply only after the acknowledgment.
             wire.read_u8().await?;
             wire.write_all(&frame(SETTINGS, ACK, 0, &[])).await?;
             let (mut reader, mut writer) = tokio::io::split(wire);
@@ -150,7 +153,8 @@ impl Attacker {
                     writer.write_all(&frames(2 * stream + 1)).await?;
                     writer.flush().await?;
                 }
-                // Keep writing, which detects a closed connection even without reading.
+                // Keep writing empty frames. A write fails once the replica has closed the
+                // connection, so even an attacker that never reads notices the close.
                 loop {
                     sleep(Duration::from_millis(100)).await;
                     writer.write_all(&frame(UNKNOWN, 0, 0, &[])).await?;

@@ -7,7 +7,8 @@ use std::{env, fs};
 
 const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference.md");
 
-/// Asserts that the section called `name` is `text`, or makes it so if `UPDATE_REFERENCE` is set.
+/// Asserts that the section called `name` contains exactly `text`. If the environment variable
+/// `UPDATE_REFERENCE` is set, this replaces the section with `text` instead.
 pub fn assert_current(name: &str, text: &str) {
     let page = fs::read_to_string(PATH).unwrap();
     let opening = format!("<!-- generated: {name} -->\n");

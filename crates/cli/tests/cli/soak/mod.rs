@@ -3,7 +3,7 @@
 //!
 //! Each window has the same load, one fault, a few timed restarts, and a retry of the very first
 //! request. The last five windows are then compared with windows 6 to 10. Replica 0 is never
-//! restarted, since a restart would hide a leak, and its memory is what is measured.
+//! restarted, since a restart would hide a leak, and only its memory is measured.
 //!
 //! `SOAK_WINDOWS` and `SOAK_WINDOW_SECONDS` make the run longer. It writes `soak.csv` and
 //! `soak.svg` to `SOAK_OUTPUT`.
@@ -98,9 +98,9 @@ fn bucket(cluster: &Cluster, nth: usize) -> PathBuf {
     cluster.root().join(format!("bucket-{nth}"))
 }
 
-/// Sends the ledger's very first request again, to one replica, until the replica answers. The
-/// request opens two accounts, so if it wrongly ran a second time, its outcomes would differ as
-/// well as its position.
+/// Sends a fixed request to one replica, until the replica answers. The first call makes this the
+/// ledger's very first request, and each later call is a retry of it. The request opens two
+/// accounts, so if it wrongly ran a second time, its outcomes would differ as well as its position.
 async fn first_request(cluster: &Cluster, replica: usize) -> Value {
     let account = |id: u64| json!({"id": id, "bank": 1, "currency": "GBP"});
     let accounts = [account(1 << 40), account(1 << 41)];
@@ -129,7 +129,7 @@ async fn pass_window(cluster: &mut Cluster, number: usize, span: Duration) -> Wi
     cluster.settle().await;
     let mut restarts = Vec::new();
     for nth in 0..RESTARTS_PER_WINDOW {
-        // Restarts are spread over the window, so that they fall in different parts of an epoch.
+        // Pause before each restart, so that the restarts fall in different parts of an epoch.
         sleep(span / (4 * RESTARTS_PER_WINDOW as u32)).await;
         restarts.push(time_restart(cluster, 1 + nth % (REPLICAS - 1)).await);
         cluster.settle().await;
@@ -269,7 +269,7 @@ async fn inject_fault(cluster: &mut Cluster, number: usize) -> &'static str {
     }
 }
 
-/// Flips a bit in every seventh file of the log and its tables.
+/// Flips a bit in every seventh file of a data directory, not counting the superblock's files.
 fn flip_bits(directory: &Path) {
     let is_superblock = |path: &Path| path.to_string_lossy().contains("superblock");
     for (path, metadata) in files(directory)

@@ -1,8 +1,9 @@
-//! The soak test's steady load, and the check of everything that it had acknowledged.
+//! The soak test's steady load, and a check that the log holds every transfer that the cluster
+//! acknowledged.
 //!
 //! There are too many transfers to remember, so the payers and the log are each summarized as a
-//! count and a sum of hashes. Those agree only if the log holds exactly the acknowledged transfers,
-//! each at its acknowledged position.
+//! count and a sum of hashes. The two summaries agree only if the log's accepted transfers are
+//! exactly the acknowledged transfers, each at its acknowledged position.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
@@ -65,9 +66,10 @@ impl Digest {
 pub struct Payers {
     tasks: JoinSet<Digest>,
     ending: Arc<AtomicBool>,
-    /// A hold that stays open for the whole run, long after its ID has left the ID window.
+    /// A hold, with its log position. It stays open for the whole run, long after its ID has left
+    /// the ID window.
     hold: (u64, Transfer),
-    /// The first payments to the `SHOP` account, oldest first.
+    /// The log positions of the first ten payments to the `SHOP` account, oldest first.
     first_takings: Vec<u64>,
     before_load: Digest,
 }
@@ -117,7 +119,8 @@ impl Payers {
         }
     }
 
-    /// Ends the load, and replays the whole log, which by now is nearly all in the archive.
+    /// Ends the load, reads the whole log, and asserts that each acknowledged transfer was accepted
+    /// exactly once. By now nearly all of the log is in the archive.
     pub async fn assert_nothing_lost_or_repeated(self, cluster: &Cluster) {
         self.ending.store(true, Relaxed);
         let mut paid = self.before_load;

@@ -92,8 +92,9 @@ impl fmt::Display for Window {
     }
 }
 
-/// Asserts that the last five ID windows cost no more than windows 6 to 10, within [`TOLERANCE`],
-/// and that old history left the ID window meanwhile.
+/// Asserts that the last five ID windows used at most [`TOLERANCE`] times the disk space, memory
+/// and restart time of windows 6 to 10, and that old history kept leaving the ID window and the
+/// disks.
 pub fn assert_flat(windows: &[Window]) {
     let early = &windows[5..10];
     let late = &windows[windows.len() - 5..];
@@ -143,7 +144,8 @@ const MARGIN: f64 = 50.0;
 const PANEL_HEIGHT: f64 = 115.0;
 const PLOT_HEIGHT: f64 = 65.0;
 
-/// One panel for the length of the log, and one for each figure. Every axis starts at zero.
+/// Draws an SVG with one panel for the length of the log, and one for each of [`FIGURES`]. Every
+/// vertical axis starts at zero.
 fn plot(windows: &[Window]) -> Result<String, fmt::Error> {
     let growth: Figure = ("Entries in the log, millions", |all| {
         all[0].entries as f64 / 1e6
