@@ -10,8 +10,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, ReplicaId, ReplicaSet};
-use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId};
+use mendlog_base::{Hash, ReplicaId, ReplicaSet, View};
+use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId, LogBlock};
 use parking_lot::Mutex;
 
 use crate::bucket::{list_all, list_keys};
@@ -180,12 +180,35 @@ impl Archive {
     }
 
     /// The incarnation that has replaced this one, if any has.
-    pub fn superseded_by(&self) -> Result<Option<u64>, Outage> {
+    pub fn superseded_by(&self) -> Result<Option<u64>, MetadataError> {
         match metadata::read(self.bucket(), &self.prefix.superseded()) {
-            Ok(by) => Ok(Some(by)),
             Err(MetadataError::Absent) => Ok(None),
-            Err(other) => Err(other.into()),
+            result => result.map(Some),
         }
+    }
+
+    /// The lowest incarnation above this one that has any blocks or epoch markers in the bucket,
+    /// whether or not it has an origin object.
+    pub fn next_incarnation(&self) -> Result<Option<u64>, Outage> {
+        let keys = self.bucket.list("", &self.prefix.end(), 1);
+        let first = keys.map_err(BucketError::into_outage)?.into_iter().next();
+        let next = first.and_then(|key| Prefix::of_object(&key));
+        let is_later = |it: &Prefix| it.ledger == self.prefix.ledger && *it > self.prefix;
+        Ok(next.filter(is_later).map(|it| it.incarnation))
+    }
+
+    /// Whether one of this incarnation's own log objects ends with a block that was written in a
+    /// view later than `view`.
+    pub fn has_log_after(&self, view: View) -> Result<bool, Outage> {
+        for object in self.log_objects(self.prefix, 0) {
+            let object = object?;
+            let last = self.get_blocks(&object, object.blocks.end - 1..object.blocks.end)?;
+            let mut last = last.into_iter().filter_map(LogBlock::parse);
+            if last.any(|block| block.stamp().view > view) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Uploads consecutive blocks of one part as one object. If an object with the same key already

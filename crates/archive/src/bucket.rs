@@ -36,8 +36,8 @@ pub trait Bucket: Send + Sync {
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError>;
 
     /// The first `limit` keys, in byte order, that begin with `prefix` and are greater than
-    /// `after`. The prefix ends in `/`, and keys at any depth below it are included. A result with
-    /// fewer than `limit` keys means that there are no more.
+    /// `after`. The prefix is empty or ends in `/`, and keys at any depth below it are included. A
+    /// result with fewer than `limit` keys means that there are no more.
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError>;
 }
 

@@ -74,16 +74,29 @@ impl Prefix {
     pub fn parse(key: &str) -> Option<(Self, bool)> {
         let name = key.strip_prefix(INCARNATIONS)?;
         let unmarked = name.strip_suffix(SUPERSEDED);
-        let (ledger, incarnation) = unmarked.unwrap_or(name).split_once('-')?;
-        let ledger = LedgerId(u64::from_str_radix(ledger, 16).ok()?);
-        let incarnation = u64::from_str_radix(incarnation, 16).ok()?;
         Some((
-            Self {
-                ledger,
-                incarnation,
-            },
+            Self::from_name(unmarked.unwrap_or(name))?,
             unmarked.is_some(),
         ))
+    }
+
+    /// The prefix of a data object's or an epoch marker's key.
+    pub fn of_object(key: &str) -> Option<Self> {
+        Self::from_name(key.split_once('/')?.0)
+    }
+
+    fn from_name(name: &str) -> Option<Self> {
+        let (ledger, incarnation) = name.split_once('-')?;
+        Some(Self {
+            ledger: LedgerId(u64::from_str_radix(ledger, 16).ok()?),
+            incarnation: u64::from_str_radix(incarnation, 16).ok()?,
+        })
+    }
+
+    /// A key that sorts after every key under this prefix, and before every key under a higher
+    /// incarnation's prefix. The character `0` is the one after `/`.
+    pub fn end(self) -> String {
+        self.name() + "0"
     }
 
     /// The key prefix of this incarnation's log objects.

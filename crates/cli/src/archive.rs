@@ -160,6 +160,9 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::Ambiguous(_) | RestoreError::UnknownIncarnation(_) => {
             failure.help("name the one that you want; `mendlog archive verify --incarnation N` shows what it holds")
         }
+        RestoreError::MissingOrigin(_) => failure.help(
+            "give the other store, or put back the objects under incarnations/; --from-incarnation restores an earlier one, and gives up that log",
+        ),
         RestoreError::StaleDisks(_) => failure.help(
             "leave out --salvage, or name the disks' own incarnation with --from-incarnation, which gives up the later ones",
         ),

@@ -144,7 +144,10 @@ impl S3 for Objects {
     ) -> S3Result<S3Response<ListObjectsV2Output>> {
         let input = request.input;
         let prefix = input.prefix.unwrap_or_default();
-        assert!(prefix.ends_with('/'), "only directories can be listed");
+        assert!(
+            prefix.is_empty() || prefix.ends_with('/'),
+            "only directories can be listed"
+        );
         let after = input.continuation_token.max(input.start_after);
         let directory = self.bucket.join(prefix);
         let paths = directory.is_dir().then(|| paths_under(&directory));

@@ -105,6 +105,10 @@ pub enum RestoreError {
     /// The archive has no such incarnation, or no plan for it.
     #[error("the archive has no incarnation {0}")]
     UnknownIncarnation(u64),
+    /// The archive holds a log that this incarnation's cluster wrote, but lists no origin object for
+    /// the incarnation. A restore from an earlier incarnation would drop that log.
+    #[error("the archive has the log of a later incarnation, {0}, but not its origin object")]
+    MissingOrigin(u64),
     /// The surviving disks are from before a later restore or recovery.
     #[error("the salvaged disks are not of incarnation {0}, which is the one being restored")]
     StaleDisks(u64),

@@ -10,7 +10,7 @@ use mendlog_store::{Batch, LogBlock};
 use super::chain::{Chain, Run, Target};
 use super::extent::{Extent, Needed};
 use super::salvage::{self, SalvageReport};
-use super::source::{Contents, Source, Sources};
+use super::source::{Contents, Source, Sources, expect_no_later_log};
 use super::{History, Host, RestoreError, Stage, map_in_waves};
 use crate::recovery::Report;
 use crate::{Cluster, Founding};
@@ -102,6 +102,9 @@ impl Plan {
             incarnation,
         } = parent.founding;
         let geometry = parent.cluster.geometry;
+        if settings.from.is_none() {
+            expect_no_later_log(&sources.buckets, parent.founding, geometry)?;
+        }
         let source = Source::new(sources, ledger, geometry, &[incarnation])?;
         let target = settings.target;
 

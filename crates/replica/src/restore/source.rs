@@ -100,7 +100,7 @@ impl Contents {
         }
         let mut incarnations: Vec<_> = listed.into_values().collect();
         // A ledger's first incarnation has no parent, so it can be restored without its origin
-        // object. Any later restore would have left a `superseded` object, which would be listed.
+        // object. `expect_no_later_log` detects a later incarnation that has lost its origin too.
         for bucket in buckets {
             let first = Archive::new(bucket.clone(), identity.ledger, 0, identity.geometry);
             if incarnations.is_empty() && first.last_listed(0..1)? > 0 {
@@ -111,7 +111,7 @@ impl Contents {
                 });
             }
         }
-        while let Some(hidden) = unlisted_successor(buckets, &identity, &incarnations) {
+        while let Some(hidden) = unlisted_successor(buckets, &identity, &incarnations)? {
             incarnations.push(hidden);
         }
         incarnations.sort_by_key(|it| it.incarnation);
@@ -171,24 +171,57 @@ fn unlisted_successor(
     buckets: &[Arc<dyn Bucket>],
     identity: &Identity,
     known: &[Incarnation],
-) -> Option<Incarnation> {
+) -> Result<Option<Incarnation>, Outage> {
     let Identity {
         ledger, geometry, ..
     } = *identity;
-    buckets.iter().find_map(|bucket| {
+    for bucket in buckets {
         let open = |incarnation| Archive::new(bucket.clone(), ledger, incarnation, geometry);
-        let incarnation = known
-            .iter()
-            .filter_map(|it| open(it.incarnation).superseded_by().ok().flatten())
-            .filter(|&successor| known.iter().all(|it| it.incarnation != successor))
+        for parent in known {
+            let successor = MetadataError::allow_lost(open(parent.incarnation).superseded_by())?;
             // A restore that was interrupted before it wrote its origin has made no incarnation.
-            .find(|&successor| open(successor).origin().is_ok())?;
-        Some(Incarnation {
-            ledger,
-            incarnation,
-            is_superseded: false,
-        })
-    })
+            if let Some(incarnation) = successor.flatten()
+                && known.iter().all(|it| it.incarnation != incarnation)
+                && MetadataError::allow_lost(open(incarnation).origin())?.is_some()
+            {
+                return Ok(Some(Incarnation {
+                    ledger,
+                    incarnation,
+                    is_superseded: false,
+                }));
+            }
+        }
+    }
+    Ok(None)
+}
+
+/// Fails if a bucket holds a log that was written by the cluster of a later generation than
+/// `newest`, the newest incarnation that was found. That cluster's origin object must have been
+/// lost, and a restore from `newest` would drop every entry that the cluster committed.
+pub(super) fn expect_no_later_log(
+    buckets: &[Arc<dyn Bucket>],
+    newest: Founding,
+    geometry: Geometry,
+) -> Result<(), RestoreError> {
+    for bucket in buckets {
+        let mut archive = Archive::new(bucket.clone(), newest.ledger, newest.incarnation, geometry);
+        while let Some(incarnation) = archive.next_incarnation()? {
+            archive = archive.for_incarnation(incarnation);
+            let later = Founding {
+                incarnation,
+                ..newest
+            };
+            // An interrupted restore leaves blocks and no origin too, but none of those blocks is
+            // from a view that the restored cluster started.
+            if !later.is_rehearsal()
+                && later.generation() > newest.generation()
+                && archive.has_log_after(later.first_view())?
+            {
+                return Err(RestoreError::MissingOrigin(incarnation));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Reads one ledger's blocks from disks and buckets.

@@ -82,6 +82,9 @@ impl Nemesis {
                 Ok(plan) => return Some(plan),
                 Err(_) if tries < TRIES => {}
                 Err(RestoreError::EmptyArchive) => break,
+                Err(RestoreError::MissingOrigin(it)) if has_lost_origin(&cluster.world, it) => {
+                    break;
+                }
                 Err(RestoreError::BeyondEnd(_)) => settings.target = Target::End,
                 Err(RestoreError::Salvage(..)) => salvaged.clear(),
                 Err(error) => Guarantee::Live.broken(format_args!("no plan: {error}")),
@@ -139,4 +142,11 @@ impl Nemesis {
         }
         unreachable!()
     }
+}
+
+/// Whether faults have removed an incarnation's origin object from every bucket.
+fn has_lost_origin(world: &World, incarnation: u64) -> bool {
+    let suffix = format!("-{incarnation:016x}");
+    let mut keys = world.buckets.iter().flat_map(|it| it.keys("incarnations/"));
+    world.buckets.iter().any(|it| it.service().is_harmed) && !keys.any(|it| it.ends_with(&suffix))
 }

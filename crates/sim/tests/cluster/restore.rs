@@ -1,7 +1,11 @@
 //! Tests of `mendlog restore` and `mendlog archive verify`. The checkers compare every restore plan
 //! with the log that was really committed.
 
-use mendlog_archive::OutageCause;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mendlog_archive::{Bucket, BucketError, Outage, OutageCause, PutMode};
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Control, Operation, Outcome};
 use mendlog_replica::restore::{History, Plan, RestoreError, Sequential, Settings, Target};
@@ -420,6 +424,89 @@ fn a_stale_listing_does_not_hide_an_earlier_restore_from_the_next_plan() {
     let mut parents: Vec<_> = plans.map(|plan| plan.parent).collect();
     parents.dedup();
     assert_eq!(parents, [earlier.founding.incarnation]);
+}
+
+/// A bucket whose listings never show one incarnation, and whose `superseded` objects cannot be read.
+struct HidesIncarnation(Arc<dyn Bucket>, u64);
+
+impl Bucket for HidesIncarnation {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn put(&self, key: &str, bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
+        self.0.put(key, bytes, mode)
+    }
+
+    fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        if key.ends_with("superseded") {
+            return Err(Outage::new(OutageCause::Unreachable, "the call timed out").into());
+        }
+        self.0.get(key, range)
+    }
+
+    fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
+        let mut keys = self.0.list(prefix, after, limit)?;
+        keys.retain(|key| !key.contains(&format!("-{:016x}", self.1)));
+        Ok(keys)
+    }
+}
+
+#[test]
+fn a_superseded_object_that_cannot_be_read_is_not_taken_to_be_absent() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let earlier = cluster.restore(&Settings::default(), &[]).founding;
+
+    let mut sources = cluster.restore_sources([]);
+    let bucket = HidesIncarnation(sources.buckets[0].clone(), earlier.incarnation);
+    sources.buckets = vec![Arc::new(bucket)];
+    let parent = Plan::new(&sources, &Settings::default(), &Sequential).map(|plan| plan.parent);
+    assert!(
+        matches!(parent, Err(RestoreError::Unavailable(_))),
+        "{parent:?}"
+    );
+}
+
+#[test]
+fn an_incarnation_that_has_lost_its_origin_is_not_passed_over_for_its_parent() {
+    for are_all_lost in [true, false] {
+        let mut cluster = with_bucket();
+        let paid = pay(&mut cluster, 2);
+        cluster.assert_archived().destroy_all_disks();
+        let earlier = cluster.restore(&to(Target::Position(paid[0].position)), &[]);
+        let incarnation = earlier.founding.incarnation;
+        let origin = format!(
+            "incarnations/{}-{incarnation:016x}",
+            earlier.founding.ledger
+        );
+        let lost = if are_all_lost {
+            "incarnations/"
+        } else {
+            &origin
+        };
+
+        // Until the restored cluster has run, the store looks as if the restore was interrupted.
+        let removed = cluster.bucket(0).remove(lost);
+        assert_eq!(plan(&cluster, &Settings::default()).unwrap().parent, 0);
+        let objects = &cluster.bucket(0).objects;
+        objects.with_objects(|objects| objects.extend(removed));
+
+        assert_goes_on(&mut cluster, &earlier);
+        cluster.assert_archived().destroy_all_disks();
+        cluster.bucket(0).remove(lost);
+        let parent = plan(&cluster, &Settings::default()).map(|plan| plan.parent);
+        assert!(
+            matches!(parent, Err(RestoreError::MissingOrigin(it)) if it == incarnation),
+            "{parent:?}"
+        );
+
+        let from_first = Settings {
+            from: Some(0),
+            ..Settings::default()
+        };
+        assert_eq!(plan(&cluster, &from_first).unwrap().parent, 0);
+    }
 }
 
 #[test]
