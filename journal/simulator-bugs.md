@@ -321,6 +321,7 @@ The next view had other blocks there. The replica accepted them into the hole, r
 - Each block names the view that wrote it, and a replica acknowledges no block of a view later than its log view. So the hole can be truncated at such a block, as at any mismatch. This was chosen.
 
 A hole can still be overwritten with different blocks of a view no later than the log view, so a rarer form of this false alarm remains.
+A review left it so. The replica learns that such blocks differ only at the end of the hole, and not where they began to differ, so truncating the whole hole could drop an acknowledged block.
 The tests are `a_crash_while_a_later_views_blocks_replace_a_hole_leaves_no_damage` and `a_hole_that_may_have_been_acknowledged_stays_in_the_log_until_it_is_rewritten`.
 
 **An empty candidate fetched the pruned log from the archive.** This failed no seed, but seeds 4100010103120 and 4100011103486 took 18 and 15 s to recover, of 30 allowed. Each such candidate kept
@@ -344,6 +345,8 @@ The test is `a_slot_from_an_earlier_founding_is_not_believed_while_it_is_the_onl
 **A restore was planned from an incarnation that an earlier restore had replaced.** Seed 4200001005700. Every listing during the planning was stale. The check before publishing then saw the newer
 incarnation and refused, which was safe. But had those listings been stale too, the restore would have dropped all that the newer incarnation had committed. The plan now also reads each
 incarnation's `superseded` marker, which needs no listing. The test is `a_stale_listing_does_not_hide_an_earlier_restore_from_the_next_plan`.
+A review found two more ways to the same wrong plan: a failed read of the marker was taken for its absence, and an incarnation that had lost its origin object was passed over.
+The first is now an error. For the second, the plan is refused if a store has blocks from a view that a later incarnation started. Restoring such an incarnation was not attempted, because only its origin says where it forked.
 
 **An emptied bucket took too long to fill.** Seed 4180000006284 had 275 epochs in objects of one block. The upload took 98 s, and the read-back had not finished when the 120 s allowed were over.
 Each pass had three jobs, and the other pass's three were idle. A pass that runs alone now uses all six. In the scripted test, that cut the upload from 656 round trips to 386.
