@@ -918,6 +918,9 @@ pub(crate) const RECENT_REPAIRS: usize = 256;
 pub(crate) const MAX_SEARCHES_FOR_PEERS: usize = 16;
 /// How many steps of a state transfer run at once. It is enough to keep every peer busy.
 pub(crate) const MAX_STATE_TRANSFER_JOBS: usize = 6;
+/// A step of a state transfer that covers at most this many blocks is too small to keep a peer
+/// busy. While it waits for its blocks, it does not count toward [`MAX_STATE_TRANSFER_JOBS`].
+pub(crate) const MAX_SMALL_STEP_BLOCKS: u64 = 16;
 /// State transfer fetches small tables in groups of up to this many blocks, so that each table does
 /// not cost round trips of its own. The size is limited because a transfer that restarts must check
 /// its whole unfinished group again.

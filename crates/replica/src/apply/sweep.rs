@@ -12,7 +12,7 @@ use mendlog_store::{BLOCK_SIZE, BlockRef, Damage, Store, Table, TableKind};
 
 use super::CheckpointSet;
 use crate::budget::RateLimit;
-use crate::config::THROTTLED_STRIDE_BLOCKS;
+use crate::config::{MAX_SMALL_STEP_BLOCKS, THROTTLED_STRIDE_BLOCKS};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::repair::{Cause, Repairer, StepId};
@@ -138,6 +138,12 @@ impl Step {
             .last()
             .is_some_and(|(block, _)| repairer.is_lost(block))
     }
+
+    /// Whether this step covers only a few blocks, and is waiting for repairs.
+    fn is_small_and_waiting(&self) -> bool {
+        matches!(self.state, State::Waiting { .. })
+            && self.indexes.end - self.indexes.start <= MAX_SMALL_STEP_BLOCKS
+    }
 }
 
 impl Sweep {
@@ -210,14 +216,13 @@ impl Sweep {
         };
         let width = width * (full / blocks) as usize;
         // A step that is waiting for a block that no replica has does not count toward `width`, so
-        // that the sweep can continue past it. The total number of steps, including those, is
-        // limited to four times `width`.
-        while self
-            .steps
-            .iter()
-            .filter(|step| !step.is_stuck(repairer))
-            .count()
-            < width
+        // that the sweep can continue past it. In a state transfer, a small step that is waiting
+        // for its blocks does not count either, so that many such steps share a round trip. The
+        // total number of steps is limited to four times `width`.
+        let is_transfer = self.waits_for_lost;
+        let counts =
+            |step: &&Step| !(step.is_stuck(repairer) || is_transfer && step.is_small_and_waiting());
+        while self.steps.iter().filter(counts).count() < width
             && self.steps.len() < width * 4
             && let Some((range, indexes)) = self.todo.front_mut()
         {

@@ -146,6 +146,9 @@ impl BlockRequests {
                 Some((Kind::of(cx, block, repair, &sources)?, block, repair))
             })
             .collect();
+        // Only adjacent searches can share a request. In a state transfer, urgent and other blocks
+        // alternate within each segment's index, so separate the two groups first.
+        waiting.sort_by_key(|(kind, ..)| !kind.urgent);
         for alike in waiting.chunk_by_mut(|a, b| a.0 == b.0) {
             let kind = alike[0].0;
             for group in alike.chunks_mut(kind.limit()) {

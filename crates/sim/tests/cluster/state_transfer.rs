@@ -553,3 +553,27 @@ fn a_lag_that_is_shorter_than_the_manifest_does_not_restart_a_state_transfer() {
         .run_for(millis(500));
     assert_eq!(transfers(&cluster), before);
 }
+
+#[test]
+fn small_segments_that_come_from_one_distant_peer_do_not_cost_a_round_trip_each() {
+    for (stride_blocks, limit) in [(2, 150.0), (9, 90.0), (252, 90.0)] {
+        // C fetches history from the only other backup, since it asks the primary last.
+        let mut setup = Setup::of(3).tiny();
+        setup.geometry.segment_blocks = 1;
+        setup.tuning.stride_blocks = stride_blocks;
+        let mut cluster = Cluster::led_by(A, setup);
+        cluster.crash([C]).wipe([C]).commit_blocks(200);
+        cluster
+            .run_for(seconds(1))
+            .delay([C], [A, B], FAR)
+            .delay([A, B], [C], FAR);
+
+        let began = cluster.start([C]).run_until_caught_up(C).world.now();
+        cluster.run_until_event(C, "has the history", |event| {
+            matches!(event, Event::HistoryFetched(_))
+        });
+        let round_trips = (cluster.world.now() - began).div_duration_f64(FAR * 2);
+        assert!(round_trips < limit, "{round_trips} round trips");
+        cluster.assert_converges().assert_verifies(C);
+    }
+}
