@@ -364,3 +364,32 @@ before it is applied. The test is `rule_18_an_old_release_does_not_apply_a_raise
   it does not suspect its links. Seed 4200002003543 took 19 s of the 30 allowed. Asking all peers at once would shorten this, and was not tried.
 - A primary whose log writes fail is kept for 16 timeouts while its state machine works. Seed 4200014000040 took 15 s.
 - With segments of two blocks and distant sites, fetching a long history took 32 s in seed 4200007002912, where 60 are allowed.
+
+## One tiny segment in each round trip
+
+Seed 5000015100465 was the only failure in 281,300 at c39347c. It lost no entry and gave no wrong answer. After a restore, two empty replicas had to fetch about 860 segments of two log blocks each.
+Both got them from one backup, with a round trip of 96 ms. They advanced by one segment in each round trip, and each still lacked about 1,650 blocks when the 60 s allowed were over.
+Seed 4200007002912, above, had been a warning of this. Two limits caused it, and both were chosen for the server's large segments:
+
+- A transfer ran six steps at once, however few blocks a step covered. A step of at most 16 blocks now does not count while it waits for its blocks. The existing limit of four times as many steps in all still applies.
+- A peer has at most two urgent and two other requests outstanding, and only adjacent blocks of equal urgency shared a request. The two kinds alternate within each segment's index, so a segment took four requests.
+  The waiting blocks are now sorted by urgency first.
+
+The test is `small_segments_that_come_from_one_distant_peer_do_not_cost_a_round_trip_each`. It counts the round trips for 200 segments:
+
+| Blocks in a step | Before | With more steps | With the sorting too |
+|--:|--:|--:|--:|
+| 2 | 296 | 146 | 119 |
+| 9 | 204 | 112 | 63 |
+| 252 | 204 | 121 | 69 |
+
+The fix changes the seed's run long before the restore, so a plain replay proves nothing. In a temporary build that turned the fix on only at the restore, the two transfers took 24 and 25 s.
+More requests for each peer were not tried, because a slow peer would then hold up more blocks in every repair. The time still grows with the history, so a run with far more segments could miss the same limit.
+
+The six slowest recoveries of that batch took 14.7 to 19.7 s, of 30 allowed. Their traces show two patterns:
+
+- In seeds 5000003101845 and 5000000000205, one candidate kept the voters for 8 s or more while it fetched the log. In the second, it asked its peers one after another for each damaged block, including a slow peer outside the core.
+- In seeds 5000017101015, 5000011002410, 5000017003822 and 5000008004117, a table had no intact copy in reach, and the replicas recomputed it at different times, seconds apart.
+  In the first three, a primary that committed nothing meanwhile was replaced, once or twice.
+
+Neither was changed. A fix would alter when a candidate gives up or when a replica recomputes, and no such change was small enough to make without a large batch of seeds of its own.
