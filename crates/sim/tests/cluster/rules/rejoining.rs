@@ -75,12 +75,16 @@ fn rule_4_a_rejoiner_does_not_trust_recovery_responses_for_an_earlier_boot() {
         .heal();
     let x = commit_and_forget(&mut cluster, [C, D]);
 
+    // A replica ignores every `RecoveryResponse` until it follows a primary and sends `Recovery`.
+    // So deliver the copies from the earlier boot only after both C and D have sent `Recovery`.
     cluster
         .repartition([E, F])
         .allow(Messages::of("announce"))
+        .tap(Messages::of("recovery").to([A]))
         .start([C, D])
         .resume([A, B])
-        .settle()
+        .run_until_held(Messages::of("recovery").from([C]))
+        .run_until_held(Messages::of("recovery").from([D]))
         .release(Messages::of("recovery-response"));
     assert_old_primary_commits_nothing(&mut cluster, x);
 }
