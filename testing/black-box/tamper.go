@@ -138,6 +138,9 @@ var windowMutations = []mutation{
 				latest = max(latest, entry.GetTransfer().GetCreatedAt())
 			}
 		}
+		if latest == 0 {
+			panic("the log is too short: it has no dated payment before the horizon")
+		}
 		horizon.Time = latest - 1
 	}},
 	{"history is forgotten before it is archived", Once, func(e *Evidence) {
