@@ -125,4 +125,12 @@ The earlier passes had read comments without their code. What remained shows onl
 "every" when the code does less, and one that leaves a unit or a referent to be guessed. So the next pass read the two together. It covered
 the newly added code (levels, golden files and receipts) and the replica, server and state crates, apart from their tests. It also renamed the
 superblock's `Copy` to `SuperblockCopy`, and `FrameCounts::control_frames` to `rate_limited`. Whoever rewrites a comment cannot judge it,
-so this page claims no score for that pass.
+so two more new readers did.
+
+| Draw | Commit | Before it | Clear |
+|---|---|---|---|
+| 6 | 445a8ae | The pass just described | 46 of 50, with 3 unclear and 1 wrong |
+| 7 | 664c3fa | A pass over all the remaining crates, with the code beside the comments | 48 of 50 |
+
+The last draw meets the aim, but that was the seventh reader, and the six draws before it all missed. The last four draws together
+had 188 clear comments of 200, which puts the true rate nearer 94% than 96%. At 94%, a fresh draw reaches 48 about four times in ten.
