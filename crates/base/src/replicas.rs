@@ -76,8 +76,7 @@ impl ReplicaSet {
 
     /// Iterates over the members in ascending order.
     pub fn iter(self) -> impl Iterator<Item = ReplicaId> + Clone {
-        // A set received from a peer may have bits set that do not correspond to any replica.
-        let mut rest = self.0 & Self::all(ReplicaId::LIMIT).0;
+        let mut rest = self.0;
         std::iter::from_fn(move || {
             let first = (rest != 0).then(|| ReplicaId(rest.trailing_zeros() as u8));
             rest &= rest.wrapping_sub(1);

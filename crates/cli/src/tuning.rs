@@ -80,7 +80,7 @@ impl TuningFlags {
             linger: self.linger,
             relay_blocks: self.relay_from.0.div_ceil(BLOCK_SIZE as u64),
             scrub_period: self.scrub_period,
-            budget: !self.no_budget,
+            throttles_background_work: !self.no_budget,
             reserve_bytes: self.reserve.0,
             cache_blocks: self.cache.0 as usize / BLOCK_SIZE,
             ..Tuning::default().with_timeout(self.timeout)

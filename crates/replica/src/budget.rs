@@ -171,7 +171,7 @@ impl Budget {
         // limit would then let snapshot writing compete with the replay and slow it down.
         let snapshots = self.committed.observe(cx, commit) * SNAPSHOT_BYTES_PER_ENTRY;
         let used = self.take_used_share(cx);
-        let limited = cx.tuning.budget && !latency.is_zero();
+        let limited = cx.tuning.throttles_background_work && !latency.is_zero();
         self.share = limited.then(|| self.aimd.adjust(latency, used));
         self.sweeps.bytes_per_second = self
             .share

@@ -117,8 +117,8 @@ pub struct Tuning {
     /// the primary spaces its batches to write at most one block's worth of padding per `linger`.
     /// At 60,000 transfers a second, the default wastes 46 bytes per transfer.
     pub linger: Duration,
-    /// A batch of at least this many blocks is sent to one backup, which passes it on to the
-    /// others.
+    /// A batch of at least this many blocks may be relayed: the primary sends the batch to one
+    /// backup, which passes it on to the others. A smaller batch is always sent directly.
     pub relay_blocks: u64,
     /// The primary seals no more batches while at least this many blocks of its log are unapplied.
     /// Several other limits on how far a replica may lag are derived from this one.
@@ -139,7 +139,7 @@ pub struct Tuning {
     /// How often the background scrubber rereads and verifies every stored block.
     pub scrub_period: Duration,
     /// Whether state transfer, scrubbing and maintenance slow down in favour of client traffic.
-    pub budget: bool,
+    pub throttles_background_work: bool,
     /// The disk space to keep in reserve. With fewer free bytes than this, a replica reports its
     /// disk as full. With fewer than half as many, it stops growing its log and tables.
     pub reserve_bytes: u64,
@@ -168,7 +168,7 @@ impl Default for Tuning {
             stride_blocks: 252,
             cache_blocks: 12_288,
             scrub_period: Duration::from_secs(24 * 3600),
-            budget: true,
+            throttles_background_work: true,
             reserve_bytes: 512 << 20,
             clock_accuracy: 1000,
             last_position: Position((1 << 45) - (1 << 32)),

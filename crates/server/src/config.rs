@@ -218,8 +218,8 @@ pub const OPERATOR_MAX_FRAME: u32 = 256 << 10;
 
 /// The most concurrent calls on one connection of a bank. gRPC clients queue further calls
 /// themselves, unseen by the replica, so this limit divided by a call's latency caps a connection's
-/// rate of unary calls. One connection may therefore have all of the bank's calls, except those that
-/// its feeds may need on other connections.
+/// rate of unary calls. To keep that cap high, one connection may use the bank's whole allowance of
+/// calls, less the calls that are reserved for the bank's feeds on other connections.
 pub const BANK_MAX_STREAMS: u32 = (MAX_BANK_CALLS - MAX_BANK_SUBSCRIPTIONS) as u32;
 
 /// The most concurrent calls on one connection of the operator. At 30,000 unary calls a second,

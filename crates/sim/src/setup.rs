@@ -135,7 +135,7 @@ impl Setup {
             stride_blocks: rng.of(&[2, 9, 252]),
             cache_blocks: rng.of(&[0, 0, 8, 16_384]),
             scrub_period: seconds(rng.of(&[5, 20, 24 * 3600])),
-            budget: !rng.one_in(4),
+            throttles_background_work: !rng.one_in(4),
             reserve_bytes: rng.of(&[64 << 10, 1 << 20, 512 << 20]),
             // Let replicas assume that their clocks drift by up to one part in 25 (4%), because
             // clocks in random runs drift far more than real clocks.

@@ -376,8 +376,10 @@ impl ReloadActions {
             return Some(ReloadAction::Recompute(own));
         }
         // Choose an archived checkpoint from before the table was written, so that the replay
-        // writes the table again. An account table's name does not say when it was written. So for
-        // an account table, each attempt starts one epoch earlier than the last.
+        // writes the table again. An account table's name does not say when it was written, so for
+        // an account table the choice is the newest base before this replica's own checkpoints. The
+        // replay makes that base this replica's checkpoint, so a further attempt goes back another
+        // epoch.
         let made_at = if name.kind == TableKind::AccountTable {
             u32::MAX
         } else {

@@ -1,10 +1,11 @@
 //! State transfer: fetching a peer's checkpoint and the history before it, instead of replaying the
 //! whole log.
 //!
-//! A replica that is empty or far behind chooses the newest checkpoint that a peer gossips
-//! (`ReloadActions::for_lag`) and moves its head there (`Log::skip_to_checkpoint`). The replica
-//! records what it has yet to fetch in its superblock, as a [`Gap`]. This module then fills the
-//! gap: first the checkpoint's tables, so that the state machine can open, and then the history.
+//! The decision to begin a transfer is made in `reload_action.rs`. There, a replica that is empty
+//! or far behind chooses the newest checkpoint that a peer gossips (`ReloadActions::for_lag`). The
+//! replica moves its head to that checkpoint (`Log::skip_to_checkpoint`), and records what it has
+//! yet to fetch in its superblock, as a [`Gap`]. This module then fills the gap: first the
+//! checkpoint's tables, so that the state machine can open, and then the history.
 //!
 //! The transfer is implemented as a [`Sweep`], which finds the blocks missing from the disk and has
 //! the repairer fetch them. So every block is verified by hash, any peer can supply it, and the

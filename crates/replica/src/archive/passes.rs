@@ -55,7 +55,7 @@ struct Slot {
     needed_since: Option<Instant>,
     /// The `epochs` of the last pass that was abandoned because its base checkpoint's tables could
     /// not be found, or 0 if none was. The next pass aims for a later checkpoint.
-    given_up: u32,
+    abandoned_epochs: u32,
     /// Whether the pass has just failed to find one of the base checkpoint's own tables.
     lacks_base: bool,
 }
@@ -217,7 +217,7 @@ impl Passes {
             }
             let gives_up = std::mem::take(&mut slot.lacks_base) && pass.epochs < newest;
             if gives_up {
-                slot.given_up = pass.epochs;
+                slot.abandoned_epochs = pass.epochs;
             }
             if gives_up || pass.is_done() || pass.epochs <= reached {
                 slot.pass = None;
@@ -243,7 +243,7 @@ impl Passes {
         }
         let after = epoch_markers
             .uploaded()
-            .max(self.slots[Goal::Upload as usize].given_up);
+            .max(self.slots[Goal::Upload as usize].abandoned_epochs);
         let behind = (replica.epochs().len() as u32)
             .checked_sub(after)
             .filter(|&behind| behind > 0)?;
@@ -279,7 +279,7 @@ impl Passes {
             .rfind(|(_, readers)| readers.contains(cx.me));
         let from = ours.map_or(epoch_markers.verified(), |(epochs, _)| epochs);
         let mut open = epoch_markers
-            .after(from.max(self.slots[Goal::ReadBack as usize].given_up))
+            .after(from.max(self.slots[Goal::ReadBack as usize].abandoned_epochs))
             .map(|(epochs, readers)| {
                 let reading = bucket_peers
                     .peers

@@ -450,7 +450,9 @@ fn may_adopt(hard_state: HardState, view: View) -> bool {
     // Taking a batch of a later view would raise the log view, which is not allowed in two cases.
     // If `lost_state` is set, the upper bound on what the replica acked (`max_acked_blocks`) is
     // valid only for its current log view. And if the view comes after an offline recovery, the
-    // batch belongs to another incarnation.
+    // batch belongs to another incarnation. A view number does not name its incarnation, but it
+    // does give the generation, which counts the ledger's offline recoveries and restores. Each of
+    // those begins a new incarnation, so the generations are compared instead.
     let is_same_incarnation =
         Founding::generation_of(view) == Founding::generation_of(hard_state.log_view);
     view == hard_state.log_view && is_installed(hard_state)

@@ -698,9 +698,9 @@ impl Money {
         let overdrawn = amount + i128::from(debit.held) - i128::from(debit.balance);
         let beyond_banks = chain_total > BANK_RANGE || closes.is_none() && overdrawn > BANK_RANGE;
         let is_release = closes.is_some() && !moves_money(transfer);
-        let block = self
+        let status_refusal = self
             .scheme
-            .block(caller, debit, credit)
+            .status_refusal(caller, debit, credit)
             .filter(|_| !is_release);
         let original = match transfer.kind {
             TransferKind::Return { original, .. } => Some(original),
@@ -724,7 +724,10 @@ impl Money {
             ),
             (Outcome::HoldNotOpen, closes.is_some() && hold.is_none()),
             (Outcome::HoldMismatch, hold.is_some_and(|hold| !fits(hold))),
-            (block.unwrap_or(Outcome::Accepted), block.is_some()),
+            (
+                status_refusal.unwrap_or(Outcome::Accepted),
+                status_refusal.is_some(),
+            ),
             (
                 Outcome::ReturnTooLate,
                 original.is_some_and(|it| is_too_late(it, time)),

@@ -54,7 +54,7 @@ impl SchemeModel {
     /// The refusal that `caller` gets for a transfer between these accounts because of a frozen
     /// account, a closed account or a suspended bank. A bank gets only `CounterpartyUnavailable` if
     /// the cause is on another bank's side. Returns `None` if none of those causes applies.
-    pub fn block(
+    pub fn status_refusal(
         &self,
         caller: Caller,
         debit: AccountState,

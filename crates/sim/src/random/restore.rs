@@ -62,7 +62,7 @@ impl Nemesis {
 
     /// Plans a restore from the buckets and the `salvaged` old disks. If the planner refuses any of
     /// those disks, `salvaged` is cleared and the plan uses the buckets alone. Returns `None` if
-    /// there is no ledger to restore.
+    /// there is no ledger to restore, or if faults have removed the newest incarnation's origin.
     fn plan_restore(&mut self, cluster: &mut Cluster, salvaged: &mut Vec<Image>) -> Option<Plan> {
         let mut settings = Settings {
             target: self.draw_target(&cluster.world),

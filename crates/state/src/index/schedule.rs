@@ -1,5 +1,5 @@
-//! The compaction schedule: which runs exist, as a function of only the number of segments and the
-//! geometry.
+//! The compaction schedule of the ID index: which of the index's runs exist, as a function of only
+//! the number of segments and the geometry.
 //!
 //! Compaction is size-tiered. Each segment produces a run of the lowest tier, and each aligned
 //! group of `merge_width` runs of one tier is merged into one run of the next, so a key is written
