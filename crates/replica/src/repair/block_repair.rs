@@ -7,6 +7,7 @@ use mendlog_store::{Address, Block, BlockRef, ChainSplicer, LogBlock, Store};
 use mendlog_vsr::BootId;
 
 use super::archive_search::{ArchiveSearch, BucketSource};
+use crate::ArchiveConfig;
 use crate::Event;
 use crate::config::{MAX_DAMAGED_COPIES_PER_RESPONSE, SPLICE_DEPTHS};
 use crate::context::Context;
@@ -69,6 +70,9 @@ pub(super) struct BlockRepair {
     /// How many preceding blocks the current attempt at splicing looks at.
     pub reach: u16,
     chain_splicer: Option<ChainSplicer>,
+    /// Each bucket's last log block before the wanted one, from which splicing can start if no
+    /// replica has an intact block that is nearer.
+    pub splice_starts: [Option<Block>; ArchiveConfig::MAX_BUCKETS],
     /// The block and any preceding log blocks that this repair has tried to write, oldest first.
     /// Every retry writes them all again, because after a failed flush a block may read back intact
     /// without being on the disk.
@@ -164,6 +168,7 @@ impl BlockRepair {
             spliced: false,
             reach: 0,
             chain_splicer: None,
+            splice_starts: Default::default(),
             chain: Vec::new(),
             last_ready_at: Instant(0),
         }
@@ -277,7 +282,9 @@ impl BlockRepair {
                 .after(parent)
                 .knowing(pruned)
         });
-        self.add_damaged_copies(examined.damaged_copies)
+        let archived = self.splice_starts.clone().into_iter().flatten();
+        let archived = archived.map(|block| (block.address().index(), block.bytes().clone()));
+        self.add_damaged_copies(examined.damaged_copies.into_iter().chain(archived))
     }
 
     /// Adds damaged copies and tries to splice them. Returns the blocks to write, if that

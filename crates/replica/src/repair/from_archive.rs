@@ -5,16 +5,19 @@
 //! repair waits only briefly for the answers and then continues without them, but a late answer is
 //! still used. An entry counts as lost only when every bucket has said that it lacks the block. An
 //! outage alone is never treated as a loss.
+//!
+//! A bucket that lacks a log block can still help to splice it. Splicing needs an earlier intact
+//! block to start from, and the only one left may be the last that was archived.
 
 use std::collections::BTreeMap;
 
 use mendlog_archive::{Archive, Miss};
-use mendlog_store::{Block, BlockRef};
+use mendlog_store::{Address, Block, BlockRef};
 
 use super::archive_search::{BucketSource, PerBucket};
 use super::block_repair::BlockRepair;
 use crate::Lane;
-use crate::config::MAX_ARCHIVE_FETCH_BLOCKS;
+use crate::config::{MAX_ARCHIVE_FETCH_BLOCKS, SPLICE_DEPTHS};
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 
@@ -24,11 +27,27 @@ pub(super) struct ArchiveFetcher {
     running: PerBucket,
 }
 
-/// One bucket's answers for a set of blocks. Each log block that was found is followed by the
-/// preceding blocks that were requested with it, newest first.
+/// One bucket's answers for a set of blocks.
 pub(crate) struct FetchedFromArchive {
     bucket: usize,
-    results: Vec<(BlockRef, Result<Vec<Block>, Miss>)>,
+    answers: Vec<Answer>,
+}
+
+/// What one repair wants from a bucket.
+struct Request {
+    name: BlockRef,
+    /// How many preceding log blocks to fetch with it.
+    ancestors: u16,
+    /// Whether to look for a block to start splicing from, if the bucket lacks this one.
+    wants_splice_start: bool,
+}
+
+/// A bucket's answer to one [`Request`].
+struct Answer {
+    name: BlockRef,
+    /// The block and the preceding blocks that were requested with it, newest first.
+    chain: Result<Vec<Block>, Miss>,
+    splice_start: Option<Block>,
 }
 
 impl ArchiveFetcher {
@@ -50,7 +69,12 @@ impl ArchiveFetcher {
             let mut asked = Vec::new();
             for (&block, repair) in due.take(MAX_ARCHIVE_FETCH_BLOCKS) {
                 repair.archive.to_ask[bucket] = false;
-                asked.push((block, repair.ancestors));
+                asked.push(Request {
+                    name: block,
+                    ancestors: repair.ancestors,
+                    // This costs two more calls, so wait until a round has failed without it.
+                    wants_splice_start: repair.rounds > 0,
+                });
             }
             if !asked.is_empty() {
                 self.running[bucket] = true;
@@ -58,7 +82,7 @@ impl ArchiveFetcher {
                 cx.run(Lane::Archive, "fetch from archive", move |_| {
                     Finished::FetchedFromArchive(Payload::new(FetchedFromArchive {
                         bucket,
-                        results: fetch(&archive, &asked),
+                        answers: fetch(&archive, &asked),
                     }))
                 });
             }
@@ -69,17 +93,23 @@ impl ArchiveFetcher {
     pub fn on_fetched(
         &mut self,
         cx: &mut Context,
-        FetchedFromArchive { bucket, results }: FetchedFromArchive,
+        FetchedFromArchive { bucket, answers }: FetchedFromArchive,
         wants: &mut BTreeMap<BlockRef, BlockRepair>,
     ) -> Vec<Block> {
         self.running[bucket] = false;
         let mut to_write = Vec::new();
-        for (name, result) in results {
-            let Some(repair) = wants.get_mut(&name).filter(|repair| repair.is_open()) else {
+        for answer in answers {
+            let Some(repair) = wants
+                .get_mut(&answer.name)
+                .filter(|repair| repair.is_open())
+            else {
                 continue;
             };
             repair.archive.awaited[bucket] = false;
-            match result {
+            if let Some(block) = answer.splice_start {
+                repair.splice_starts[bucket] = Some(block);
+            }
+            match answer.chain {
                 Ok(chain) => {
                     cx.counters.blocks_from_archive += chain.len() as u64;
                     to_write.extend(repair.take(chain));
@@ -92,17 +122,31 @@ impl ArchiveFetcher {
     }
 }
 
-fn fetch(
-    archive: &Archive,
-    asked: &[(BlockRef, u16)],
-) -> Vec<(BlockRef, Result<Vec<Block>, Miss>)> {
-    let names: Vec<BlockRef> = asked.iter().map(|&(name, _)| name).collect();
-    let found = archive.read(&names).into_iter().zip(asked);
+fn fetch(archive: &Archive, requests: &[Request]) -> Vec<Answer> {
+    let names: Vec<BlockRef> = requests.iter().map(|request| request.name).collect();
+    let found = archive.read(&names).into_iter().zip(requests);
     found
-        .map(|(block, &(name, ancestors))| {
-            (name, block.map(|it| with_ancestors(archive, it, ancestors)))
+        .map(|(block, request)| Answer {
+            name: request.name,
+            splice_start: match (&block, request.name.address) {
+                (Err(Miss::Missing), Address::Log(index)) if request.wants_splice_start => {
+                    last_block_before(archive, index)
+                }
+                _ => None,
+            },
+            chain: block.map(|it| with_ancestors(archive, it, request.ancestors)),
         })
         .collect()
+}
+
+/// Returns the bucket's last log block before `index`, if it is near enough to start splicing from.
+/// Its hash is not known, so it is only a hint: the wanted block's hash verifies what is spliced.
+fn last_block_before(archive: &Archive, index: u64) -> Option<Block> {
+    let deepest = SPLICE_DEPTHS.into_iter().max()?;
+    let first = index.saturating_sub(deepest.into());
+    let end = archive.last_listed(first..index).ok()?.min(index);
+    let last = (first..end).next_back()?;
+    archive.read_unverified(&[Address::Log(last)]).pop()
 }
 
 /// Returns a log `block` followed by up to `count` of the blocks before it in the same archive

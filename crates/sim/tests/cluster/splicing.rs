@@ -55,6 +55,34 @@ fn blocks_with_no_header_left_are_spliced_from_the_prune_floor_without_the_archi
 }
 
 #[test]
+fn blocks_with_no_header_left_are_spliced_from_the_last_block_in_the_archive() {
+    let mut cluster = Cluster::with(Setup {
+        buckets: 1,
+        ..Setup::of(1)
+    });
+    let archived = cluster.commit(transfer(1, 2, 100));
+    cut_off_from_archive(cluster.assert_archived(), [A]);
+    let unarchived = [5, 6, 7].map(|amount| cluster.commit(transfer(1, 2, amount)));
+
+    // Only the archive has the block before the unarchived ones, and only the disk has their
+    // entries. No header is left that names the archived block's hash.
+    cluster.crash([A]);
+    cluster.damage_with([A], archived.position, Corruption::Zero);
+    for payment in unarchived {
+        cluster
+            .damage_with([A], payment.position, Corruption::Zero)
+            .put_back([A], payment.position);
+    }
+    cut_off_from_archive(&mut cluster, []).start([A]);
+
+    cluster.assert_serves().assert_holds(archived);
+    for payment in unarchived {
+        cluster.assert_holds(payment);
+    }
+    cluster.assert_repairs();
+}
+
+#[test]
 fn a_new_primary_rewrites_the_uncommitted_blocks_that_it_had_to_splice() {
     let mut cluster = Cluster::of(6);
     let primary = cluster.primary();
