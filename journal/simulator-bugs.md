@@ -393,3 +393,15 @@ The six slowest recoveries of that batch took 14.7 to 19.7 s, of 30 allowed. The
   In the first three, a primary that committed nothing meanwhile was replaced, once or twice.
 
 Neither was changed. A fix would alter when a candidate gives up or when a replica recomputes, and no such change was small enough to make without a large batch of seeds of its own.
+
+## The only block to splice from was in the archive
+
+Seed 6000013501222 was the only failure in about 470,000 at 7dc0136. It lost no entry and gave no wrong answer, but four replicas could not form a view.
+Blocks 232 to 248 had lost their headers on all four, and each of their entries survived on some disk. The archive ended with block 231. The one replica that had pruned to there, and so knew its hash, was outside the four.
+
+A header is rebuilt from the previous block's hash, so splicing has to start at an intact block. The buckets were asked only for the wanted blocks, by hash, and lacked them. Nobody asked for block 231, because no header was left to name it.
+The trace pointed the wrong way at first. It said that the archive was not answering, which was true only of a bucket that had been emptied and could not show whose it was.
+
+Now, once a round of repair has failed, a bucket that lacks a log block also returns its last block before that one. The splicer treats it as one more copy, and the wanted block's hash still verifies the result.
+Using it as a known head, like the prune floor, was rejected: a block from another incarnation would then override the right candidates. With the fix the same seed recovers in 2.2 s.
+The test is `blocks_with_no_header_left_are_spliced_from_the_last_block_in_the_archive`.
