@@ -49,6 +49,10 @@ So the tree costs **0.5 µs an entry**, half as much again as the design's estim
 transfers cheap. It would be about 4% of the 12 to 14 µs that [a quiet machine](../results/2027-01-01-one-machine.md) took at this rate. In full batches a transfer
 takes under 2 µs, so there the tree adds a quarter or more, and one core can hash about two million entries a second.
 
+[Measured later on a quiet machine](../results/2027-01-02-old-and-new.md), receipts added **7% at the peak, which misses the limit of 5%**. Over six replicas,
+a transfer took 74.2, 75.1, 73.5 µs with them, and 69.6, 68.9, 69.4 with the same binary at level 1. That is 0.8 µs on each replica.
+The median second's p99 was 10.0, 11.0, 10.1 ms against 10.4, 9.5, 9.9, and p50 was 0.1 to 0.4 ms higher.
+
 In a profile, SHA-256's compression function was about 58% of the tree's time, and no other function was over 11%. An entry takes five or six
 compressions: one for the commitment, two or three for the leaf, and two for its share of the nodes. Two ways to speed them up were tried alone, and neither
 was worth its `unsafe` code:
