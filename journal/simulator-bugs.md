@@ -405,3 +405,16 @@ The trace pointed the wrong way at first. It said that the archive was not answe
 Now, once a round of repair has failed, a bucket that lacks a log block also returns its last block before that one. The splicer treats it as one more copy, and the wanted block's hash still verifies the result.
 Using it as a known head, like the prune floor, was rejected: a block from another incarnation would then override the right candidates. With the fix the same seed recovers in 2.2 s.
 The test is `blocks_with_no_header_left_are_spliced_from_the_last_block_in_the_archive`.
+
+## A scrub that had to wait for the archive
+
+Seed 7000018100140, at d8a18c0. The simulator's check was wrong. One block of an old segment index was damaged on all six disks, and the log before it was pruned, so it could be neither copied from a peer
+nor recomputed from local files. One bucket refused every call, and the other hung for three replicas. The simulator asked one of those three to scrub, to mend its superblock, and required an answer in 120 s without ending the outage.
+The replica did what [the design](../docs/design/pruning.md) says: it reported that it was waiting for the archive, and went on committing. A scrub has no deadline, and does not end during such a wait.
+The backups were one commit behind in the report only because payments were still going on.
+
+The wait for catch-up, just before that scrub, already healed the buckets in this situation. The scrub now does too, after 10 s, and only if the replica has a damaged block. The limit is still 120 s.
+The simulator's other awaited scrubs come after the buckets are healed. The test is `a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them`.
+
+Three peers could reach a bucket, but had not yet read their own damaged copies. A replica checks its copy at a peer's request only if the peer lacks log entries. Doing that for tables too would have ended this wait,
+but not one in which no replica reaches a bucket, so the check had to change anyway. It was not done: payments do not need the block, and each peer's background scrub finds it.

@@ -41,7 +41,7 @@ pub use disk::{
 };
 use mendlog_base::{ReplicaId, ReplicaSet};
 pub use operations::{account, hold, transfer};
-pub use random::{Run, simulate, simulate_disaster};
+pub use random::{Run, scrub_despite_bucket_faults, simulate, simulate_disaster};
 pub use rng::Rng;
 pub use setup::Setup;
 pub use trace::Trace;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mendlog_archive::{BucketId, Identity, OutageCause};
 use mendlog_base::ReplicaSet;
-use mendlog_replica::Event;
+use mendlog_replica::{Call, Event, Reply};
 use mendlog_store::LedgerId;
 
 use crate::check::{Guarantee, ensure};
@@ -167,6 +167,36 @@ pub(super) fn heal_buckets_if_needed(cluster: &mut Cluster) {
     if cluster.world.truth.pruned().0 > 0 && cluster.has_event(is_on_no_replica) {
         heal_buckets(&mut cluster.world);
     }
+}
+
+/// Has a replica scrub its disk while the buckets may be faulty, with the same time limit as
+/// [`Cluster::scrub`].
+///
+/// A scrub does not end while a damaged block waits for the archive. So if the scrub is slow, the
+/// replica has a damaged block, and a replica has reported such a wait, the buckets are healed. Any
+/// other scrub must end with the buckets' faults in place.
+#[track_caller]
+pub fn scrub_despite_bucket_faults(cluster: &mut Cluster, replica: u8) {
+    let token = cluster.call(replica, Call::Scrub);
+    let deadline = cluster.world.now() + Cluster::RECOVERY * 4;
+    let patience = Cluster::RECOVERY / 3;
+    while !cluster.wait(patience, patience, |cluster| cluster.is_answered(token)) {
+        ensure!(
+            cluster.world.now() < deadline,
+            Guarantee::Live,
+            "replica {replica} never finished its scrub\n{}",
+            cluster.describe()
+        );
+        if cluster.status(replica).damaged_blocks > 0 {
+            heal_buckets_if_needed(cluster);
+        }
+    }
+    let response = cluster.response(token);
+    ensure!(
+        matches!(response, Ok(Reply::Scrubbed(_))),
+        Guarantee::Convergent,
+        "replica {replica} would not scrub: {response:?}"
+    );
 }
 
 /// Heals the buckets, and waits for any calls that were hanging.

@@ -21,6 +21,7 @@ mod upgrades;
 
 use std::time::Duration;
 
+pub use archive::scrub_despite_bucket_faults;
 use archive::{BucketFaults, assert_archive_recovers, heal_buckets};
 pub use disaster::simulate_disaster;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};

@@ -7,7 +7,7 @@ use mendlog_replica::{Call, Rejection, Role, Status};
 use mendlog_state::Query;
 use mendlog_store::BLOCK_SIZE;
 
-use super::archive::{await_healthy_buckets, heal_buckets_if_needed};
+use super::archive::{await_healthy_buckets, heal_buckets_if_needed, scrub_despite_bucket_faults};
 use super::nemesis::Nemesis;
 use crate::check::{Guarantee, ensure};
 use crate::{
@@ -304,7 +304,7 @@ pub(super) fn await_health(cluster: &mut Cluster) {
         .iter()
     {
         // Only a scrub is sure to find a damaged copy of the superblock.
-        cluster.scrub(replica.0);
+        scrub_despite_bucket_faults(cluster, replica.0);
     }
     let sound = |cluster: &Cluster| {
         cluster

@@ -9,7 +9,7 @@ use mendlog_base::{Position, ReplicaId};
 use mendlog_replica::{Call, Event, Lane, PruneReason, Rejection};
 use mendlog_sim::{
     BlockLocation, Cluster, Corruption, Messages, Paid, Setup, is_superblock, millis, replicas,
-    seconds, transfer,
+    scrub_despite_bucket_faults, seconds, transfer,
 };
 use mendlog_store::{FileName, TableKind, TableName};
 
@@ -541,6 +541,34 @@ fn a_table_that_only_an_unreachable_archive_has_is_waited_for_while_payments_go_
             .into_iter()
             .all(|token| cluster.response(token).is_ok())
     );
+    cluster.assert_repairs().assert_holds(paid);
+    assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
+}
+
+#[test]
+fn a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them() {
+    let (mut cluster, paid) = six_pruned();
+    // Stop pruning, so that the segment indexes of an archived epoch stay on the disks.
+    cluster.world.setup.keep = Duration::MAX;
+    cluster.crash(ALL).start(ALL).assert_serves();
+    pass_epochs(&mut cluster, 4).assert_archived();
+    let is_index = |file: &FileName| matches!(file, FileName::Table(name) if name.kind == TableKind::SegmentIndex);
+    let indexes = cluster.files(A).into_iter().filter(is_index);
+    let block = (indexes.min().unwrap(), 0);
+    let is_cut_off = |cluster: &Cluster| !cluster.bucket(0).service().hangs_for.is_empty();
+    cut_off_from_archive(&mut cluster, ALL);
+
+    cluster.damage_block([A, B, C, D, E], block, Corruption::Zero);
+    scrub_despite_bucket_faults(&mut cluster, A);
+    assert!(is_cut_off(&cluster), "a peer had the block");
+
+    cluster
+        .crash(ALL)
+        .damage_block(ALL, block, Corruption::Zero)
+        .start(ALL)
+        .assert_serves();
+    scrub_despite_bucket_faults(&mut cluster, A);
+    assert!(!is_cut_off(&cluster), "only the archive had the block");
     cluster.assert_repairs().assert_holds(paid);
     assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
 }
