@@ -418,3 +418,16 @@ The simulator's other awaited scrubs come after the buckets are healed. The test
 
 Three peers could reach a bucket, but had not yet read their own damaged copies. A replica checks its copy at a peer's request only if the peer lacks log entries. Doing that for tables too would have ended this wait,
 but not one in which no replica reaches a bucket, so the check had to change anyway. It was not done: payments do not need the block, and each peer's background scrub finds it.
+
+## A restore that could not splice what its plan had spliced
+
+Seeds 7000021401093 and 7000009001122, at d8a18c0. Each made a plan from salvaged disks, and then could not carry it out, because a log block had "no intact copy". Nothing was lost, but every retry of that plan failed.
+The block had to be spliced, starting from an earlier block in the archive. A restore looked for that block in one bucket only, the one that its reader preferred.
+Bucket 0 had been emptied. The planner leaves out an empty bucket, so it asked bucket 1. Publishing claims the empty bucket and reads from both, so it asked bucket 0.
+Had bucket 0 only been behind, the planner would have missed the block too, and reported a hole before entries that could be saved.
+
+Splicing now tries each bucket in turn, with a splicer of its own, so that a block from another incarnation cannot spoil the next attempt.
+Reading whole parts with `log_part` was rejected: it follows origins, and a cluster that was recovered and has uploaded nothing has no origin.
+
+The second seed passes at 7dc0136, which cast suspicion on 49b5254. That commit only shifted the run's timing: it does not touch restores, and the first seed fails before it too.
+With the fix, both runs are unchanged up to the restore, and pass. The test is `salvage_splices_from_a_block_that_only_one_store_has`.

@@ -22,6 +22,7 @@ const GUESSES: usize = 16;
 
 /// Collects the damaged copies that replicas hold of a wanted log block and of the blocks before
 /// it, and rebuilds the block from them.
+#[derive(Clone)]
 pub struct ChainSplicer {
     ledger: LedgerId,
     wanted: BlockRef,

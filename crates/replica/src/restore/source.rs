@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use mendlog_archive::{
     Archive, Bucket, Identity, Incarnation, MetadataError, Miss, Outage, Reader, incarnations,
     part_blocks,
@@ -415,17 +414,18 @@ impl Fetcher {
         };
         // Without an intact header, splicing needs the hash of an earlier block. The disks may have
         // pruned every earlier block, so look for the nearest one in the archive.
-        spliced(&splicer).or_else(|| {
-            let earlier = (index.saturating_sub(SPLICE_REACH)..index).rev();
-            let mut archived =
-                earlier.flat_map(|it| self.reader.fetch_unverified(&[Address::Log(it)]));
-            let nearest = archived.next()?;
-            splicer.add(
-                nearest.address().index(),
-                Bytes::copy_from_slice(nearest.bytes()),
-            );
+        let spliced_from = |archive: &Archive| {
+            let mut earlier = (index.saturating_sub(SPLICE_REACH)..index).rev();
+            let nearest =
+                earlier.find_map(|it| archive.read_unverified(&[Address::Log(it)]).pop())?;
+            let mut splicer = splicer.clone();
+            splicer.add(nearest.address().index(), nearest.bytes().clone());
             spliced(&splicer)
-        })
+        };
+        // Try every archive, each by itself. A plan is carried out with more archives than it was
+        // made with, some of them empty, and must still get every block that the planner spliced.
+        let mut archives = self.reader.archives().iter();
+        spliced(&splicer).or_else(|| archives.find_map(spliced_from))
     }
 
     fn read_archives(&self, names: &[BlockRef]) -> Fetched {

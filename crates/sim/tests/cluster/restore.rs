@@ -59,6 +59,17 @@ fn pay_unarchived(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
     paid
 }
 
+/// On every disk, zeroes the first `archived` log blocks and the headers of the next two.
+fn destroy_log_and_next_two_headers(cluster: &mut Cluster, archived: u64) {
+    cluster.tamper(ALL, |drive| {
+        for index in 0..archived + 2 {
+            let destroyed = if index < archived { BLOCK_SIZE } else { 64 };
+            let location = (FileName::LogFile(0), index);
+            drive.medium.edit(location, |it| it[..destroyed].fill(0));
+        }
+    });
+}
+
 fn to(target: Target) -> Settings {
     Settings {
         target,
@@ -207,18 +218,40 @@ fn salvage_splices_blocks_with_no_header_left_whose_parent_is_on_no_disk() {
     let paid = pay(&mut cluster, 2);
     cluster.assert_converges().run_for(seconds(1));
     cluster.stop(ALL).bucket(0).heal();
-    cluster.tamper(ALL, |drive| {
-        for index in 0..archived + 2 {
-            let destroyed = if index < archived { BLOCK_SIZE } else { 64 };
-            let location = (FileName::LogFile(0), index);
-            drive.medium.edit(location, |it| it[..destroyed].fill(0));
-        }
-    });
+    destroy_log_and_next_two_headers(&mut cluster, archived);
     let old = cluster.destroy_all_disks();
 
     let plan = cluster.restore(&Settings::default(), &old);
     assert_eq!(plan.kept.position, paid[1].position);
     assert_goes_on(&mut cluster, &plan);
+}
+
+/// The planner leaves out an empty bucket, and carrying out the plan does not. A bucket that is
+/// only behind is used by both.
+#[test]
+fn salvage_splices_from_a_block_that_only_one_store_has() {
+    for (lacking, removed) in [(0, ""), (1, ""), (0, "/log"), (1, "/log")] {
+        let setup = Setup {
+            buckets: 2,
+            ..Setup::of(6)
+        };
+        let mut cluster = Cluster::led_by(A, setup);
+        let archived = cluster.assert_archived().world.truth.committed().len() as u64;
+        for nth in 0..2 {
+            cluster.bucket(nth).service().outage = Some(OutageCause::Unreachable);
+        }
+        let paid = pay(&mut cluster, 2);
+        cluster.assert_converges().run_for(seconds(1)).stop(ALL);
+        for nth in 0..2 {
+            cluster.bucket(nth).heal();
+        }
+        cluster.bucket(lacking).remove(removed);
+        destroy_log_and_next_two_headers(&mut cluster, archived);
+        let old = cluster.destroy_all_disks();
+
+        let plan = cluster.restore(&Settings::default(), &old);
+        assert_eq!(plan.kept.position, paid[1].position);
+    }
 }
 
 #[test]
