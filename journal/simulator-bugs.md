@@ -431,3 +431,15 @@ Reading whole parts with `log_part` was rejected: it follows origins, and a clus
 
 The second seed passes at 7dc0136, which cast suspicion on 49b5254. That commit only shifted the run's timing: it does not touch restores, and the first seed fails before it too.
 With the fix, both runs are unchanged up to the restore, and pass. The test is `salvage_splices_from_a_block_that_only_one_store_has`.
+
+## A write that was acknowledged during the final read
+
+Seed 7000006500190 reported that the log ended before position 257. The check was wrong, and nothing was lost. The last read of the log began at 6.931 s and was answered as of position 256 at 6.94096 s.
+Entry 257 was proposed at 6.9402 s and acknowledged at 6.94088 s. The two calls overlapped, so either order is linearizable. But `read_log` compared its result with the highest position seen when the read *ended*.
+
+The write was a request to raise the level, and the final checks do not wait for those. It was 3 s old, which at first looked like a stuck queue. The primary keeps only one waiting raise, and a second replaces it.
+That happened twice to this one, and its frontend sent it again each time, within the call's timeout.
+
+An empty page must now reach what was seen before its read began. If more has been seen since, `read_log` reads again, and that page must have it. So the returned log still covers every answer, and a run that passed before is unchanged.
+Waiting for the raises to be answered was rejected, because any other late answer would have caused the same false alarm.
+The test is `a_write_that_is_acknowledged_during_the_last_read_of_the_log_is_not_taken_for_lost`.

@@ -177,11 +177,13 @@ impl Cluster {
         }
     }
 
-    /// Reads the whole log from the running replicas.
+    /// Reads the whole log from the running replicas. The result reaches every position that any
+    /// client has been told of by the time this returns.
     #[track_caller]
     pub fn read_log(&mut self) -> Vec<Entry> {
         let mut log: Vec<Entry> = Vec::new();
         loop {
+            let seen_before = self.world.history.seen();
             let page = self.read(Query::Log {
                 after: Position(log.len() as u64),
                 limit: MAX_ITEMS,
@@ -190,13 +192,17 @@ impl Cluster {
                 panic!("asked for the log, and got {page:?}")
             };
             if entries.is_empty() {
-                let seen = self.world.history.seen();
+                let end = Position(log.len() as u64);
                 ensure!(
-                    log.len() as u64 >= seen.0,
+                    end >= seen_before,
                     Guarantee::Durable,
-                    "the log ends before {seen}"
+                    "the log ends before {seen_before}"
                 );
-                return log;
+                // A read may miss a write that was acknowledged while the read was in progress. In
+                // that case read again, because the next page must have the write.
+                if end >= self.world.history.seen() {
+                    return log;
+                }
             }
             log.extend(entries);
         }

@@ -107,3 +107,28 @@ fn a_hold_expires_across_a_failover() {
         matches!(last, Some((Operation::Transfer(expiry), _)) if expiry.kind.closes() == Some(held.transfer.id))
     );
 }
+
+#[test]
+fn a_write_that_is_acknowledged_during_the_last_read_of_the_log_is_not_taken_for_lost() {
+    // Try a range of delays, so that some writes commit while the primary's grant of the last read
+    // is on its way to a distant backup.
+    for write_delay in (0..100).step_by(2) {
+        let mut cluster = Cluster::of(6);
+        let primary = cluster.primary();
+        let frontend = (primary + 1) % 6;
+        let distant = cluster.all_but([primary, frontend]);
+        cluster.delay([primary], distant, millis(20)).delay(
+            [frontend],
+            [primary],
+            millis(write_delay),
+        );
+
+        let token = cluster.submit(frontend, transfer(1, 2, 100));
+        let log = cluster.read_log();
+
+        if cluster.is_answered(token) {
+            assert_eq!(log.len(), 5, "four accounts and the transfer");
+        }
+        cluster.assert_guarantees_hold();
+    }
+}
