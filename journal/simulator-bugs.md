@@ -443,3 +443,16 @@ That happened twice to this one, and its frontend sent it again each time, withi
 An empty page must now reach what was seen before its read began. If more has been seen since, `read_log` reads again, and that page must have it. So the returned log still covers every answer, and a run that passed before is unchanged.
 Waiting for the raises to be answered was rejected, because any other late answer would have caused the same false alarm.
 The test is `a_write_that_is_acknowledged_during_the_last_read_of_the_log_is_not_taken_for_lost`.
+
+## A scrub never returned to the blocks that it had skipped
+
+Seed 7000023000076 lost no entry and gave no wrong answer. Replica 1 still kept an epoch that its peers had pruned, and lacked one of its log blocks and two of its segment indexes.
+Its bucket had just been hanging, so the repairs did not wait for it. For 3 ms the log block counted as awaited from the archive, and in that state a scrub goes past whatever no peer has.
+It went past the root block of each index, and so past the leaves whose hashes the root holds. The roots arrived 9 ms later. Nothing then looked at the leaves, and the replica reported no damage.
+The next background pass would have found them, by default within a day. It looked as if the files were wholly absent, but each had its root.
+
+The scrubber now remembers each such block of hashes, whichever sweep met it. When its repair ends, the scrubber checks the table again, with the segment's log blocks if it is a segment index.
+The status shows at least one damaged block until that is done. The same holds when the scrub went on because of a lost entry or a full disk. A restart forgets the list, and leaves those blocks to the background pass.
+
+Making the scrub wait for the archive was rejected: an outage would stop the search for other damage, and the other two cases would remain.
+The test is `blocks_that_a_scrub_skipped_are_checked_once_the_archive_supplies_their_hashes`.

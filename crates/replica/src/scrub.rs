@@ -1,9 +1,11 @@
-//! The scrubber, which looks for damage before a reader meets it. It runs three kinds of [`Sweep`]:
-//! a slow background pass over every block, a fast pass when an operator asks for one, and a check
-//! of the blocks around any damage that is found.
+//! The scrubber, which looks for damage before a reader meets it. It runs four kinds of [`Sweep`]:
+//! a slow background pass over every block, a fast pass when an operator asks for one, a check of
+//! the blocks around any damage that is found, and a check of the blocks that any of these skipped.
+
+use std::collections::BTreeSet;
 
 use mendlog_base::Instant;
-use mendlog_store::{Address, BLOCK_SIZE};
+use mendlog_store::{Address, BLOCK_SIZE, BlockRef};
 
 use crate::apply::{CheckpointSet, ScanRange, Sweep, Swept};
 use crate::budget::{Budget, RateLimit};
@@ -14,7 +16,7 @@ use crate::repair::{Repairer, StepId};
 use crate::superblock::SuperblockWriter;
 use crate::{CallToken, Effect, Reply, ScrubReport};
 
-/// The state of all three kinds of scrub.
+/// The state of all four kinds of scrub.
 pub(crate) struct Scrubber {
     round: Round,
     /// The segment that the background pass has reached. It is kept in the superblock, so that the
@@ -22,6 +24,7 @@ pub(crate) struct Scrubber {
     pub reached: u32,
     pace: RateLimit,
     nearby: Sweep,
+    skipped: Skipped,
     /// The calls that are waiting for the next requested scrub to start. A call cannot share a
     /// scrub that began before it arrived. `None` stands for an internal request that needs no
     /// reply.
@@ -50,6 +53,60 @@ struct ScrubPass {
     superblock_before: ScrubReport,
 }
 
+/// Checks the blocks that a sweep skipped because their hashes were in a block that could not be
+/// repaired then. That block may be repaired a moment later, such as when the archive answers.
+/// Without this check, the rest of a missing table would stay missing until the next pass.
+#[derive(Default)]
+struct Skipped {
+    /// The blocks that held the hashes. Each stays here until its table has been checked again.
+    hash_blocks: BTreeSet<BlockRef>,
+    /// The check that is under way, and which of `hash_blocks` it is for.
+    recheck: Option<(Sweep, Vec<BlockRef>)>,
+}
+
+impl Skipped {
+    /// Records what `sweep` has skipped since the last call.
+    fn take_from(&mut self, sweep: &mut Sweep) {
+        self.hash_blocks.extend(sweep.unreadable_hashes.drain(..));
+    }
+
+    /// Advances the check, or starts one for the hash blocks whose repairs have ended.
+    fn poll(
+        &mut self,
+        cx: &mut Context,
+        repairer: &Repairer,
+        checkpoints: &CheckpointSet,
+        log: &Log,
+        budget: &mut Budget,
+    ) {
+        if let Some((sweep, _)) = &mut self.recheck {
+            sweep.poll(cx, repairer, checkpoints, 1, &mut budget.sweeps);
+        }
+        if let Some((mut sweep, repaired)) = self.recheck.take_if(|(sweep, _)| sweep.is_done()) {
+            self.hash_blocks.retain(|block| !repaired.contains(block));
+            self.take_from(&mut sweep);
+        }
+        if self.recheck.is_some() {
+            return;
+        }
+        let hash_blocks = self.hash_blocks.iter().copied();
+        let repaired: Vec<_> = hash_blocks.filter(|it| !repairer.wants(it)).collect();
+        if repaired.is_empty() {
+            return;
+        }
+        // List the ranges afresh, since the checkpoint may have changed since they were skipped.
+        let was_skipped = |range: &ScanRange| {
+            range.table().is_some_and(|table| {
+                let is_in_table = |it: &BlockRef| matches!(it.address, Address::Table(name, _) if name == table.name);
+                repaired.iter().any(is_in_table)
+            })
+        };
+        let sweep = Sweep::over(checkpoints.all_ranges(log).filter(was_skipped));
+        self.recheck = Some((sweep, repaired));
+        cx.wake = cx.now;
+    }
+}
+
 impl Scrubber {
     /// A scrubber whose background pass will resume at segment `reached`.
     pub fn new(cx: &Context, reached: u32) -> Self {
@@ -59,6 +116,7 @@ impl Scrubber {
             reached,
             pace: RateLimit::default(),
             nearby: Sweep::default(),
+            skipped: Skipped::default(),
             waiting: Vec::new(),
             pass: None,
         }
@@ -74,6 +132,7 @@ impl Scrubber {
     pub fn restart(&mut self, cx: &Context) {
         self.round = Round::NotBefore(cx.now);
         self.nearby = Sweep::default();
+        self.skipped.recheck = None;
         if let Some(pass) = &mut self.pass {
             // The new sweep's report will replace the old one's, so carry over the damage already
             // found, and count it as repaired. If rebuilding the state machine does not in fact
@@ -113,6 +172,11 @@ impl Scrubber {
         self.pass.as_ref().is_none_or(|pass| pass.sweep.is_none())
     }
 
+    /// Whether some blocks have yet to be checked because their hashes were damaged.
+    pub fn has_skipped_blocks(&self) -> bool {
+        !self.skipped.hash_blocks.is_empty()
+    }
+
     /// Advances the requested scrub, and replies when it is done.
     pub fn poll_requests(
         &mut self,
@@ -135,12 +199,7 @@ impl Scrubber {
         }
         let Some(pass) = &mut self.pass else { return };
         if pass.sweep.is_none() && checkpoints.can_list() {
-            pass.sweep = Some(Sweep::over(
-                checkpoints
-                    .segment_ranges(0)
-                    .into_iter()
-                    .chain(checkpoints.other_ranges(log)),
-            ));
+            pass.sweep = Some(Sweep::over(checkpoints.all_ranges(log)));
         }
         let Some(sweep) = &mut pass.sweep else { return };
         sweep.poll(
@@ -150,6 +209,7 @@ impl Scrubber {
             MAX_SCRUB_JOBS,
             &mut budget.sweeps,
         );
+        self.skipped.take_from(sweep);
         if !sweep.is_done() || superblock_writer.is_checking() {
             return;
         }
@@ -164,7 +224,7 @@ impl Scrubber {
         cx.wake = cx.now;
     }
 
-    /// Advances the background pass, and the checks around recent damage.
+    /// Advances the background pass, the checks around recent damage, and those of skipped blocks.
     pub fn poll_background(
         &mut self,
         cx: &mut Context,
@@ -182,6 +242,8 @@ impl Scrubber {
         }
         self.nearby
             .poll(cx, repairer, checkpoints, 1, &mut budget.sweeps);
+        self.skipped.take_from(&mut self.nearby);
+        self.skipped.poll(cx, repairer, checkpoints, log, budget);
 
         let (sweep, began) = match &mut self.round {
             Round::NotBefore(at) if cx.due(*at) => {
@@ -196,6 +258,7 @@ impl Scrubber {
         };
         let before = sweep.report.checked;
         sweep.poll(cx, repairer, checkpoints, 1, &mut self.pace);
+        self.skipped.take_from(sweep);
         cx.counters.scrubbed_blocks += sweep.report.checked - before;
         match &self.round {
             Round::Segments(sweep, _) if sweep.is_done() => {
@@ -228,7 +291,11 @@ impl Scrubber {
             Round::NotBefore(_) => None,
         };
         let pass = self.pass.as_mut().and_then(|pass| pass.sweep.as_mut());
-        for sweep in round.into_iter().chain(pass).chain([&mut self.nearby]) {
+        let recheck = self.skipped.recheck.as_mut().map(|(sweep, _)| sweep);
+        for sweep in [round, pass, Some(&mut self.nearby), recheck]
+            .into_iter()
+            .flatten()
+        {
             sweep.on_swept(cx, id, swept, repairer, checkpoints);
         }
     }

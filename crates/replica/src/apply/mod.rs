@@ -361,6 +361,13 @@ impl CheckpointSet {
         }
     }
 
+    /// All the ranges to scrub.
+    pub fn all_ranges(&self, log: &Log) -> impl Iterator<Item = ScanRange> {
+        self.segment_ranges(0)
+            .into_iter()
+            .chain(self.other_ranges(log))
+    }
+
     /// The ranges to scrub for the segments numbered `from` and later, leaving out those that state
     /// transfer has not fetched yet.
     pub fn segment_ranges(&self, from: u32) -> Vec<ScanRange> {

@@ -84,7 +84,8 @@ impl ScanRange {
             .map(|table| table.name.first)
     }
 
-    fn table(&self) -> Option<Table> {
+    /// The table that holds this range's hashes.
+    pub fn table(&self) -> Option<Table> {
         match self {
             Self::Table(table) | Self::History(SegmentIndex { table, .. }) => Some(*table),
             Self::Tail(_) => None,
@@ -109,6 +110,9 @@ pub(crate) struct Sweep {
     /// How many blocks have been checked, and repaired if necessary.
     passed: u64,
     pub report: ScrubReport,
+    /// The damaged blocks that held the hashes of blocks which the sweep therefore skipped. The
+    /// scrubber drains this list.
+    pub unreadable_hashes: Vec<BlockRef>,
 }
 
 struct Step {
@@ -302,6 +306,7 @@ impl Sweep {
             report,
             passed,
             waits_for_lost,
+            unreadable_hashes,
             ..
         } = self;
         steps.retain_mut(|step| {
@@ -311,7 +316,12 @@ impl Sweep {
             while let Some((block, cause)) = wants.last() {
                 match repairer.wants(block) {
                     true if *waits_for_lost || !repairer.is_beyond_repair(block) => return true,
-                    true => *again = false,
+                    true => {
+                        if *again && *cause == Cause::Damage {
+                            unreadable_hashes.push(*block);
+                        }
+                        *again = false;
+                    }
                     false => report.repaired += u64::from(*cause == Cause::Damage),
                 }
                 wants.pop();

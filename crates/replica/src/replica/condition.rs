@@ -439,7 +439,10 @@ impl Replica {
     }
 
     fn damaged_blocks(&self) -> u64 {
-        self.repairer.summary().damaged
+        // A repaired block still counts until the blocks whose hashes it holds have been checked.
+        // Otherwise a replica that lacks the rest of a table would briefly report no damage.
+        let at_least = u64::from(self.scrubber.has_skipped_blocks());
+        self.repairer.summary().damaged.max(at_least)
             + self.superblock_writer.damaged_blocks()
             + u64::from(self.log.hole().is_some())
     }

@@ -61,7 +61,8 @@ pub struct Status {
     /// The number of open holds of each bank that has any. It may be slightly older than the other
     /// fields.
     pub holds_by_bank: HoldCounts,
-    /// The blocks that are known to be damaged and have not been repaired yet.
+    /// The blocks that are known to be damaged and have not been repaired yet. It is at least 1
+    /// while blocks remain unchecked because their hashes were damaged.
     pub damaged_blocks: u64,
     /// How many blocks the replica has yet to fetch to catch up.
     pub missing_blocks: u64,

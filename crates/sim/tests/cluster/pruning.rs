@@ -11,6 +11,7 @@ use mendlog_sim::{
     BlockLocation, Cluster, Corruption, Messages, Paid, Setup, is_superblock, millis, replicas,
     scrub_despite_bucket_faults, seconds, transfer,
 };
+use mendlog_state::SegmentIndex;
 use mendlog_store::{FileName, TableKind, TableName};
 
 use crate::fixtures::*;
@@ -571,6 +572,33 @@ fn a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them() {
     assert!(!is_cut_off(&cluster), "only the archive had the block");
     cluster.assert_repairs().assert_holds(paid);
     assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
+}
+
+#[test]
+fn blocks_that_a_scrub_skipped_are_checked_once_the_archive_supplies_their_hashes() {
+    let mut cluster = Cluster::led_by(A, archived(3, Duration::ZERO));
+    cut_off_from_archive(&mut cluster, [C]);
+    let first = cluster.commit(transfer(1, 2, 100));
+    let later = cluster.commit_blocks(4).commit(transfer(1, 2, 200));
+    prune(&mut cluster, [A, B], later.position).assert_converges();
+
+    // Only the archive can repair these. The second entry's hash is in a missing segment index.
+    cluster
+        .damage([C], first.position)
+        .damage([C], later.position);
+    for segment in 1..cluster.world.setup.geometry.epoch_segments() {
+        let index = FileName::Table(SegmentIndex::table_name(segment));
+        cluster.tamper([C], |drive| drive.medium.lose_file(index));
+    }
+    let report = cluster.stall([C], Lane::Archive).scrub(C);
+    assert!(report.damaged > report.repaired);
+
+    // The archive answers before C would recompute the indexes, which would rewrite them whole.
+    cut_off_from_archive(&mut cluster, []).unstall([C], Lane::Archive);
+    cluster.run_until("C reports no damage", |it| it.status(C).damaged_blocks == 0);
+    assert_eq!(cluster.status(C).pruned, Position(0));
+    assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
+    cluster.assert_verifies(C);
 }
 
 #[test]
