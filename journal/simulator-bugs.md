@@ -413,7 +413,7 @@ nor recomputed from local files. One bucket refused every call, and the other hu
 The replica did what [the design](../docs/design/pruning.md) says: it reported that it was waiting for the archive, and went on committing. A scrub has no deadline, and does not end during such a wait.
 The backups were one commit behind in the report only because payments were still going on.
 
-The wait for catch-up, just before that scrub, already healed the buckets in this situation. The scrub now does too, after 10 s, and only if the replica has a damaged block. The limit is still 120 s.
+The wait for catch-up, just before that scrub, already healed the buckets in this situation. The scrub now does too, after 10 s, and only if that replica's status says that it is waiting for the archive, and not for a block of a segment index that a peer could supply. The limit is still 120 s.
 The simulator's other awaited scrubs come after the buckets are healed. The test is `a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them`.
 
 Three peers could reach a bucket, but had not yet read their own damaged copies. A replica checks its copy at a peer's request only if the peer lacks log entries. Doing that for tables too would have ended this wait,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use mendlog_archive::{BucketId, Identity, OutageCause};
 use mendlog_base::ReplicaSet;
 use mendlog_replica::{Call, Event, Reply};
-use mendlog_store::LedgerId;
+use mendlog_store::{Address, FileName, LedgerId, TableKind};
 
 use crate::check::{Guarantee, ensure};
 use crate::{BucketLie, Cluster, Fault, Rng, Setup, World, micros, millis, seconds};
@@ -172,9 +172,9 @@ pub(super) fn heal_buckets_if_needed(cluster: &mut Cluster) {
 /// Has a replica scrub its disk while the buckets may be faulty, with the same time limit as
 /// [`Cluster::scrub`].
 ///
-/// A scrub does not end while a damaged block waits for the archive. So if the scrub is slow, the
-/// replica has a damaged block, and a replica has reported such a wait, the buckets are healed. Any
-/// other scrub must end with the buckets' faults in place.
+/// A scrub does not end while a damaged block waits for the archive. So if the scrub is slow and
+/// the replica [needs the archive](needs_archive), the buckets are healed. Any other scrub must end
+/// with the buckets' faults in place.
 #[track_caller]
 pub fn scrub_despite_bucket_faults(cluster: &mut Cluster, replica: u8) {
     let token = cluster.call(replica, Call::Scrub);
@@ -187,7 +187,7 @@ pub fn scrub_despite_bucket_faults(cluster: &mut Cluster, replica: u8) {
             "replica {replica} never finished its scrub\n{}",
             cluster.describe()
         );
-        if cluster.status(replica).damaged_blocks > 0 {
+        if needs_archive(cluster, replica) {
             heal_buckets_if_needed(cluster);
         }
     }
@@ -197,6 +197,35 @@ pub fn scrub_despite_bucket_faults(cluster: &mut Cluster, replica: u8) {
         Guarantee::Convergent,
         "replica {replica} would not scrub: {response:?}"
     );
+}
+
+/// Whether this replica's status says that it is waiting for the archive now. A wait for a segment
+/// index does not count if a peer that has pruned no further has the block intact.
+fn needs_archive(cluster: &Cluster, replica: u8) -> bool {
+    let status = cluster.status(replica);
+    if status.damaged_blocks == 0 || !status.trouble.contains("the archive is not answering") {
+        return false;
+    }
+    let awaited = cluster
+        .replica_events(replica)
+        .filter_map(|event| match event {
+            Event::AwaitingArchive(address) => Some(*address),
+            _ => None,
+        });
+    let (file, index) = match awaited.last() {
+        Some(address @ Address::Table(name, _)) if name.kind == TableKind::SegmentIndex => {
+            (FileName::Table(name), address.index())
+        }
+        other => return other.is_some(),
+    };
+    !cluster.running().iter().any(|peer| {
+        if peer.0 == replica || cluster.status(peer.0).pruned > status.pruned {
+            return false;
+        }
+        let medium = &cluster.world.drive(peer).medium;
+        let copy = medium.read(file, index, 1);
+        copy.is_ok_and(|copy| medium.intended((file, index)) == Some(&copy))
+    })
 }
 
 /// Heals the buckets, and waits for any calls that were hanging.

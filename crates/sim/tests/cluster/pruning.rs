@@ -546,8 +546,8 @@ fn a_table_that_only_an_unreachable_archive_has_is_waited_for_while_payments_go_
     assert!(!cluster.has_event(|event| matches!(event, Event::Recomputing(_))));
 }
 
-#[test]
-fn a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them() {
+/// A pruned cluster, and a block of an archived segment index that every disk still has.
+fn six_pruned_with_an_archived_index() -> (Cluster, Paid, BlockLocation) {
     let (mut cluster, paid) = six_pruned();
     // Stop pruning, so that the segment indexes of an archived epoch stay on the disks.
     cluster.world.setup.keep = Duration::MAX;
@@ -556,6 +556,24 @@ fn a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them() {
     let is_index = |file: &FileName| matches!(file, FileName::Table(name) if name.kind == TableKind::SegmentIndex);
     let indexes = cluster.files(A).into_iter().filter(is_index);
     let block = (indexes.min().unwrap(), 0);
+    (cluster, paid, block)
+}
+
+#[test]
+#[should_panic(expected = "never finished its scrub")]
+fn a_random_run_fails_if_a_scrub_waits_for_the_archive_while_a_peer_has_the_block() {
+    let (mut cluster, _, block) = six_pruned_with_an_archived_index();
+    cut_off_from_archive(&mut cluster, ALL);
+    // The partition stands for a bug that keeps A from fetching F's copy.
+    cluster
+        .partition([F])
+        .damage_block([A, B, C, D, E], block, Corruption::Zero);
+    scrub_despite_bucket_faults(&mut cluster, A);
+}
+
+#[test]
+fn a_random_run_heals_the_buckets_for_a_scrub_only_if_the_scrub_needs_them() {
+    let (mut cluster, paid, block) = six_pruned_with_an_archived_index();
     let is_cut_off = |cluster: &Cluster| !cluster.bucket(0).service().hangs_for.is_empty();
     cut_off_from_archive(&mut cluster, ALL);
 
