@@ -456,3 +456,15 @@ The status shows at least one damaged block until that is done. The same holds w
 
 Making the scrub wait for the archive was rejected: an outage would stop the search for other damage, and the other two cases would remain.
 The test is `blocks_that_a_scrub_skipped_are_checked_once_the_archive_supplies_their_hashes`.
+
+## A check that remembered another disk's superblock
+
+Seed 7000010501206 at d8a18c0 reported that a replica wrote a raise before its superblock required the level. The check was wrong, and the replica was right.
+An image of the disk was taken while its superblock required level 2 and the raise was written but not flushed. The machine then ran on an older image, and flushed superblocks that required level 1.
+When the first image was put back, the start flushed the raise. The check compared it with the last superblock that the *machine* had flushed, although both slots on that disk required level 2.
+
+The check now reads the level from the disk at each start, and follows the flushes from there. That is also stricter: a wiped or rolled-back disk no longer inherits the higher level of the disk before it. The check now runs in scripted tests too.
+Keeping the remembered level with the disk image was rejected, because it would miss an unflushed superblock that survives a power cut.
+
+The first guess was that a repair or a state transfer had written the block, since neither goes through the log's guard. But a repair rewrites only what was in the log already, and a transfer waits for the superblock that names its checkpoint and that checkpoint's level.
+The test is `rule_18_an_unflushed_raise_in_a_disk_image_is_checked_against_that_images_superblock`.

@@ -170,8 +170,12 @@ impl RecordedLog {
     /// Decodes a block of the superblock file. Returns `None` if the first copy of the superblock
     /// in that block is not intact.
     pub fn decode(block: &[u8]) -> Option<Self> {
-        let copy = superblock::decode_first_copy(block)?;
-        let state = Superblock::deserialize(&mut &copy.contents[..]).ok()?.state;
+        Self::from_contents(&superblock::decode_first_copy(block)?.contents)
+    }
+
+    /// Decodes the contents of one copy of a superblock.
+    pub fn from_contents(mut contents: &[u8]) -> Option<Self> {
+        let state = Superblock::deserialize(&mut contents).ok()?.state;
         Some(Self {
             view: state.critical.hard_state.view,
             log_view: state.critical.hard_state.log_view,

@@ -255,6 +255,15 @@ impl Medium {
             .collect()
     }
 
+    /// A copy of this directory that has only the superblock's files.
+    pub(crate) fn superblock_files(&self) -> Self {
+        let files = self.files.iter().filter(|it| is_superblock(*it.0));
+        Self {
+            files: files.map(|(&name, file)| (name, file.clone())).collect(),
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn used_bytes(&self) -> u64 {
         self.files
             .values()

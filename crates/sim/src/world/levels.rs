@@ -14,10 +14,12 @@ use bytes::Bytes;
 use mendlog_base::{Level, ReplicaId};
 use mendlog_replica::{Message, RecordedLog, Release};
 use mendlog_state::raised_level;
+use mendlog_store::superblock;
 
 use super::{CrashKind, World};
-use crate::Mark;
 use crate::check::{Guarantee, ensure, parse};
+use crate::disk::{Medium, SimulatedDisk};
+use crate::{Mark, Rng};
 
 /// What the checks remember about one machine.
 #[derive(Clone, Copy, Default)]
@@ -27,7 +29,8 @@ struct Seen {
     /// The highest level that the machine's running process has claimed to be in force. That claim
     /// has already been checked against the committed log.
     claimed: Level,
-    /// The level that the machine's last flushed superblock requires.
+    /// The level required by the last superblock that the machine's process has flushed, or else by
+    /// the one that was on the disk when the process started.
     required_on_disk: Level,
     /// Whether the machine's process has stopped, or has refused to start, because it does not
     /// offer the cluster's level.
@@ -52,6 +55,9 @@ impl World {
         seen.offered = seen.offered.max(release.level);
         seen.claimed = Level::FIRST;
         seen.is_outdated = false;
+        // Do not rely on the last flush that was seen. The disk may have been rolled back or
+        // replaced since then, or an unflushed superblock may have survived a power cut.
+        seen.required_on_disk = required_level(&self.machines[me.index()].disk.drive().medium);
     }
 
     /// Whether a link to the replica `to` would carry this message. A real link drops the kinds of
@@ -113,9 +119,9 @@ impl World {
         }
         // Skip an offline tool's writes. A restore writes the superblock last, which is safe
         // because a disk with no superblock counts as empty. Also skip damaged disks, which may
-        // have lost a superblock write, and runs that have no simulated upgrades.
+        // have lost a superblock write.
         let machine = &self.machines[me.index()];
-        if !self.levels.rolls_forward || !is_by_replica || machine.disk.drive().medium.tampered {
+        if !is_by_replica || machine.disk.drive().medium.tampered {
             return;
         }
         let blocks = blocks.iter().cloned().filter_map(parse);
@@ -168,4 +174,13 @@ impl World {
         self.machine(me).release = Release::NEWEST;
         self.start(me);
     }
+}
+
+/// The level that the newest superblock on a disk requires. It reads a copy of the disk, so that it
+/// sets off no fault and does not change the run.
+fn required_level(medium: &Medium) -> Level {
+    let disk = SimulatedDisk::new(medium.superblock_files(), Rng::new(0));
+    let newest = superblock::read(&disk).newest;
+    let recorded = newest.and_then(|copy| RecordedLog::from_contents(&copy.contents));
+    recorded.map_or(Level::FIRST, |it| it.required_level)
 }

@@ -5,7 +5,9 @@ use mendlog_base::{Level, ReplicaId};
 use mendlog_ledger::{Control, Operation, Outcome};
 use mendlog_replica::restore::{Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, Release, Reply, StopReason};
-use mendlog_sim::{Cluster, Messages, Setup, account, is_superblock, replicas, seconds, transfer};
+use mendlog_sim::{
+    Cluster, Fault, Files, Messages, Setup, account, is_superblock, replicas, seconds, transfer,
+};
 use mendlog_store::FileName;
 
 const OLD: Release = Release::ALL[Release::ALL.len() - 2];
@@ -253,6 +255,50 @@ fn rule_18_a_raise_reaches_the_log_only_after_the_superblock_requires_its_level(
         contents(&cluster, backup) == before,
         "the raise was written first"
     );
+}
+
+#[test]
+fn rule_18_an_unflushed_raise_in_a_disk_image_is_checked_against_that_images_superblock() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let primary = cluster.primary();
+    let backup = (primary + 1) % 6;
+    let before = cluster.run_for(seconds(1)).disk_image(backup);
+    let end = cluster.status(backup).durable;
+    // A failed flush keeps, drops or tears the raise at random, so take an image after each of
+    // several.
+    for _ in 0..8 {
+        cluster.arm_fault([backup], Fault::FailedFlush, Files::Log);
+    }
+    let call = raise_call(&mut cluster);
+    cluster.call(primary, call);
+    let mut images = Vec::new();
+    for failures in 1..=8 {
+        cluster.run_until("the backup fails to flush the raise", |it| {
+            it.world.coverage.injected(Fault::FailedFlush) >= failures
+        });
+        images.push(cluster.disk_image(backup));
+    }
+
+    let mut has_found_raise = false;
+    let batches = ["prepare", "pulled"].map(|kind| Messages::of(kind).to([backup]));
+    cluster.settle();
+    for kind in batches {
+        cluster.lose(kind);
+    }
+    for image in &images {
+        // The last superblock that the machine flushes requires only the old level.
+        cluster.roll_back(backup, &before).start([backup]).settle();
+        assert_eq!(cluster.status(backup).required_level, OLD.level);
+
+        // This start flushes the raise before it writes any superblock.
+        cluster.roll_back(backup, image).start([backup]).settle();
+        let status = cluster.status(backup);
+        if status.durable > end {
+            assert_eq!(status.required_level, NEW.level);
+            has_found_raise = true;
+        }
+    }
+    assert!(has_found_raise, "no image has the raise");
 }
 
 #[test]
