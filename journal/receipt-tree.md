@@ -63,6 +63,38 @@ was worth its `unsafe` code:
 | The same, two inputs interleaved | 36 | 36 |
 | Sixteen inputs at once with AVX-512, as the compiler vectorized it | 38 | 89 |
 
+## Cutting the processor time
+
+After that miss, the tree's time was cut by about a fifth. **That is probably not enough for 5%:** by proportion, 6.9% becomes about 5.5%.
+The peak has not been measured again on a quiet machine.
+
+In a profile of the background threads under load, SHA-256 was about half of the tree's time. Parsing and encoding entries was most of the rest.
+Salts were about 2%, and neither wake-ups nor signatures stood out. These changes were made, and no hash changed:
+
+- With AVX-512, sixteen inputs are hashed at once, through the safe functions of the `pulp` crate. Other processors hash one at a time, as before.
+  To fill the sixteen lanes, a task hashes consecutive batches together, and builds the tree level by level.
+  Alone on one thread, an entry's six compressions went from 346 and 366 ns to 175 and 181. Under load, the gain was only about half of that.
+- A leaf's numbers are written without a branch on their length, its IDs are written in place, and each block is prefetched.
+  These three were measured only together, and their gain is near the noise.
+
+The table has the background threads' microseconds for each entry on one replica, over 8 s, with six replicas, single transfers and data in memory.
+Other work kept the 32 cores at a load of about 30. At 40,000 a second, the four builds ran side by side.
+
+| | 100,000 a second | 40,000 a second |
+|---|---|---|
+| Level 1 | 0.21, 0.21, 0.21, 0.19 | 0.13, 0.10, 0.11 |
+| Before | 0.71, 0.78, 0.75, 0.77, 0.75 | 0.77, 0.71, 0.62 |
+| Sixteen at once | 0.69, 0.68, 0.64 | 0.67, 0.57, 0.58 |
+| And the faster encoding | 0.65, 0.62 | 0.54, 0.62, 0.59 |
+
+So the tree went from about 0.55 to 0.43 µs. In one pair of runs under the profiler, sixteen at once gained nothing: 0.83 against 0.80.
+The quiet machine's 0.8 µs was for all threads. These runs were too noisy to show where its other 0.25 goes.
+
+| Also tried | Why not |
+|---|---|
+| The `fearless_simd` crate, which has no dependencies | It uses AVX-512 only if the processor also reports `xsaves`, which this virtual machine does not |
+| Passing entries to the hasher through an iterator | Each entry was copied twice more, which took about 5% of the background threads' time |
+
 ## A flood of calls
 
 `benchmarks/overload.py floods`, at a load of 180 to 260 from other work, so only the comparison means anything. While 2,600 to 2,800 receipts a second were

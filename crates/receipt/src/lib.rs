@@ -26,7 +26,7 @@ mod verify;
 pub use checkpoint::{Checkpoint, SignedCheckpoint};
 pub use error::Error;
 pub use key::{PublicKey, Signature, Signer};
-pub use leaf::{Opening, start_leaf};
+pub use leaf::{Opening, hash_leaves, start_leaf};
 pub use name::{KeyName, Origin};
 pub use proof::{Consistency, Receipt};
 pub use text::MAX_TEXT_SIZE;

@@ -5,7 +5,12 @@
 
 use std::ops::Range;
 
-use crate::sha256::sha256;
+use crate::sha256::{sha256, sha256_each};
+
+/// The first byte that is hashed for a leaf.
+pub(crate) const LEAF_PREFIX: u8 = 0;
+/// The first byte that is hashed for an interior node.
+const NODE_PREFIX: u8 = 1;
 
 /// A SHA-256 hash of a leaf or of an interior node.
 pub type TreeHash = [u8; 32];
@@ -13,13 +18,13 @@ pub type TreeHash = [u8; 32];
 /// The hash of a leaf.
 #[inline]
 pub fn leaf_hash(leaf: &[u8]) -> TreeHash {
-    sha256::<3>(&[&[0], leaf])
+    sha256::<3>(&[&[LEAF_PREFIX], leaf])
 }
 
 /// The hash of an interior node.
 #[inline]
 pub fn node_hash(left: &TreeHash, right: &TreeHash) -> TreeHash {
-    sha256::<2>(&[&[1], left, right])
+    sha256::<2>(&[&[NODE_PREFIX], left, right])
 }
 
 /// A complete subtree, with 2^`level` leaves.
@@ -66,24 +71,36 @@ impl Frontier {
     /// Appends a leaf's hash.
     #[inline]
     pub fn push(&mut self, leaf: TreeHash) {
-        self.push_with(leaf, |_, _| ());
-    }
-
-    /// Appends a leaf's hash, and calls `completed` with each subtree that the leaf completes,
-    /// starting with the leaf itself.
-    #[inline]
-    pub fn push_with(&mut self, leaf: TreeHash, mut completed: impl FnMut(Subtree, &TreeHash)) {
         let mut hash = leaf;
-        for level in 0..=self.size.trailing_ones() {
-            if level > 0 {
-                let left = self.hashes.pop().expect("each set bit has a hash");
-                hash = node_hash(&left, &hash);
-            }
-            let index = self.size >> level;
-            completed(Subtree { level, index }, &hash);
+        for _ in 0..self.size.trailing_ones() {
+            let left = self.hashes.pop().expect("each set bit has a hash");
+            hash = node_hash(&left, &hash);
         }
         self.hashes.push(hash);
         self.size += 1;
+    }
+
+    /// Appends many leaves' hashes, faster than [`push`](Self::push) would. Calls `completed` with
+    /// each subtree that they complete, level by level from the leaves up.
+    pub fn extend(&mut self, leaves: Vec<TreeHash>, mut completed: impl FnMut(Subtree, &TreeHash)) {
+        let old_size = self.size;
+        self.size += leaves.len() as u64;
+        let mut unpaired = Vec::new();
+        let (mut level, mut row) = (0, leaves);
+        while !row.is_empty() {
+            let first = old_size >> level;
+            for (index, hash) in (first..).zip(&row) {
+                completed(Subtree { level, index }, hash);
+            }
+            if first % 2 == 1 {
+                row.insert(0, self.hashes.pop().expect("each set bit has a hash"));
+            }
+            let (pairs, rest) = row.as_chunks::<2>();
+            unpaired.extend_from_slice(rest);
+            row = sha256_each::<2, _>(pairs.len(), |i| [&[NODE_PREFIX], pairs[i].as_flattened()]);
+            level += 1;
+        }
+        self.hashes.extend(unpaired.iter().rev());
     }
 
     /// The tree's root hash.
@@ -280,13 +297,33 @@ mod tests {
         let mut frontier = Frontier::default();
         let mut stored = BTreeMap::new();
         for size in 1..=LEAVES {
-            frontier.push_with(defined_root(size - 1..size), |subtree, hash| {
+            frontier.extend(vec![defined_root(size - 1..size)], |subtree, hash| {
                 assert_eq!(*hash, defined_root(subtree.leaves()));
                 stored.insert(subtree, *hash);
             });
             assert_eq!(frontier.root(), defined_root(0..size));
             let from_stored = root_hash(size, |subtree| stored.get(&subtree).copied().ok_or(()));
             assert_eq!(from_stored, Ok(frontier.root()));
+        }
+    }
+
+    #[test]
+    fn leaves_give_the_same_frontier_and_subtrees_however_they_are_grouped() {
+        let leaves: Vec<_> = (0..300).map(|i| defined_root(i..i + 1)).collect();
+        let mut pushed = Frontier::default();
+        leaves.iter().for_each(|&leaf| pushed.push(leaf));
+        for group in (1..=70).chain([128, 300]) {
+            let mut frontier = Frontier::default();
+            let mut subtrees = BTreeMap::new();
+            for leaves in leaves.chunks(group) {
+                frontier.extend(Vec::new(), |_, _| panic!("no subtree is completed"));
+                frontier.extend(leaves.to_vec(), |subtree, hash| {
+                    assert_eq!(*hash, defined_root(subtree.leaves()));
+                    assert_eq!(subtrees.insert(subtree, *hash), None);
+                });
+            }
+            assert_eq!(frontier, pushed);
+            assert_eq!(subtrees.len() + frontier.hashes().len(), 2 * leaves.len());
         }
     }
 

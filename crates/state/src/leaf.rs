@@ -8,8 +8,7 @@
 
 use mendlog_base::{Position, Timestamp, varint};
 use mendlog_ledger::{Account, Caller, Control, Operation, Transfer, TransferId, TransferKind};
-use mendlog_receipt::{Opening, TreeHash, leaf_hash, start_leaf};
-use uuid::Uuid;
+use mendlog_receipt::{Opening, TreeHash, hash_leaves, leaf_hash, start_leaf};
 
 use crate::Entry;
 
@@ -18,6 +17,12 @@ const SALT_SIZE: usize = 16;
 /// How many consecutive positions' salts are derived at once. BLAKE3 computes this much output in
 /// parallel.
 const SALTS_PER_GROUP: usize = 64;
+
+/// How many leaves are encoded and then hashed together. They fit in the processor's first cache.
+const LEAVES_PER_PASS: usize = 64;
+
+/// Enough bytes for most encoded entries.
+const USUAL_ENTRY_SIZE: usize = 160;
 
 /// Encodes and hashes leaves. It is fastest when given consecutive positions.
 pub struct LeafEncoder {
@@ -54,16 +59,21 @@ impl LeafEncoder {
     }
 
     fn encode(&mut self, entry: &Entry) -> Opening {
-        let opening = Opening {
-            salt: self.salt(entry.time, entry.position),
-            client_id: entry.request.map_or(0, |request| request.client.0),
-            request_number: entry.request.map_or(0, |request| request.number),
-            outcome: entry.result.as_ref().map_or(0, |result| result.1 as u8),
-        };
+        let opening = self.opening(entry);
         self.leaf.clear();
         start_leaf(&mut self.leaf, opening);
         Message(&mut self.leaf).entry(entry);
         opening
+    }
+
+    #[inline]
+    fn opening(&mut self, entry: &Entry) -> Opening {
+        Opening {
+            salt: self.salt(entry.time, entry.position),
+            client_id: entry.request.map_or(0, |request| request.client.0),
+            request_number: entry.request.map_or(0, |request| request.number),
+            outcome: entry.result.as_ref().map_or(0, |result| result.1 as u8),
+        }
     }
 
     /// Returns the 16 bytes at offset `16 * position` in BLAKE3's extendable output for `time`,
@@ -83,10 +93,70 @@ impl LeafEncoder {
     }
 }
 
+/// Computes the same hashes as [`LeafEncoder::hash`], but faster, by hashing many leaves together.
+pub(crate) struct LeafHasher {
+    encoder: LeafEncoder,
+    /// The openings of the leaves that have not been hashed yet.
+    openings: Vec<Opening>,
+    /// The encoded entry for each of `openings`. The other buffers are spare.
+    entries: [Vec<u8>; LEAVES_PER_PASS],
+    hashes: Vec<TreeHash>,
+}
+
+impl LeafHasher {
+    /// Creates a hasher whose salts are derived from `secret`.
+    pub fn new(secret: &[u8; 32]) -> Self {
+        Self {
+            encoder: LeafEncoder::new(secret),
+            openings: Vec::new(),
+            entries: std::array::from_fn(|_| Vec::with_capacity(USUAL_ENTRY_SIZE)),
+            hashes: Vec::new(),
+        }
+    }
+
+    /// Adds the leaf of `entry`, which must not have been redacted.
+    pub fn push(&mut self, entry: &Entry) {
+        let bytes = &mut self.entries[self.openings.len()];
+        bytes.clear();
+        Message(bytes).entry(entry);
+        self.openings.push(self.encoder.opening(entry));
+        if self.openings.len() == LEAVES_PER_PASS {
+            self.hash_waiting();
+        }
+    }
+
+    /// Takes the hashes of the leaves that have been added, in order.
+    pub fn take_hashes(&mut self) -> Vec<TreeHash> {
+        self.hash_waiting();
+        std::mem::take(&mut self.hashes)
+    }
+
+    fn hash_waiting(&mut self) {
+        let entries = &self.entries[..self.openings.len()];
+        self.hashes.extend(hash_leaves(&self.openings, entries));
+        self.openings.clear();
+    }
+}
+
 /// Protobuf's wire types.
 const VARINT: u64 = 0;
 const FIXED_64: u64 = 1;
 const LENGTH_DELIMITED: u64 = 2;
+
+/// Where the two digits of each byte are in the text of a UUID.
+const UUID_OFFSETS: [usize; 16] = [0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34];
+
+/// The two hexadecimal digits of each byte.
+static HEX: [[u8; 2]; 256] = {
+    let digits = b"0123456789abcdef";
+    let mut table = [[0; 2]; 256];
+    let mut byte = 0;
+    while byte < 256 {
+        table[byte] = [digits[byte / 16], digits[byte % 16]];
+        byte += 1;
+    }
+    table
+};
 
 /// Appends the fields of a protobuf message. The field numbers are those of `ledger.proto`.
 struct Message<'a>(&'a mut Vec<u8>);
@@ -216,20 +286,31 @@ impl Message<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn tag(&mut self, field: u64, wire_type: u64) {
         varint::put(self.0, field << 3 | wire_type);
     }
 
-    #[inline]
+    #[inline(always)]
     fn optional(&mut self, field: u64, number: Option<u64>) {
         if let Some(number) = number {
             self.tag(field, VARINT);
-            varint::put(self.0, number);
+            self.varint(number);
         }
     }
 
-    #[inline]
+    /// Appends the same bytes as [`varint::put`]. It writes the longest form and then cuts that
+    /// short, because the processor cannot predict the length of an amount or an account's ID.
+    #[inline(always)]
+    fn varint(&mut self, number: u64) {
+        let last = self.0.len() + (number | 1).ilog2() as usize / 7;
+        let longest = (0..varint::MAX_SIZE).map(|i| (number >> (7 * i)) as u8 | 0x80);
+        self.0.extend(longest);
+        self.0.truncate(last + 1);
+        self.0[last] &= 0x7f;
+    }
+
+    #[inline(always)]
     fn number(&mut self, field: u64, number: impl Into<u64>) {
         self.optional(field, Some(number.into()).filter(|&number| number != 0));
     }
@@ -241,7 +322,7 @@ impl Message<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn text(&mut self, field: u64, text: &[u8]) {
         if !text.is_empty() {
             self.tag(field, LENGTH_DELIMITED);
@@ -253,9 +334,11 @@ impl Message<'_> {
     #[inline]
     fn id(&mut self, field: u64, id: TransferId) {
         if id != TransferId::NIL {
-            let mut buffer = Uuid::encode_buffer();
-            let text = Uuid::from_u128(id.0).hyphenated().encode_lower(&mut buffer);
-            self.text(field, text.as_bytes());
+            self.text(field, b"00000000-0000-0000-0000-000000000000");
+            let text: &mut [u8; 36] = self.0.last_chunk_mut().expect("it was just appended");
+            for (byte, offset) in id.0.to_be_bytes().into_iter().zip(UUID_OFFSETS) {
+                text[offset..][..2].copy_from_slice(&HEX[usize::from(byte)]);
+            }
         }
     }
 
@@ -274,6 +357,28 @@ impl Message<'_> {
         if length >= 0x80 {
             self.0[start - 1] |= 0x80;
             self.0.insert(start, (length >> 7) as u8);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn leaves_hash_together_as_they_do_alone() {
+        let entry = |position| Entry {
+            position: Position(position),
+            time: Timestamp(position / 50),
+            request: None,
+            certificate: None,
+            result: None,
+        };
+        let (mut encoder, mut hasher) = (LeafEncoder::new(&[7; 32]), LeafHasher::new(&[7; 32]));
+        for count in [0, 1, 63, 64, 65, 200] {
+            (1..=count).for_each(|position| hasher.push(&entry(position)));
+            let alone = (1..=count).map(|position| encoder.hash(&entry(position)));
+            assert_eq!(hasher.take_hashes(), alone.collect::<Vec<_>>());
         }
     }
 }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use mendlog_base::Head;
+use mendlog_base::memory::Burst;
 use mendlog_ledger::MacKey;
 use mendlog_receipt::{Frontier, TreeHash};
 use mendlog_store::Batch;
@@ -15,7 +16,7 @@ use mendlog_store::Batch;
 use super::segment::STORED_LEVEL;
 use super::{ReceiptSecret, TreeHead, TreeStart, TreeState};
 use crate::Entry;
-use crate::leaf::LeafEncoder;
+use crate::leaf::LeafHasher;
 use crate::open_segment::OpenSegment;
 use crate::outcome::OutcomeRecord;
 use crate::payload::payloads;
@@ -29,6 +30,7 @@ const UNSIGNED_HEADS: usize = 2;
 /// While the log's time stands still, the tree is signed once in this many log blocks, instead of
 /// once a second.
 const SIGNING_BLOCKS: u64 = 256;
+const CACHE_LINE_SIZE: usize = 64;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 /// One item of work for the hasher.
@@ -39,6 +41,24 @@ enum Step {
     Sign,
     /// The segment with this number has ended.
     EndSegment(u32),
+}
+
+impl Step {
+    /// Gives `leaves` each entry that this step adds to the tree.
+    fn push_entries(&self, leaves: &mut LeafHasher) {
+        let Self::Batch(batch, records, _) = self else {
+            return;
+        };
+        let mut records = records.iter();
+        for block in batch.blocks() {
+            // Another core read the block last, and some time ago.
+            let lines = block.block().bytes().iter().step_by(CACHE_LINE_SIZE);
+            Burst::of(|burst| lines.for_each(|byte| burst.add(byte)));
+            for (payload, record) in payloads(block).zip(&mut records) {
+                leaves.push(&Entry::new(&payload, record.outcome()));
+            }
+        }
+    }
 }
 
 /// The work that waits to be hashed, and the results that wait to be signed.
@@ -192,18 +212,22 @@ fn is_signing_point(parent: Head, head: Head) -> bool {
 impl Task {
     /// Hashes the task's batches, and appends the nodes that are to be stored to their segments.
     pub fn run(mut self) -> Hashed {
-        let mut encoder = LeafEncoder::new(&self.tree.start.secret.0);
+        let mut leaves = LeafHasher::new(&self.tree.start.secret.0);
         let mut heads = Vec::new();
         let mut ended = BTreeMap::new();
-        for step in self.steps {
-            match step {
-                Step::Batch(batch, records, segment) => {
+        // Consecutive batches are hashed together. They are all in one segment, because a step
+        // that ends the segment would come between them.
+        let are_batches = |a: &Step, b: &Step| matches!((a, b), (Step::Batch(..), Step::Batch(..)));
+        for steps in self.steps.chunk_by(are_batches) {
+            match &steps[0] {
+                Step::Batch(batch, _, segment) => {
                     let frontier = &mut self.tree.frontier;
                     let mut nodes = Vec::new();
                     if batch.start() == segment.start.blocks {
                         nodes.extend_from_slice(frontier.hashes());
                     }
-                    add_batch(frontier, &mut encoder, &batch, &records, &mut nodes);
+                    steps.iter().for_each(|step| step.push_entries(&mut leaves));
+                    nodes.extend(add_leaves(frontier, leaves.take_hashes()));
                     segment.append_tree_nodes(&nodes);
                 }
                 Step::Sign => heads.push(TreeHead {
@@ -223,26 +247,17 @@ impl Task {
     }
 }
 
-/// Adds a leaf to `frontier` for each entry of a batch. Appends to `nodes` the hash of each subtree
-/// at [`STORED_LEVEL`] or above that those leaves complete.
-fn add_batch(
-    frontier: &mut Frontier,
-    encoder: &mut LeafEncoder,
-    batch: &Batch,
-    records: &[OutcomeRecord],
-    nodes: &mut Vec<TreeHash>,
-) {
-    let mut records = records.iter();
-    for block in batch.blocks() {
-        for (payload, record) in payloads(block).zip(&mut records) {
-            let leaf = encoder.hash(&Entry::new(&payload, record.outcome()));
-            frontier.push_with(leaf, |node, hash| {
-                if node.level >= STORED_LEVEL {
-                    nodes.push(*hash);
-                }
-            });
+/// Adds `leaves` to `frontier`. Returns the hash of each subtree at [`STORED_LEVEL`] or above that
+/// they complete, in the order in which one leaf at a time would complete them.
+fn add_leaves(frontier: &mut Frontier, leaves: Vec<TreeHash>) -> impl Iterator<Item = TreeHash> {
+    let mut nodes = Vec::new();
+    frontier.extend(leaves, |node, hash| {
+        if node.level >= STORED_LEVEL {
+            nodes.push((node, *hash));
         }
-    }
+    });
+    nodes.sort_by_key(|(node, _)| (node.leaves().end, node.level));
+    nodes.into_iter().map(|(_, hash)| hash)
 }
 
 #[cfg(test)]

@@ -1,0 +1,169 @@
+//! SHA-256 of sixteen inputs at once, one in each 32-bit lane of an AVX-512 register. The names of
+//! the variables are those of FIPS 180-4, section 6.2.2.
+//!
+//! Every function is inlined into [`hash`], because only there may the compiler use AVX-512.
+
+use std::arch::x86_64::__m512i;
+use std::ops::{Add, BitAnd, BitXor};
+
+use pulp::cast;
+use pulp::x86::V4;
+
+use super::{Block, INITIAL_STATE};
+
+pub const LANES: usize = 16;
+
+const ROUND_CONSTANTS: [u32; 64] = [
+    0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
+    0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
+    0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
+    0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
+    0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
+    0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
+    0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
+    0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
+];
+
+/// Hashes the first `lengths[lane]` blocks of each input, which must already be padded.
+pub fn hash<const BLOCKS: usize>(
+    simd: V4,
+    inputs: &[[Block; BLOCKS]; LANES],
+    lengths: [u32; LANES],
+) -> [[u8; 32]; LANES] {
+    simd.vectorize(
+        #[inline(always)]
+        || {
+            let mut state = INITIAL_STATE.map(|word| Words::splat(simd, word));
+            for block in 0..lengths.into_iter().fold(0, u32::max) {
+                let mut rows = [state[0]; LANES];
+                for (row, input) in rows.iter_mut().zip(inputs) {
+                    *row = Words(simd, cast(input[block as usize])).swap_bytes();
+                }
+                let mixed = rounds(simd, state, transpose(rows));
+                // The state of an input that has ended stays as it is.
+                let mask = lengths.map(|length| if block < length { u32::MAX } else { 0 });
+                for (words, mixed) in state.iter_mut().zip(mixed) {
+                    *words = *words + (mixed & Words(simd, cast(mask)));
+                }
+            }
+            let mut hashes = [[0; 32]; LANES];
+            for (pair, words) in hashes
+                .as_chunks_mut::<2>()
+                .0
+                .iter_mut()
+                .zip(transpose(state))
+            {
+                *pair = cast(words.swap_bytes().1);
+            }
+            hashes
+        },
+    )
+}
+
+/// Returns lane 0 of every row, then lane 1 of every row, and so on.
+#[inline(always)]
+fn transpose<const ROWS: usize>(mut rows: [Words; ROWS]) -> [Words; ROWS] {
+    for _ in 0..ROWS.ilog2() {
+        let before = rows;
+        for i in 0..ROWS / 2 {
+            rows[2 * i] = before[i].interleave::<0>(before[i + ROWS / 2]);
+            rows[2 * i + 1] = before[i].interleave::<8>(before[i + ROWS / 2]);
+        }
+    }
+    rows
+}
+
+/// Runs the 64 rounds for one block.
+#[inline(always)]
+fn rounds(simd: V4, state: [Words; 8], mut w: [Words; 16]) -> [Words; 8] {
+    let [mut a, mut b, mut c, mut d, mut e, mut f, mut g, mut h] = state;
+    // `w` holds only sixteen words of the message schedule at a time, so that it fits in registers.
+    for (pass, constants) in ROUND_CONSTANTS.as_chunks::<16>().0.iter().enumerate() {
+        if pass > 0 {
+            for t in 0..16 {
+                let (x, y) = (w[(t + 1) % 16], w[(t + 14) % 16]);
+                let s0 = x.rotate::<7>() ^ x.rotate::<18>() ^ x.shift::<3>();
+                let s1 = y.rotate::<17>() ^ y.rotate::<19>() ^ y.shift::<10>();
+                w[t] = w[t] + s0 + w[(t + 9) % 16] + s1;
+            }
+        }
+        for t in 0..16 {
+            let s0 = a.rotate::<2>() ^ a.rotate::<13>() ^ a.rotate::<22>();
+            let s1 = e.rotate::<6>() ^ e.rotate::<11>() ^ e.rotate::<25>();
+            let choice = g ^ (e & (f ^ g));
+            let majority = (a & b) ^ (c & (a ^ b));
+            let t1 = h + w[t] + Words::splat(simd, constants[t]) + choice + s1;
+            (a, b, c, d, e, f, g, h) = (t1 + s0 + majority, a, b, c, d + t1, e, f, g);
+        }
+    }
+    [a, b, c, d, e, f, g, h]
+}
+
+/// Sixteen 32-bit words, with the proof that the processor has AVX-512.
+#[derive(Clone, Copy)]
+struct Words(V4, __m512i);
+
+impl Words {
+    #[inline(always)]
+    fn splat(simd: V4, word: u32) -> Self {
+        Self(simd, cast([word; LANES]))
+    }
+
+    /// Rotates each word to the right.
+    #[inline(always)]
+    fn rotate<const BITS: i32>(self) -> Self {
+        Self(self.0, self.0.avx512f._mm512_ror_epi32::<BITS>(self.1))
+    }
+
+    /// Shifts each word to the right.
+    #[inline(always)]
+    fn shift<const BITS: u32>(self) -> Self {
+        Self(self.0, self.0.avx512f._mm512_srli_epi32::<BITS>(self.1))
+    }
+
+    /// Reverses the bytes of each word.
+    #[inline(always)]
+    fn swap_bytes(self) -> Self {
+        let order = cast([[3u8, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12]; 4]);
+        Self(self.0, self.0.avx512bw._mm512_shuffle_epi8(self.1, order))
+    }
+
+    /// Takes words from `self` and `other` in turn, starting at lane `FIRST` of each.
+    #[inline(always)]
+    fn interleave<const FIRST: u32>(self, other: Self) -> Self {
+        let order = [0, 16, 1, 17, 2, 18, 3, 19, 4, 20, 5, 21, 6, 22, 7, 23u32];
+        let order = Self(self.0, cast(order)) + Self::splat(self.0, FIRST);
+        let avx512f = self.0.avx512f;
+        Self(
+            self.0,
+            avx512f._mm512_permutex2var_epi32(self.1, order.1, other.1),
+        )
+    }
+}
+
+impl Add for Words {
+    type Output = Self;
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        Self(self.0, self.0.avx512f._mm512_add_epi32(self.1, other.1))
+    }
+}
+
+impl BitAnd for Words {
+    type Output = Self;
+
+    #[inline(always)]
+    fn bitand(self, other: Self) -> Self {
+        Self(self.0, self.0.avx512f._mm512_and_si512(self.1, other.1))
+    }
+}
+
+impl BitXor for Words {
+    type Output = Self;
+
+    #[inline(always)]
+    fn bitxor(self, other: Self) -> Self {
+        Self(self.0, self.0.avx512f._mm512_xor_si512(self.1, other.1))
+    }
+}
