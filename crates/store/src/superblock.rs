@@ -421,14 +421,14 @@ pub fn read(disk: &dyn Disk) -> Reading {
     Reading::of(read_slots(disk), None)
 }
 
-/// Like [`read`], but treats all sectors with the ID `stray` as damage, even if they are the
+/// Like [`read`], but treats all sectors with an ID in `strays` as damage, even if they are the
 /// majority.
-pub fn read_without(disk: &dyn Disk, stray: DirectoryId) -> Reading {
+pub fn read_without(disk: &dyn Disk, strays: &[DirectoryId]) -> Reading {
     let mut slots = read_slots(disk);
     slots
         .iter_mut()
         .flatten()
-        .for_each(|copies| copies.retain(|copy| copy.directory != stray));
+        .for_each(|copies| copies.retain(|copy| !strays.contains(&copy.directory)));
     Reading::of(slots, None)
 }
 

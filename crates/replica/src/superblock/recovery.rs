@@ -195,7 +195,7 @@ pub(crate) fn read_own_superblock(
     // one slot, so one slot does not prove that the directory is the other replica's.
     let is_stray = reading.owned_slots == 1 && has_other_owner;
     if let Some(stray) = reading.newest.as_ref().filter(|_| is_stray) {
-        let rest = superblock::read_without(disk, stray.directory);
+        let rest = superblock::read_without(disk, &[stray.directory]);
         // If the other slots hold no superblock and some are unreadable, do not ignore the foreign
         // slot after all. The unreadable slots may name the other replica too, in which case the
         // directory really is that replica's.
@@ -203,7 +203,22 @@ pub(crate) fn read_own_superblock(
             reading = rest;
         }
     }
+    if reading.owned_slots == 1 && reading.unreadable.is_empty() && !has_log(disk)? {
+        return Ok(without_lone_slots(disk, reading));
+    }
     Ok(without_another_foundings_superblock(disk, &reading)?.unwrap_or(reading))
+}
+
+/// Leaves out every superblock that fills only one slot. This is for a disk with no log, on which
+/// nothing shows whether such a slot is its own or was misdirected from another founding. The disk
+/// holds no entries, so it loses none by counting as empty.
+fn without_lone_slots(disk: &dyn Disk, mut reading: Reading) -> Reading {
+    let mut strays = Vec::new();
+    while let Some(lone) = reading.newest.as_ref().filter(|_| reading.owned_slots == 1) {
+        strays.push(lone.directory);
+        reading = superblock::read_without(disk, &strays);
+    }
+    reading
 }
 
 /// Detects a superblock that names a different ledger than the disk's log does, and returns a
@@ -239,7 +254,7 @@ fn without_another_foundings_superblock(
     if logged.is_empty() || logged.contains(&claimed) {
         return Ok(None);
     }
-    let rest = superblock::read_without(disk, owner.directory);
+    let rest = superblock::read_without(disk, &[owner.directory]);
     // Fail if ignoring the foreign superblock has also meant ignoring slots that could not be read.
     // Those slots may hold the superblock that really belongs to this disk.
     if let Some(cause) =

@@ -211,6 +211,30 @@ fn a_stray_sector_from_an_earlier_founding_is_not_believed_when_the_superblock_i
 }
 
 #[test]
+fn a_stray_block_from_an_earlier_founding_is_not_believed_on_a_disk_that_has_no_log() {
+    for own_sectors in [0, 1, 8] {
+        let mut cluster = six();
+        let earlier = cluster.earlier_founding(5).remove(usize::from(E)).medium;
+        let x = cluster.commit(transfer(1, 2, 100));
+        let own = cluster.settle().crash([E]).disk_image(E).medium;
+        cluster.may_be_empty([E]);
+        for slot in SLOTS {
+            cluster.damage_block([E], slot, Corruption::Zero);
+        }
+        cluster.tamper([E], |drive| {
+            let files = drive.medium.list().into_iter();
+            for file in files.filter(|&file| !is_superblock(file)) {
+                drive.medium.lose_file(file);
+            }
+            copy_sectors(&earlier, &mut drive.medium, SLOTS[4], 8);
+            copy_sectors(&own, &mut drive.medium, SLOTS[5], own_sectors);
+        });
+
+        cluster.start([E]).assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
 fn a_superblock_is_not_taken_for_a_stray_because_most_of_its_slots_failed_to_read_at_first() {
     let mut cluster = six();
     let earlier = cluster.earlier_founding(30).remove(usize::from(E)).medium;
