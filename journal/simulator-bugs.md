@@ -468,3 +468,13 @@ Keeping the remembered level with the disk image was rejected, because it would 
 
 The first guess was that a repair or a state transfer had written the block, since neither goes through the log's guard. But a repair rewrites only what was in the log already, and a transfer waits for the superblock that names its checkpoint and that checkpoint's level.
 The test is `rule_18_an_unflushed_raise_in_a_disk_image_is_checked_against_that_images_superblock`.
+
+## One stray slot on a disk with no log
+
+Seed 8000026700778, at 45c16c2. A wiped replica had begun to rebuild, and a power cut let its first superblock reach only the two spare slots. A block from an earlier founding was then misdirected onto one of them.
+At the next start each directory ID had eight sectors, and the tie went to the stray. The log normally settles that, but this disk had none. So the replica took the earlier founding, and its commit point, for its own.
+The checker stopped the run there, before any message was sent. By the rules for foundings its peers would have refused it, so one stray block would have cost a replica until an operator came.
+
+On a disk with no log file, a superblock that fills only one slot is now ignored, whoever wrote it. Such a disk has no entries to lose, and counting as empty is always safe.
+Breaking only ties was rejected, because the same stray on a blank disk has no rival. Using the sample of the log's blocks as the test was rejected too: a damaged log can give an empty sample.
+The test is `a_stray_block_from_an_earlier_founding_is_not_believed_on_a_disk_that_has_no_log`.
