@@ -78,3 +78,15 @@ test. Real ones connect at different moments, and taking turns then preserves th
   would delay a quiet log for no reason.
 
 `scripts/bench/feeds.py followers` measures the lag and the processor time, with and without followers.
+
+## How often followers are woken
+
+With 900 followers at the peak, the replicas may use a quarter more processor time, and the lag may be 50 ms at p99. The first limit was being missed while the second had 19 ms to spare.
+A page costs much the same however few entries it has, so fewer wake-ups trade one for the other. Alternating runs of 12 s, on a machine that was quiet but for a few seconds of other work:
+
+| Woken in each tick; longest delay | Processor time, against no followers | Lag at p50, ms | At p99 |
+|---|---|---|---|
+| 24; 20 ms | 1.23, 1.44, 1.39 (and 1.31, 1.22, 1.27 half an hour before) | 16, 17, 17 | 30, 31, 31 |
+| **18; 28 ms** | 1.20, 1.24, 1.23 | 20, 21, 21 | 38, 39, 39 |
+
+The margin is thin, and the runs differ by more than it. A replica with 18 or fewer busy followers still wakes them all at once.

@@ -387,14 +387,14 @@ pub const FEED_OVERLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// rounds of waking the feeds. Timer granularity adds up to a millisecond.
 pub const FEED_TICK: Duration = Duration::from_millis(3);
 
-/// How many feeds are woken in each [`FEED_TICK`]. This allows about 6,000 pages a second, which
-/// takes a tenth of a core.
-pub const WAKES_PER_TICK: usize = 24;
+/// How many feeds are woken in each [`FEED_TICK`]. This allows about 4,500 pages a second, which
+/// takes less than a tenth of a core.
+pub const WAKES_PER_TICK: usize = 18;
 
 /// A feed that has waited this long is woken at the next tick, even if that exceeds
-/// [`WAKES_PER_TICK`]. This delay, plus the commit latency and two ticks, stays well within the 50
+/// [`WAKES_PER_TICK`]. This delay, plus the commit latency and two ticks, stays within the 50
 /// ms in which an entry should reach its bank.
-pub const FEED_MAX_WAKE_DELAY: Duration = Duration::from_millis(20);
+pub const FEED_MAX_WAKE_DELAY: Duration = Duration::from_millis(28);
 
 /// A feed that is catching up may pause so that slower banks can share its disk reads, but only if
 /// at least this many banks are reading just behind it. Fewer banks would share too few blocks to
