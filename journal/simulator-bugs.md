@@ -478,3 +478,18 @@ The checker stopped the run there, before any message was sent. By the rules for
 On a disk with no log file, a superblock that fills only one slot is now ignored, whoever wrote it. Such a disk has no entries to lose, and counting as empty is always safe.
 Breaking only ties was rejected, because the same stray on a blank disk has no rival. Using the sample of the log's blocks as the test was rejected too: a damaged log can give an empty sample.
 The test is `a_stray_block_from_an_earlier_founding_is_not_believed_on_a_disk_that_has_no_log`.
+
+## Pruned history came back one block at a time
+
+Seed 8000014301073, at 45c16c2, lost no entry and gave no wrong answer. An index run was lost everywhere, so the replicas replayed the log from its start, and its first 208 blocks were only in the archive.
+A replay learns the log's hashes from the newest block backward, and asks for the preceding blocks along with each missing one. But the archive supplied only those in the same part, and this run's parts held one block.
+So each block cost a search of its own: a read of the local disk, five peers in turn, and then the buckets. That took about 130 ms a block, or 28 s, and the replay had just begun when the 30 s were over.
+
+The read-ahead now crosses parts, and reads up to 32 of them concurrently, so a job takes about as long as before. The log check also no longer reads ahead below the prune floor.
+In the scripted test, the searches fell from 235 to 30. The seed's run is unchanged until the replays have begun, and it now recovers in 9.4 s. The time still grows with the history.
+
+- Reading the parts one after another was rejected. A long job would outlast the repair's wait for the bucket, and the block would be reported as waiting for the archive.
+- Asking the archive before the peers that have pruned the block would have saved only about half of each search.
+
+The report suggested a slow replay, or the earlier near miss in which replicas recomputed at different times. It was neither: the replay reached entry 9,218 in under half a second once it had the log.
+The test is `a_replay_of_pruned_history_does_not_search_for_each_part_of_the_archive_separately`.

@@ -504,6 +504,24 @@ impl Archive {
         Ok(blocks)
     }
 
+    /// Reads the parts that hold the log blocks at `indexes`, each like [`log_part`](Self::log_part),
+    /// and returns their blocks in order. Only the last `CONCURRENT_READS` parts are read, all at
+    /// once, so this takes about as long as reading one. A part that cannot be read is left out.
+    pub fn last_log_parts(&self, indexes: Range<u64>) -> Vec<Block> {
+        if indexes.is_empty() {
+            return Vec::new();
+        }
+        let size = self.part_blocks();
+        let end = indexes.end.div_ceil(size);
+        let first = (indexes.start / size).max(end.saturating_sub(CONCURRENT_READS as u64));
+        let parts: Vec<u64> = (first..end).collect();
+        let read = |parts: &[u64]| {
+            let readable = parts.iter().filter_map(|&part| self.log_part(part).ok());
+            readable.flatten().collect()
+        };
+        self.concurrently(&parts, |part| Address::Log(part * size), read)
+    }
+
     /// How far the log goes without a hole, starting at block `from`, judging only by the objects'
     /// keys. Returns the index of the first block that no object covers.
     pub fn log_end(&self, from: u64) -> Result<u64, Outage> {

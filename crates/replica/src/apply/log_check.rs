@@ -115,9 +115,11 @@ impl Check {
             .damage()
             .filter(|damage| !checkpoints.floor.covers(damage.block.address))
         {
+            // Do not read ahead into pruned history, which the repair would write back to the disk.
+            let floor = self.floor.max(checkpoints.floor.blocks);
             let ancestors = self
                 .read_ahead
-                .ancestors(damage.block.address.index(), self.floor);
+                .ancestors(damage.block.address.index(), floor);
             let cause = checkpoints
                 .cause(damage.block.address, true)
                 .unwrap_or(Cause::Damage);

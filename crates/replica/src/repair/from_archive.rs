@@ -149,15 +149,12 @@ fn last_block_before(archive: &Archive, index: u64) -> Option<Block> {
     archive.read_unverified(&[Address::Log(last)]).pop()
 }
 
-/// Returns a log `block` followed by up to `count` of the blocks before it in the same archive
-/// part, newest first. Each is verified against the parent hash in its successor.
+/// Returns a log `block` followed by up to `count` of the blocks before it, newest first. Each is
+/// verified against the parent hash in its successor. They may come from several parts, since
+/// otherwise a replay of pruned history would need a whole search, through every peer, for each part.
 fn with_ancestors(archive: &Archive, block: Block, count: u16) -> Vec<Block> {
-    let part = block.address().index() / archive.part_blocks();
-    let earlier = if count > 0 {
-        archive.log_part(part).unwrap_or_default()
-    } else {
-        Vec::new()
-    };
+    let index = block.address().index();
+    let earlier = archive.last_log_parts(index.saturating_sub(count.into())..index);
     let mut chain = vec![block];
     for candidate in earlier.into_iter().rev() {
         if chain.len() <= usize::from(count) && candidate.hash() == chain[chain.len() - 1].parent()

@@ -524,6 +524,41 @@ fn an_index_run_of_a_pruned_epoch_that_is_lost_in_the_archive_too_is_made_again_
 }
 
 #[test]
+fn a_replay_of_pruned_history_does_not_search_for_each_part_of_the_archive_separately() {
+    let mut setup = archived(6, Duration::ZERO);
+    setup.geometry.log_file_blocks = 1;
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = pass_epochs(&mut cluster, 14).commit(transfer(1, 2, 100));
+    prune(&mut cluster, ALL, paid.position);
+    let run = FileName::Table(TableName {
+        kind: TableKind::Run,
+        first: 8,
+        end: 16,
+    });
+    for bucket in &cluster.world.buckets {
+        assert!(!bucket.remove(&format!("{run}/")).is_empty());
+    }
+    cluster
+        .damage_block(ALL, (run, 0), Corruption::Zero)
+        .call(B, Call::Scrub);
+    cluster.run_until_event(B, "recomputes", |event| {
+        matches!(event, Event::Recomputing(_))
+    });
+
+    // More than 200 blocks must come back from the archive, each from a part of its own. Every
+    // search for a block asks each peer once.
+    let requests = Messages::of("request-blocks").from([B]).to([A]);
+    cluster
+        .tap(requests.clone())
+        .run_until("it has replayed the log", |it| {
+            it.status(B).applied >= paid.position
+        });
+    let searches = cluster.held(&requests);
+    assert!(searches < 40, "{searches} searches");
+    cluster.assert_repairs().assert_serves().assert_holds(paid);
+}
+
+#[test]
 fn a_table_that_only_an_unreachable_archive_has_is_waited_for_while_payments_go_on() {
     let (mut cluster, paid) = six_pruned();
     let run = FileName::Table(TableName {
