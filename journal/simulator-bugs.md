@@ -493,3 +493,17 @@ In the scripted test, the searches fell from 235 to 30. The seed's run is unchan
 
 The report suggested a slow replay, or the earlier near miss in which replicas recomputed at different times. It was neither: the replay reached entry 9,218 in under half a second once it had the log.
 The test is `a_replay_of_pruned_history_does_not_search_for_each_part_of_the_archive_separately`.
+
+## Disks that filled while the write was in progress
+
+Seed 8000032101380 at 45c16c2 reported that full disks took a write. The check was wrong. It looked at the disks only when the answer came, and assumed that they had been full for three seconds.
+But pruning and removed checkpoints had freed space, and the clients were filling it again. Five disks had the whole reserve of 1,024 KiB free within the second before the call.
+At the call they had 920 to 944 KiB: below the reserve, but within the eighth of it that may be written between two measurements, and above the check's own limit of 900 KiB.
+The primary logged the write at once. A checkpoint then took all five below that limit, and the replicas reported it, before the answer came 48 ms later.
+
+The check now watches the disks during the call and for ten heartbeats before it, the time that a measurement and its gossip may take. If a quorum had the whole reserve free in that time, an accepted write
+decides nothing, so the disks are filled again and another write is made. The third such attempt fails the run. Every other case is judged as before.
+
+The first guess was that the primary had ignored its backups' alarms, but only two were raised when it logged the write. Looking at the disks at the call as well was rejected: they can fill a moment before it, while the gossip is on its way.
+Measuring before every batch was rejected too: the reserve exists so that writes in progress can finish.
+The tests are `a_random_run_tries_again_if_the_disks_fill_only_during_its_write` and `a_random_run_fails_if_disks_that_stayed_full_take_a_write`.

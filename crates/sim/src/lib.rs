@@ -41,7 +41,9 @@ pub use disk::{
 };
 use mendlog_base::{ReplicaId, ReplicaSet};
 pub use operations::{account, hold, transfer};
-pub use random::{Run, scrub_despite_bucket_faults, simulate, simulate_disaster};
+pub use random::{
+    Run, check_write_to_full_disks, scrub_despite_bucket_faults, simulate, simulate_disaster,
+};
 pub use rng::Rng;
 pub use setup::Setup;
 pub use trace::Trace;

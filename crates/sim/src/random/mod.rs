@@ -28,6 +28,7 @@ use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::BLOCK_SIZE;
 use nemesis::Nemesis;
+pub use special_scenarios::check_write_to_full_disks;
 use upgrades::Upgrades;
 
 use crate::check::{Guarantee, ensure};

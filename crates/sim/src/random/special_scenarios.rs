@@ -1,8 +1,10 @@
 //! Special scenarios: faults that the guarantees cover only when nothing else is wrong. Each is
 //! therefore staged on a healthy cluster, under the run's usual load.
 
+use std::cell::Cell;
+
 use mendlog_base::ReplicaSet;
-use mendlog_ledger::AccountId;
+use mendlog_ledger::{AccountId, Operation};
 use mendlog_replica::{Call, Rejection, Role, Status};
 use mendlog_state::Query;
 use mendlog_store::BLOCK_SIZE;
@@ -233,39 +235,23 @@ fn fill_every_disk(cluster: &mut Cluster) {
         .world
         .trace(format_args!("== every disk is to fill"));
     let reserve = cluster.world.setup.tuning.reserve_bytes;
-    cluster
-        .leave_room(cluster.all(), reserve * 7 / 8)
-        .run_for(seconds(3));
-    let frontend = cluster.leader().unwrap_or(0);
-    let request = cluster.request(transfer(1, 2, 1));
-    let response = cluster.ask(frontend, Call::Write(request));
-    let everyone = cluster.world.setup.everyone();
-    let quorum = cluster.world.setup.quorum();
-    let with_room = |bytes: u64| {
-        everyone
-            .iter()
-            .filter(|&replica| cluster.world.drive(replica).free_bytes() >= bytes)
-            .count()
-    };
-    // The checks below are relaxed if the free-space reserve is under 1 MiB. A replica measures its
-    // free space only periodically, and between two measurements one burst of writes can use up so
-    // small a reserve, or deleting one checkpoint can free it again.
-    let is_small = reserve < 1 << 20;
-    // Removing an old checkpoint may have freed space, so require a refusal only if every disk is
-    // still full.
-    if with_room(reserve * 7 / 8 + BLOCK_SIZE as u64) == 0 {
-        let refused = response == Err(Rejection::DisksFull) || is_small && response.is_ok();
-        ensure!(
-            refused,
-            Guarantee::Prompt,
-            "the disks are full, and a write got {response:?}\n{}",
-            cluster.describe()
-        );
-    }
+    // Pruning can free enough space for the clients to fill the disks again, just as the write is
+    // made. That attempt shows nothing, so make another.
+    let was_decided = (0..3).any(|_| {
+        cluster.leave_room(cluster.all(), reserve * 7 / 8);
+        check_write_to_full_disks(cluster, &[Operation::Transfer(transfer(1, 2, 1))])
+    });
+    ensure!(
+        was_decided,
+        Guarantee::Prompt,
+        "the disks were filled three times, and a write was accepted each time\n{}",
+        cluster.describe()
+    );
     // Reads must still succeed, with one exception. A replica stops writing when half its reserve
     // is gone. If fewer than a quorum can write, a new view may be unable to start, and the read
     // may fail.
-    let has_run_out = is_small && with_room(reserve / 2) < quorum;
+    let has_run_out = has_small_reserve(cluster)
+        && with_room(cluster, reserve / 2).len() < cluster.world.setup.quorum();
     if !has_run_out {
         cluster.read(Query::Accounts(vec![AccountId(1)]));
     }
@@ -274,6 +260,67 @@ fn fill_every_disk(cluster: &mut Cluster) {
             drive.capacity = SimulatedDisk::UNLIMITED
         })
         .assert_serves();
+}
+
+/// Waits three seconds and makes a write, which must be refused if every disk is full when it is
+/// answered.
+///
+/// Returns `false` if the write was accepted, but a quorum of the disks had room during the call or
+/// too shortly before it for the primary to know better. The caller must then try again.
+pub fn check_write_to_full_disks(cluster: &mut Cluster, operations: &[Operation]) -> bool {
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    // A replica measures its free space at least every eight heartbeats, and gossips a change at
+    // once. Two more heartbeats cover the measurement and the message.
+    let notice = cluster.world.setup.tuning.heartbeat * 10;
+    let had_room = Cell::new(ReplicaSet::default());
+    let observe = |cluster: &Cluster| {
+        let now = with_room(cluster, reserve);
+        had_room.set(had_room.get().iter().chain(now.iter()).collect());
+    };
+    cluster.run_for(seconds(3) - notice);
+    cluster.wait(notice, millis(1), |cluster| {
+        observe(cluster);
+        false
+    });
+    let frontend = cluster.leader().unwrap_or(0);
+    let request = cluster.request_all(operations.iter().copied());
+    let token = cluster.call(frontend, Call::Write(request));
+    cluster.wait(notice, millis(1), |cluster| {
+        observe(cluster);
+        cluster.is_answered(token)
+    });
+    let response = cluster.response(token);
+
+    // Removing an old checkpoint may have freed space, so require a refusal only if every disk is
+    // still full.
+    if !with_room(cluster, reserve * 7 / 8 + BLOCK_SIZE as u64).is_empty() {
+        return true;
+    }
+    if response == Err(Rejection::DisksFull) || has_small_reserve(cluster) && response.is_ok() {
+        return true;
+    }
+    let quorum_had_room = had_room.get().len() >= cluster.world.setup.quorum();
+    ensure!(
+        response.is_ok() && quorum_had_room,
+        Guarantee::Prompt,
+        "the disks are full, and a write got {response:?}\n{}",
+        cluster.describe()
+    );
+    false
+}
+
+/// Whether the free-space reserve is under 1 MiB, which relaxes the checks on full disks. A replica
+/// measures its free space only periodically, and between two measurements one burst of writes can
+/// use up so small a reserve, or deleting one checkpoint can free it again.
+fn has_small_reserve(cluster: &Cluster) -> bool {
+    cluster.world.setup.tuning.reserve_bytes < 1 << 20
+}
+
+/// The replicas whose disks have at least `bytes` free.
+fn with_room(cluster: &Cluster, bytes: u64) -> ReplicaSet {
+    cluster
+        .world
+        .those(|machine| machine.disk.drive().free_bytes() >= bytes)
 }
 
 /// Waits until every replica is a primary or a backup with all the history, and has recovered from

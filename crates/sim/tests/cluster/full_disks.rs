@@ -2,7 +2,9 @@
 
 use mendlog_ledger::Operation;
 use mendlog_replica::{Call, Event, Rejection};
-use mendlog_sim::{Cluster, Messages, Setup, SimulatedDisk, millis, seconds, transfer};
+use mendlog_sim::{
+    Cluster, Messages, Setup, SimulatedDisk, check_write_to_full_disks, millis, seconds, transfer,
+};
 
 use crate::fixtures::*;
 
@@ -167,4 +169,29 @@ fn one_full_replica_does_not_stop_the_other_five_even_if_it_leads() {
             .assert_repairs()
             .assert_holds(x);
     }
+}
+
+#[test]
+fn a_random_run_tries_again_if_the_disks_fill_only_during_its_write() {
+    let mut setup = Setup::of(6);
+    setup.tuning.reserve_bytes = 1 << 20;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.settle().leave_room(ALL, 1 << 20);
+
+    // The disks have room when this write is admitted, and are full when it is answered.
+    let payment = Operation::Transfer(transfer(1, 2, 1));
+    assert!(!check_write_to_full_disks(&mut cluster, &[payment; 4000]));
+    assert!(check_write_to_full_disks(&mut cluster, &[payment]));
+    cluster.assert_refuses_writes();
+}
+
+#[test]
+#[should_panic(expected = "the disks are full, and a write got Ok")]
+fn a_random_run_fails_if_disks_that_stayed_full_take_a_write() {
+    let mut cluster = six();
+    // The running replicas keep the smaller reserve, which stands for a bug that ignores it.
+    cluster.world.setup.tuning.reserve_bytes *= 2;
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    cluster.leave_room(ALL, reserve * 7 / 8);
+    check_write_to_full_disks(&mut cluster, &[Operation::Transfer(transfer(1, 2, 1))]);
 }
