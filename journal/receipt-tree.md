@@ -65,8 +65,17 @@ was worth its `unsafe` code:
 
 ## Cutting the processor time
 
-After that miss, the tree's time was cut by about a fifth. **That is probably not enough for 5%:** by proportion, 6.9% becomes about 5.5%.
-The peak has not been measured again on a quiet machine.
+After that miss, the tree's time was cut by about a fifth. [Measured again](../results/2027-01-02-old-and-new.md), receipts add **4.0% at the peak, at the median,
+which meets the limit of 5%**. A transfer took 74.0, 72.2, 72.7 µs, against 69.5, 69.9, 70.9 for the last release without receipts.
+The margin is no larger than the noise: the three pairs gave 6.5, 3.3 and 2.5%, the first on a busy host.
+
+A shorter comparison agrees. It ran 15 s of `peak` with a million accounts, in alternating runs on a mostly quiet machine.
+
+| | Processor for a transfer, µs | Median, over level 1 |
+|---|---|---|
+| New hashing, level 1 (no receipts) | 58.8, 60.4, 58.2 | |
+| New hashing, level 2 | 62.8, 61.4, 61.1 | 4.4% more |
+| Old hashing, level 2 | 64.8, 63.4, 60.5 | 7.8% more |
 
 In a profile of the background threads under load, SHA-256 was about half of the tree's time. Parsing and encoding entries was most of the rest.
 Salts were about 2%, and neither wake-ups nor signatures stood out. These changes were made, and no hash changed:
