@@ -99,3 +99,15 @@ Each of these was first a doubt, and then a failing test.
 - **`ArchiveStoreEmptied` was logged for any new bucket ID.** Two replicas can both write an identity to a store whose create-only put is not atomic, as in `s3s-fs`.
   That probably explains the one false report. The event now needs the store to hold less.
 - **A restore needed the identity object** for the geometry. Each origin now has a copy.
+
+## Open: old reads that outlive their callers
+
+A job that reads the archive goes on after its caller's deadline, so that a retry finds its blocks in the cache. That assumed that one read fits in the cache.
+[The fault check at the peak](../results/2027-01-02-final-fault-check.md#abandoned-searches-block-all-reads-of-old-history) showed that it need not: look-ups of 500 IDs over 180 epochs held all eight jobs for minutes,
+and each retry began another. Only banks are limited to a share of the jobs. Nothing has been built for this yet. The options so far:
+
+- Stop a job once it has fetched more than the cache holds. That is deterministic, but would refuse large reads that a fast store answers in time today.
+- Have the job's source of blocks fail from a short time after the caller's deadline. This seems best. The failure must not count against the bucket's health.
+- Limit all of the operator's clients together to a bank's share. That protects the banks, but not the operator's other reads, so it is needed as well and not instead.
+
+`mendlog bench` also cannot finish its closing look-ups on such a ledger, and it calls the correct refusal of a feed's cursor after a restore a bug in mendlog.
