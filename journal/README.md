@@ -4,6 +4,8 @@ A file for each decision: the problem, the options that were tried, their number
 how things stood when it was written; [docs/](../docs/design/architecture.md) tells how they are. Most figures are from a
 machine that was shared with other work, so compare them within a table only.
 
+[bugs/](bugs/README.md) has a page for each bug that the reviews of the level 2 release found.
+
 Many things have since been renamed. [names.md](names.md) has the old and new names, and how the comments were tested on readers.
 
 | Replication, and testing it | |

@@ -1,0 +1,58 @@
+#!/usr/bin/env python3
+"""Checks that the open bugs are the same in three places. `make known-bugs` runs it.
+
+A bug is open if its page in journal/bugs/ says so. It must then have a line under "Known issues" in the README, and a test
+that is marked as expected to fail with a stated reason. A bug that is fixed must have neither.
+"""
+
+import re
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+TEST = r"(?:test_)?known_bug_([a-z]\d+)_\w+"
+# For each language: how a test is declared, and how it is declared with its mark.
+DECLARATIONS = {
+    "crates/**/*.rs": (rf"fn {TEST}", rf'#\[should_panic\(\s*expected = "[^"][^{{]*?fn {TEST}'),
+    "clients/python/tests/*.py": (rf"def {TEST}", rf'@known_bug\(\s*"[^"].*\s*\)?\s+def {TEST}'),
+    "clients/java/src/test/**/*.java": (rf"void {TEST}", rf'void {TEST}\(\)[^{{]*{{\s*KnownBug\.expect\(\s*"[^"]'),
+}
+
+
+def problems():
+    """Yields a sentence for each disagreement."""
+    tested = set()
+    for files, (declared, marked) in DECLARATIONS.items():
+        for path in ROOT.glob(files):
+            text = path.read_text(encoding="utf-8")
+            bugs = re.findall(declared, text)
+            tested.update(bug.upper() for bug in bugs)
+            if bugs != re.findall(marked, text):
+                yield f"a test of a known bug in {path.relative_to(ROOT)} is not marked with the reason why it fails"
+
+    open_bugs = set()
+    for page in ROOT.glob("journal/bugs/[A-Z][0-9]*.md"):
+        status = re.search(r"^\*\*Status:\*\* (fixed|open)", page.read_text(encoding="utf-8"), flags=re.M)
+        if not status:
+            yield f"{page.relative_to(ROOT)} does not say whether the bug is fixed or open"
+        elif status[1] == "open":
+            open_bugs.add(page.stem)
+
+    readme = (ROOT / "README.md").read_text(encoding="utf-8")
+    section = readme.partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    listed = set(re.findall(r"^- \*\*([A-Z]\d+)\.\*\*", section, flags=re.M))
+
+    yield from (f"{bug} is open, and has no test that is expected to fail" for bug in sorted(open_bugs - tested))
+    yield from (f"{bug} is open, and is not in the README's known issues" for bug in sorted(open_bugs - listed))
+    yield from (f"{bug} is a known issue, but journal/bugs/ does not call it open" for bug in sorted((tested | listed) - open_bugs))
+
+
+def main():
+    found = list(problems())
+    for problem in found:
+        print(f"error: {problem}")
+    return 1 if found else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
