@@ -19,8 +19,11 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// The level that adds the receipt tree, and signed receipts.
     pub const RECEIPTS: Self = Self(2);
+    /// The level that adds the rules and layouts which correct faults of the earlier levels.
+    /// `CHANGELOG.md` lists them.
+    pub const SAFEGUARDS: Self = Self(3);
     /// The highest level that this build implements.
-    pub const NEWEST: Self = Self::RECEIPTS;
+    pub const NEWEST: Self = Self::SAFEGUARDS;
 }
 
 impl Default for Level {

@@ -15,6 +15,8 @@ impl WireVersion {
     pub const FIRST: Self = Self(9);
     /// The version that adds signatures of the receipt tree.
     pub const RECEIPTS: Self = Self(10);
+    /// The version of the release that adds [`Level::SAFEGUARDS`].
+    pub const SAFEGUARDS: Self = Self(11);
 
     /// The oldest version that a release also speaks, if its newest version is `self`.
     pub fn oldest_compatible(self) -> Self {
@@ -56,6 +58,10 @@ impl Release {
         Self {
             wire: WireVersion::RECEIPTS,
             level: Level::RECEIPTS,
+        },
+        Self {
+            wire: WireVersion::SAFEGUARDS,
+            level: Level::SAFEGUARDS,
         },
     ];
     /// This build's own release.
