@@ -105,7 +105,8 @@ fn pose_as_peer(cluster: &Cluster, holder: &str, claim: u8) {
     .id();
     let mut wire = dial(cluster, holder, &cluster.peer_address(0));
     let hello = [
-        &b"mendlog\x09"[..],
+        &b"mendlog"[..],
+        &[mendlog_replica::Release::NEWEST.wire.0],
         &id.0.to_le_bytes(),
         &[claim, 0, 0],
         &[0],

@@ -319,6 +319,7 @@ async fn garbage_and_silence_on_every_port_keep_neither_banks_nor_peers_out() {
 #[tokio::test]
 async fn invalid_frames_after_a_good_hello_harm_nobody() {
     const HELLO_SIZE: usize = 19;
+    const WIRE: u8 = mendlog_replica::Release::NEWEST.wire.0;
     let mut cluster = Cluster::formatted(3);
     cluster.start(cluster.all()).settle().await;
     cluster.stop([2]).settle().await;
@@ -326,7 +327,7 @@ async fn invalid_frames_after_a_good_hello_harm_nobody() {
         let mut socket = TcpStream::connect(cluster.peer_address(0)).unwrap();
         let mut answer = [0; HELLO_SIZE];
         socket
-            .write_all(&[b"mendlog\x09", cluster_id, &[2, 0, 0]].concat())
+            .write_all(&[&b"mendlog"[..], &[WIRE], cluster_id, &[2, 0, 0]].concat())
             .unwrap();
         socket.read_exact(&mut answer).unwrap();
         (socket, answer)
