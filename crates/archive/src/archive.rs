@@ -136,6 +136,11 @@ impl Archive {
         )
     }
 
+    /// The key prefix of this incarnation's objects.
+    pub(crate) fn prefix(&self) -> Prefix {
+        self.prefix
+    }
+
     /// The bucket that this handle reads and writes.
     pub fn bucket(&self) -> &dyn Bucket {
         &*self.bucket

@@ -5,6 +5,8 @@
 //! incarnations/L-I                             where incarnation I of ledger L came from
 //! incarnations/L-I-superseded                  a restore has replaced it
 //! incarnations/L-I-plan                        the plan of the restore that made it
+//! incarnations/L-I-started                     the restored cluster has formed a view
+//! incarnations/L-I-call-N[-answered]           a restore's roll call, and a replica's answer
 //! L-I/log/GROUP/PART/FIRST-END-HASH            log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
 //! L-I/epochs/COUNT-ROOT                        the epoch marker of a base checkpoint

@@ -21,6 +21,7 @@ mod key;
 mod memory;
 mod metadata;
 mod reader;
+mod roster;
 
 pub use archive::{Archive, ListedEpochMarker, Miss};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
@@ -30,3 +31,4 @@ pub use metadata::{
     BucketId, EpochMarker, Fork, Identity, Incarnation, MetadataError, Origin, incarnations,
 };
 pub use reader::Reader;
+pub use roster::Roster;

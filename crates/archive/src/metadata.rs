@@ -160,8 +160,13 @@ pub struct Incarnation {
 
 /// The incarnations that a bucket lists, oldest first.
 pub fn incarnations(bucket: &dyn Bucket) -> Result<Vec<Incarnation>, Outage> {
-    let mut found: Vec<Incarnation> = Vec::new();
     let keys = list_all(bucket, key::INCARNATIONS, "")?;
+    Ok(parse_incarnations(&keys))
+}
+
+/// The incarnations that these sorted keys name.
+pub(crate) fn parse_incarnations(keys: &[String]) -> Vec<Incarnation> {
+    let mut found: Vec<Incarnation> = Vec::new();
     for (
         Prefix {
             ledger,
@@ -181,7 +186,7 @@ pub fn incarnations(bucket: &dyn Bucket) -> Result<Vec<Incarnation>, Outage> {
             }),
         }
     }
-    Ok(found)
+    found
 }
 
 /// Why a metadata object could not be read.

@@ -217,7 +217,8 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
     let mut failure = Error::new(format!("cannot use {}: {error}", data.display()));
     // Exit with code 2 after an I/O error. Code 1 would be misleading, since for `verify` it means
     // damage and for `inspect` it means that the entry is absent.
-    if matches!(error, OpenError::Io(_)) {
+    // A superseded directory also gives 2, so that the service manager does not start it again.
+    if matches!(error, OpenError::Io(_) | OpenError::Superseded(_)) {
         failure = failure.exit(Exit::Usage);
     }
     failure.help(match error {
@@ -231,6 +232,7 @@ pub fn unreadable(data: &Path, error: OpenError) -> Error {
             "the cluster's level has been raised, so run the release that the other replicas run; nothing in this \
              directory has been changed"
         }
+        OpenError::Superseded(by) => mendlog_replica::StopReason::Superseded(by).advice(),
         OpenError::NoSuperblock => {
             "check that --data is one replica's own directory; if it is, start the replica, and it will rebuild \
              from its peers"

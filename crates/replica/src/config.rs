@@ -846,6 +846,14 @@ pub(crate) const ARCHIVE_SCRUB_RATE: f64 = 24e6;
 /// restore has replaced it, so this period bounds how long the old cluster keeps running.
 pub(crate) const BUCKET_PROBE_PERIOD: Duration = Duration::from_secs(3);
 
+/// The longest that a newly recovered cluster waits for its first probe of a bucket before it logs
+/// anything. That probe shows whether a restore had replaced the disks that were recovered.
+pub(crate) const FIRST_PROBE_WAIT: Duration = Duration::from_secs(2);
+
+/// How long a restore must wait for an answer to its roll call: one [`BUCKET_PROBE_PERIOD`], and
+/// time for the probe itself.
+pub const ROLL_CALL_WAIT: Duration = Duration::from_secs(5);
+
 /// How often a probe also lists the log objects since the last epoch marker, to notice any that
 /// have been deleted. Each replica has its own timer, so the cluster as a whole lists them several
 /// times per period.

@@ -204,6 +204,7 @@ pub(crate) enum Finished {
     Swept(Payload),
     FetchedFromArchive(Payload),
     Archive(Payload),
+    MarkedSuperseded(io::Result<()>),
 
     LookupResult(Generation, Payload),
     TailRead(Generation, CallToken, Result<TailChunk, Damage>),

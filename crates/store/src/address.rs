@@ -122,6 +122,9 @@ pub enum FileName {
     /// the recovery began. `mendlog restore` stores its plan under the same name. The file is never
     /// removed.
     Recovery(u64),
+    /// The mark that a restore has replaced this disk's cluster, named by the incarnation that the
+    /// restore began. Its contents do not matter, and it is never removed.
+    Superseded(u64),
 }
 
 impl fmt::Display for FileName {
@@ -132,6 +135,7 @@ impl fmt::Display for FileName {
             Self::Repair { first, blocks } => write!(f, "repair-{first:016x}-{blocks}"),
             Self::LogFile(number) => write!(f, "log-{number:08}"),
             Self::Recovery(incarnation) => write!(f, "recovery-{incarnation:x}"),
+            Self::Superseded(by) => write!(f, "superseded-{by:x}"),
             Self::Table(TableName { kind, first, end }) => {
                 write!(f, "{}-{first:08}-{end:08}", kind.word())
             }
@@ -159,6 +163,7 @@ impl FromStr for FileName {
             ["recovery", incarnation] => {
                 Some(Self::Recovery(u64::from_str_radix(incarnation, 16).ok()?))
             }
+            ["superseded", by] => Some(Self::Superseded(u64::from_str_radix(by, 16).ok()?)),
             [word, first, end] => {
                 let kind = TableKind::ALL
                     .into_iter()

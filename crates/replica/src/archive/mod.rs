@@ -17,6 +17,7 @@
 //! |---|---|
 //! | `target` | Tracks one bucket's health, and drives the modules below for it |
 //! | `probe` | Checks which ledger a bucket belongs to, and lists what is new in it |
+//! | `succession` | Finds out whether a restore has replaced this cluster |
 //! | `log_upload` | Uploads the committed log, a few times a second |
 //! | `epoch_markers` | Tracks a bucket's epoch markers, and which replicas have read them back |
 //! | `passes` | Decides when this replica makes a pass |
@@ -36,6 +37,7 @@ mod pass;
 mod passes;
 mod probe;
 mod prune;
+mod succession;
 mod target;
 mod task;
 mod turns;
@@ -44,18 +46,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_archive::{Archive, BucketId, Identity, Reader};
-use mendlog_base::{Hash, Instant, ReplicaId};
+use mendlog_base::{Hash, Head, Instant, ReplicaId, View};
 use mendlog_ledger::Control;
 use mendlog_state::{ArchiveMarks, Epoch};
 use mendlog_store::{Address, Damage, Store};
 
 use backlog::Backlog;
 pub(crate) use prune::{Conditions, Pruner, removable};
+use succession::Lineage;
 use target::{Outcome, Target};
 
 use crate::apply::CheckpointSet;
 use crate::cluster::gossip::Peers;
-use crate::config::{ARCHIVE_REVIEW_PERIOD, OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS};
+use crate::config::{
+    ARCHIVE_REVIEW_PERIOD, FIRST_PROBE_WAIT, OLD_READ_CACHE_BLOCKS, PASS_CACHE_BLOCKS,
+};
 use crate::context::Context;
 use crate::log::Log;
 use crate::message::ArchiveGossip;
@@ -68,6 +73,7 @@ pub(crate) struct Archiver {
     /// `None` if there is no archive, or until the replica knows which ledger it holds.
     connected: Option<Connected>,
     review_at: Instant,
+    lineage: Lineage,
 }
 
 /// The archiver's state once it knows which ledger it holds, and so which keys to use.
@@ -105,6 +111,10 @@ pub(crate) struct ReplicaContext<'a> {
     /// Whether this replica counts in quorums, and its log has been shown not to have forked from
     /// the cluster's. Until both are true, it writes nothing to a bucket.
     pub is_trusted: bool,
+    /// Whether the log holds everything that was committed before the present view.
+    pub has_whole_log: bool,
+    /// How far the log has been applied, if the state machine is loaded.
+    pub applied: Option<Head>,
     /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
     /// (`None`) while there is no client traffic.
     pub rate: Option<f64>,
@@ -153,6 +163,7 @@ impl Archiver {
             cluster,
             connected: None,
             review_at: Instant(0),
+            lineage: Lineage::default(),
         }
     }
 
@@ -245,7 +256,9 @@ impl Archiver {
         let Some(founding) = cx.founding.filter(|_| self.is_configured()) else {
             return;
         };
-        if !cx.due(self.review_at) {
+        let was_known = self.lineage.get().is_some();
+        self.lineage.observe(cx, founding, replica);
+        if self.lineage.get().is_some() == was_known && !cx.due(self.review_at) {
             return;
         }
         self.review_at = cx.now + ARCHIVE_REVIEW_PERIOD;
@@ -254,7 +267,27 @@ impl Archiver {
             Some(connected) => connected,
             none => none.insert(Connected::new(cx, &self.config, &self.cluster, founding)),
         };
+        for target in &mut connected.targets {
+            target.lineage = self.lineage.get();
+        }
         connected.review(cx, replica);
+    }
+
+    /// Whether a primary should log nothing yet, because this is its first start after
+    /// `mendlog recover`, and a bucket has yet to say whether a restore had replaced the disks that
+    /// were recovered. A bucket that fails is not waited for, and one that hangs only for
+    /// [`FIRST_PROBE_WAIT`]. `started_in` is the log view that the disk had at the start.
+    pub fn awaits_first_probe(&self, cx: &mut Context, started_in: View) -> bool {
+        let is_newly_recovered = |it: Founding| {
+            started_in <= it.first_view() && self.lineage.get() != Some(it.incarnation)
+        };
+        if !cx.founding.is_some_and(is_newly_recovered) {
+            return false;
+        }
+        let is_awaited = |target: &Target| !target.knows_standing() && !target.is_failing();
+        let since = self.lineage.known_since();
+        self.targets().iter().any(is_awaited)
+            && since.is_none_or(|since| !cx.due(since + FIRST_PROBE_WAIT))
     }
 
     /// Handles the result of one of the archiver's jobs.

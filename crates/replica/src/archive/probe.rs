@@ -6,12 +6,14 @@ use std::ops::Range;
 
 use mendlog_archive::{
     Archive, BucketId, Fork, Identity, Incarnation, ListedEpochMarker, MetadataError, Origin,
-    Outage, incarnations,
+    Outage, Roster,
 };
 use mendlog_base::{Hash, Head};
 use mendlog_state::Checkpoint;
 use mendlog_store::{Address, LogBlock, Store};
 
+use super::succession::{self, Standing};
+use crate::Founding;
 use crate::message::LogEnd;
 
 /// What a probe found.
@@ -20,6 +22,8 @@ pub(super) enum Probed {
     /// may not write either yet.
     Unclaimed,
     Superseded(u64),
+    /// See [`Standing::Undecided`].
+    Undecided,
     Ours {
         id: BucketId,
         /// The field `epoch_markers` lists only the markers that cover at least this many epochs.
@@ -43,6 +47,8 @@ pub(super) struct ProbeRequest {
     /// The identity object to write if the bucket has none.
     pub identity: Identity,
     pub incarnation: u64,
+    /// This replica's lineage, if it is known. See [`succession`].
+    pub lineage: Option<u64>,
     pub may_write: bool,
     /// The bucket's ID at the last probe.
     pub known: Option<BucketId>,
@@ -75,15 +81,20 @@ impl ProbeRequest {
         if is_new {
             archive.clear_cache();
         }
-        let listed = incarnations(bucket)?;
+        let roster = Roster::read(bucket)?;
+        let founding = Founding {
+            ledger: found.ledger,
+            incarnation: self.incarnation,
+        };
+        match succession::check(archive, &roster, founding, self.lineage, self.may_write)? {
+            Standing::Current => {}
+            Standing::Superseded(by) => return Ok(Probed::Superseded(by)),
+            Standing::Undecided => return Ok(Probed::Undecided),
+        }
+        let listed = roster.incarnations();
         let ours = listed
             .iter()
             .find(|it| (it.ledger, it.incarnation) == (found.ledger, self.incarnation));
-        if ours.is_some_and(|it| it.is_superseded)
-            && let Some(by) = archive.superseded_by()?
-        {
-            return Ok(Probed::Superseded(by));
-        }
         match ours {
             None if self.may_write => {
                 let parent = self.find_parent(archive, &listed)?;

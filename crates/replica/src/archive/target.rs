@@ -39,6 +39,12 @@ pub(super) struct Target {
     /// The bucket's ID, or `None` unless it is known to belong to this ledger.
     id: Option<BucketId>,
     probe: Probing,
+    /// This replica's lineage, once it is known. See [`succession`](super::succession).
+    pub lineage: Option<u64>,
+    /// The incarnation that the last successful probe took for this replica's lineage.
+    probed_lineage: Option<u64>,
+    /// Whether a probe has found that nothing may be written until the lineage is known.
+    is_undecided: bool,
     relist_at: Instant,
     probes: Streak,
     /// The consecutive failures of log uploads and of the steps of passes.
@@ -73,6 +79,8 @@ struct Probing {
     /// Whether the probe in flight was started because a peer announced a new epoch marker or
     /// read-back statement.
     is_for_news: bool,
+    /// The incarnation that the probe in flight takes for this replica's lineage.
+    lineage: Option<u64>,
 }
 
 /// A run of consecutive failed calls to the bucket, and when to retry.
@@ -124,6 +132,9 @@ impl Target {
             identity,
             id: None,
             probe: Probing::default(),
+            lineage: None,
+            probed_lineage: None,
+            is_undecided: false,
             relist_at: cx.now,
             probes: Streak::default(),
             writes: Streak::default(),
@@ -149,6 +160,11 @@ impl Target {
     /// Whether calls to this bucket are failing.
     pub fn is_failing(&self) -> bool {
         matches!(self.health, BucketHealth::Failing(_))
+    }
+
+    /// Whether a probe has asked this bucket if a restore has replaced this replica's lineage.
+    pub fn knows_standing(&self) -> bool {
+        self.lineage.is_some() && self.probed_lineage == self.lineage
     }
 
     /// How far this bucket's log is known to go.
@@ -316,13 +332,18 @@ impl Target {
         // checkpoints with the bucket's epoch markers.
         let knows_epochs =
             replica.checkpoints.current.is_none() || replica.checkpoints.manifest().is_some();
-        let may_write = replica.is_trusted && knows_epochs;
-        let has_reason =
-            self.probe.has_news || may_write && self.id.is_none() || cx.now >= self.probe.due_at;
+        let awaits_lineage = self.is_undecided && self.lineage.is_none();
+        let may_write = replica.is_trusted && knows_epochs && !awaits_lineage;
+        let has_new_lineage = self.lineage.is_some() && !self.knows_standing();
+        let has_reason = self.probe.has_news
+            || has_new_lineage
+            || may_write && self.id.is_none()
+            || cx.now >= self.probe.due_at;
         if self.probe.started_at.is_some() || !has_reason || cx.now < self.probes.retry_at {
             return;
         }
         self.probe.started_at = Some(cx.now);
+        self.probe.lineage = self.lineage.or(cx.founding.map(|it| it.incarnation));
         self.probe.is_for_news = std::mem::take(&mut self.probe.has_news);
         let relist = (may_write && self.id.is_some() && cx.now >= self.relist_at).then(|| {
             self.relist_at = cx.now + LOG_RELIST_PERIOD;
@@ -346,6 +367,7 @@ impl Target {
                 ..self.identity.clone()
             },
             incarnation: cx.founding.map_or(0, |founding| founding.incarnation),
+            lineage: self.lineage,
             may_write,
             known: self.id,
             verified: self.epoch_markers.verified(),
@@ -449,6 +471,9 @@ impl Target {
     }
 
     fn on_probed(&mut self, cx: &mut Context, result: Result<Probed, Outage>) -> Option<Discovery> {
+        if result.is_ok() {
+            self.probed_lineage = self.probe.lineage;
+        }
         self.probe = Probing {
             due_at: cx.now + BUCKET_PROBE_PERIOD,
             has_news: self.probe.has_news,
@@ -470,6 +495,10 @@ impl Target {
         self.probes = Streak::default();
         match probed {
             Probed::Unclaimed => self.forget(),
+            Probed::Undecided => {
+                self.is_undecided = true;
+                self.forget();
+            }
             Probed::Superseded(by) => return Some(Discovery::Superseded(by)),
             Probed::Ours {
                 id,

@@ -136,8 +136,18 @@ impl Survey {
     ///
     /// A bad sector in the log is reported in the survey as damage. The survey fails if a file
     /// cannot be opened, or if a bad sector hides which replica the disk belongs to or what its
-    /// superblock says.
+    /// superblock says. It also fails if a restore has replaced the disk's cluster, which a
+    /// recovery must not revive.
     pub fn take(
+        disk: Arc<dyn Disk>,
+        assignment: Option<&Assignment>,
+    ) -> Result<Self, RecoveryError> {
+        crate::superblock::expect_not_superseded(&disk.list()?)?;
+        Self::take_for_salvage(disk, assignment)
+    }
+
+    /// Like [`take`](Self::take), for a restore, which may read the disks of a replaced cluster.
+    pub(crate) fn take_for_salvage(
         disk: Arc<dyn Disk>,
         assignment: Option<&Assignment>,
     ) -> Result<Self, RecoveryError> {

@@ -82,7 +82,8 @@ impl Replica {
             closed: ledger.closed,
             foreign_peers: self.founder.foreign_peers(&self.cx),
             diverged_peers: self.divergence.peers(&self.cx),
-            stopped: self.stopped,
+            // The process exits when it sees this, and would start again without the mark.
+            stopped: self.stopped.filter(|_| self.pending_mark.is_none()),
         }
     }
 

@@ -16,7 +16,7 @@ use crate::job::Finished;
 use crate::log::pass_on;
 use crate::message::{Body, CallId, RequestBlocks};
 use crate::repair::StepId;
-use crate::{Call, CallToken, Done, Message, Now, Reply, StopReason};
+use crate::{Call, CallToken, Done, Message, Now, Reply};
 
 impl Replica {
     /// Accepts a client's call. Its reply will be an [`Effect::Reply`](crate::Effect::Reply) with
@@ -73,7 +73,11 @@ impl Replica {
     /// Handles the result of a job or a write.
     pub fn finish(&mut self, now: Now, done: Done) {
         self.tick(now);
-        if self.stopped.is_some() && !matches!(done.0, Finished::HashLookedUp(..)) {
+        let outlasts_stop = matches!(
+            done.0,
+            Finished::HashLookedUp(..) | Finished::MarkedSuperseded(_)
+        );
+        if self.stopped.is_some() && !outlasts_stop {
             return;
         }
         let cx = &mut self.cx;
@@ -113,9 +117,10 @@ impl Replica {
             }
             Finished::Archive(job) => match self.archiver.on_finished(cx, job.unpack()) {
                 Some(Discovery::Damage(damage)) => applier.checkpoints.report(cx, repairer, damage),
-                Some(Discovery::Superseded(by)) => self.stop(StopReason::Superseded(by)),
+                Some(Discovery::Superseded(by)) => self.supersede(by),
                 _ => {}
             },
+            Finished::MarkedSuperseded(result) => self.on_marked_superseded(result),
             Finished::Repaired(blocks, result) => repairer.on_written(cx, &blocks, result),
             Finished::Swept(step) => {
                 let (id, swept): (StepId, Swept) = step.unpack();

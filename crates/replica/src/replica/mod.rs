@@ -68,6 +68,9 @@ pub struct Replica {
     /// each with its deadline.
     deferred: VecDeque<(Instant, CallToken, Call)>,
     stopped: Option<StopReason>,
+    pending_mark: Option<standby::PendingMark>,
+    /// The log view that the disk had when this process started.
+    first_log_view: View,
     node: Node,
     superblock_writer: SuperblockWriter,
     log: Log,
@@ -253,6 +256,8 @@ impl Replica {
             divergence: Divergence::default(),
             deferred: VecDeque::new(),
             stopped: None,
+            pending_mark: None,
+            first_log_view: state.critical.hard_state.log_view,
             node: Node::new(
                 cx.me,
                 cx.quorums,
@@ -369,6 +374,7 @@ impl Replica {
     }
 
     fn poll_archive(&mut self) {
+        let hard_state = self.node.hard_state();
         let replica_context = ReplicaContext {
             log: &self.log,
             checkpoints: &self.applier.checkpoints,
@@ -378,6 +384,8 @@ impl Replica {
                 .active_view()
                 .map(|view| self.cx.quorums.owner(view)),
             is_trusted: self.node.is_caught_up() && self.log.is_proven_unforked(),
+            has_whole_log: self.node.is_caught_up() && hard_state.log_view == hard_state.view,
+            applied: self.applier.applied(),
             rate: self.budget.archive_rate,
         };
         self.archiver.poll(&mut self.cx, replica_context);
@@ -730,6 +738,9 @@ impl Replica {
             if !can_log || control.is_none() {
                 return;
             }
+        }
+        if self.archiver.awaits_first_probe(cx, self.first_log_view) {
+            return sequencer.shed(cx, false);
         }
         // After a loss in the archive, refuse payments but still log control entries, since the
         // operator accepts the loss by submitting a control entry.

@@ -5,16 +5,27 @@
 //! peers belong to the same one (see [`founder`](crate::cluster::founder)). So a replica that is
 //! started on another cluster's disk stops without having written to that disk.
 
-use mendlog_base::ReplicaId;
+use std::io;
+
+use mendlog_base::{Instant, ReplicaId};
 
 use super::Replica;
 use super::divergence::OwnLog;
 use crate::cluster::founder::Decision;
 use crate::founding::Membership;
+use crate::job::Finished;
 use crate::message::Body;
+use crate::superblock::mark_superseded;
 use crate::{
-    Call, CallToken, Effect, Event, Founding, Message, Rejection, StopReason, Unavailability,
+    Call, CallToken, Effect, Event, Founding, Lane, Message, Rejection, StopReason, Unavailability,
 };
+
+/// The mark that a superseded replica has yet to flush to its disk.
+pub(super) struct PendingMark {
+    by: u64,
+    /// When to write it, or `None` while a write is in flight.
+    due_at: Option<Instant>,
+}
 
 impl Replica {
     /// Polls a replica that may be on standby or stopped. Returns whether it is running, so that
@@ -38,6 +49,7 @@ impl Replica {
                 offered: self.cx.release.level,
             });
         }
+        self.poll_mark();
         let stopped = self.stopped.is_some();
         if self.founder.is_running() && !stopped {
             while let Some((_, token, call)) = self.deferred.pop_front() {
@@ -125,6 +137,35 @@ impl Replica {
         self.stopped = Some(reason);
         self.cx.event(Event::Stopped(reason));
         self.cx.wake = self.cx.now;
+    }
+
+    /// Stops the replica because incarnation `by` has replaced its cluster, and starts to record
+    /// that on the disk.
+    pub(super) fn supersede(&mut self, by: u64) {
+        self.stop(StopReason::Superseded(by));
+        let due_at = Some(self.cx.now);
+        self.pending_mark = Some(PendingMark { by, due_at });
+    }
+
+    fn poll_mark(&mut self) {
+        let Some(PendingMark { by, due_at }) = &mut self.pending_mark else {
+            return;
+        };
+        if due_at.take_if(|at| self.cx.due(*at)).is_some() {
+            let by = *by;
+            self.cx
+                .run(Lane::Superblock, "mark as superseded", move |store| {
+                    Finished::MarkedSuperseded(mark_superseded(store.disk(), by))
+                });
+        }
+    }
+
+    /// Handles the result of writing the mark. A failed write is retried for as long as it takes.
+    pub(super) fn on_marked_superseded(&mut self, result: io::Result<()>) {
+        match (result, &mut self.pending_mark) {
+            (Err(error), Some(mark)) => mark.due_at = Some(self.cx.write_failed(&error)),
+            _ => self.pending_mark = None,
+        }
     }
 
     /// Applies the founder's decisions to join a cluster or to stop.

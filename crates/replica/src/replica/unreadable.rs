@@ -208,6 +208,7 @@ impl Replica {
                 level: required,
                 offered,
             }),
+            Err(OpenError::Superseded(by)) => self.stop(StopReason::Superseded(by)),
             Err(error) => {
                 self.cx.event(Event::Unreadable(error.to_string()));
                 self.stop(StopReason::WrongDirectory);

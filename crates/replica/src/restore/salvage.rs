@@ -49,7 +49,7 @@ pub(super) fn survey(
     let mut surveys = Vec::new();
     let mut unassigned = Vec::new();
     for (nth, disk) in disks.iter().enumerate() {
-        match Survey::take(disk.clone(), None) {
+        match Survey::take_for_salvage(disk.clone(), None) {
             Err(RecoveryError::Unassigned) => unassigned.push(nth),
             survey => surveys.push((nth, survey.map_err(blame(nth))?)),
         }
@@ -71,7 +71,7 @@ pub(super) fn survey(
                 replica,
                 label: 0,
             };
-            let survey = Survey::take(disks[nth].clone(), Some(&assignment));
+            let survey = Survey::take_for_salvage(disks[nth].clone(), Some(&assignment));
             surveys.push((nth, survey.map_err(blame(nth))?));
         }
     }

@@ -101,7 +101,7 @@ impl OpenFile {
             FileName::Superblock | FileName::SpareSuperblock => {
                 Pattern::Superblock { cached: open()? }
             }
-            FileName::Table(_) | FileName::Recovery(_) => Pattern::Table,
+            FileName::Table(_) | FileName::Recovery(_) | FileName::Superseded(_) => Pattern::Table,
         };
         if matches!(&pattern, Pattern::Superblock { cached } if cached.metadata()?.ino() != inode) {
             return Err(io::Error::other(format!(

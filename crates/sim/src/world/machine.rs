@@ -264,6 +264,14 @@ impl World {
                 self.observe_outdated(me, required);
                 return self.roll_outdated_forward();
             }
+            Err(OpenError::Superseded(by))
+                if self
+                    .buckets
+                    .iter()
+                    .any(|it| !it.keys("-superseded").is_empty()) =>
+            {
+                return self.trace(format_args!("r{me} refuses to start, replaced by {by}"));
+            }
             Err(error) => panic!("replica {me} would not start on its own disk: {error}"),
         };
         machine.disk.drive().take_work();

@@ -45,4 +45,5 @@ mod startup;
 mod state_transfer;
 mod status_timings;
 mod superblock;
+mod superseded;
 mod view_change;

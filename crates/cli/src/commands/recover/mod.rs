@@ -396,9 +396,9 @@ fn unusable(path: &Path, error: DirectoryError) -> Error {
 
 fn explain_at(path: &Path, error: RecoveryError) -> Error {
     match error {
-        RecoveryError::Open(error @ (OpenError::Version(_) | OpenError::Level { .. })) => {
-            data::unreadable(path, error)
-        }
+        RecoveryError::Open(
+            error @ (OpenError::Version(_) | OpenError::Level { .. } | OpenError::Superseded(_)),
+        ) => data::unreadable(path, error),
         other => explain(other).during(format!("cannot use {}", path.display())),
     }
 }

@@ -1,0 +1,96 @@
+//! The objects through which a restore and a running cluster learn of each other.
+//!
+//! They all lie under `incarnations/`, which every replica lists in each probe, so they cost a
+//! cluster no extra requests until a restore is made.
+//!
+//! - A restore writes a *roll call* before it replaces a cluster. Any running replica of the ledger
+//!   answers it. This shows that a cluster is running even if it is idle, and needs no clock.
+//! - A restored cluster writes a *started* object as soon as it has formed a view. From then on
+//!   its plan must not be carried out on any more disks.
+
+use crate::bucket::list_all;
+use crate::key::{self, Prefix};
+use crate::metadata::{self, MetadataError};
+use crate::{Archive, Bucket, Incarnation, Outage};
+
+const CALL: &str = "-call-";
+const ANSWERED: &str = "-answered";
+const STARTED: &str = "-started";
+
+/// One listing of a bucket's objects under `incarnations/`.
+pub struct Roster {
+    keys: Vec<String>,
+}
+
+impl Roster {
+    /// Lists the objects.
+    pub fn read(bucket: &dyn Bucket) -> Result<Self, Outage> {
+        let keys = list_all(bucket, key::INCARNATIONS, "")?;
+        Ok(Self { keys })
+    }
+
+    /// The incarnations that are listed, oldest first.
+    pub fn incarnations(&self) -> Vec<Incarnation> {
+        metadata::parse_incarnations(&self.keys)
+    }
+
+    /// Answers each listed roll call that has no answer yet.
+    pub fn answer_calls(&self, archive: &Archive) -> Result<(), Outage> {
+        let is_call = |key: &&String| {
+            key.split_once(CALL).is_some_and(|(origin, number)| {
+                let is_ours = |(it, _): (Prefix, bool)| it.ledger == archive.prefix().ledger;
+                Prefix::parse(origin).is_some_and(is_ours) && number.parse::<u64>().is_ok()
+            })
+        };
+        for call in self.keys.iter().filter(is_call) {
+            self.add(archive, format!("{call}{ANSWERED}"))?;
+        }
+        Ok(())
+    }
+
+    /// Records that the cluster of `archive`'s incarnation has started, unless that is listed.
+    pub fn record_start(&self, archive: &Archive) -> Result<(), Outage> {
+        self.add(archive, archive.started_key())
+    }
+
+    fn add(&self, archive: &Archive, key: String) -> Result<(), Outage> {
+        if self.keys.contains(&key) {
+            return Ok(());
+        }
+        metadata::write(archive.bucket(), &key, &archive.prefix().incarnation).map(drop)
+    }
+}
+
+impl Archive {
+    /// Asks every running replica of the ledger to answer. `number` must be freshly random.
+    pub fn call_roll(&self, number: u64) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &self.call_key(number), &number).map(drop)
+    }
+
+    /// Whether any replica has answered the roll call that this incarnation's handle made.
+    pub fn is_call_answered(&self, number: u64) -> Result<bool, Outage> {
+        self.exists(&(self.call_key(number) + ANSWERED))
+    }
+
+    /// Whether this incarnation's cluster has recorded that it has started.
+    pub fn has_started(&self) -> Result<bool, Outage> {
+        self.exists(&self.started_key())
+    }
+
+    fn call_key(&self, number: u64) -> String {
+        format!("{}{CALL}{number}", self.prefix().origin())
+    }
+
+    fn started_key(&self) -> String {
+        self.prefix().origin() + STARTED
+    }
+
+    /// Whether there is an object with this key. A damaged one counts, since its key says it all.
+    fn exists(&self, key: &str) -> Result<bool, Outage> {
+        match metadata::read::<u64>(self.bucket(), key) {
+            Ok(_) | Err(MetadataError::Damaged) => Ok(true),
+            Err(MetadataError::Absent) => Ok(false),
+            Err(other) => Err(other.into()),
+        }
+    }
+}

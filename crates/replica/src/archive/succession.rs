@@ -1,0 +1,104 @@
+//! Finds out whether a restore has replaced this cluster.
+//!
+//! A restore writes a `superseded` object for every incarnation that the archive lists. But
+//! `mendlog recover` starts an incarnation without the archive, so a cluster that was recovered
+//! from the replaced disks has no such object. It is recognized by its *lineage*: the incarnation
+//! of the last `Restored` entry in its log, or 0. Every restore logs such an entry, so a cluster
+//! whose lineage is superseded does not descend from the newest restore.
+
+use mendlog_archive::{Archive, Outage, Roster};
+use mendlog_base::Instant;
+
+use super::ReplicaContext;
+use crate::Founding;
+use crate::context::Context;
+
+/// Works out this replica's lineage from its log.
+#[derive(Default)]
+pub(super) struct Lineage {
+    /// The lineage, and when it became known.
+    known: Option<(u64, Instant)>,
+    /// The length of a log that has every `Restored` entry. An earlier state could show a lineage
+    /// that has since been rightly superseded.
+    whole_at: Option<u64>,
+}
+
+impl Lineage {
+    /// Learns the lineage, if enough of the log has been applied.
+    pub fn observe(&mut self, cx: &Context, founding: Founding, replica: ReplicaContext) {
+        if self.known.is_some() {
+            return;
+        }
+        if replica.has_whole_log {
+            let head = replica.log.head().blocks;
+            self.whole_at = Some(self.whole_at.map_or(head, |it| it.min(head)));
+        }
+        let state_machine = replica.checkpoints.state_machine();
+        let lineage = state_machine.map_or(0, |it| it.stats().incarnation);
+        let applied = replica.applied.filter(|_| state_machine.is_some());
+        let is_whole = applied
+            .zip(self.whole_at)
+            .is_some_and(|(it, end)| it.blocks >= end);
+        if lineage == founding.incarnation || is_whole {
+            self.known = Some((lineage, cx.now));
+        }
+    }
+
+    /// The lineage, once it is known.
+    pub fn get(&self) -> Option<u64> {
+        self.known.map(|(lineage, _)| lineage)
+    }
+
+    /// When the lineage became known.
+    pub fn known_since(&self) -> Option<Instant> {
+        self.known.map(|(_, since)| since)
+    }
+}
+
+/// What a bucket says about this cluster's right to go on.
+pub(super) enum Standing {
+    /// Nothing says that the cluster has been replaced.
+    Current,
+    /// The incarnation with this number has replaced the cluster.
+    Superseded(u64),
+    /// The ledger has been restored, and only the lineage can show whether this cluster descends
+    /// from that restore. Until then it must not add its incarnation to the bucket.
+    Undecided,
+}
+
+/// Judges the cluster's standing. If it has not been replaced, this also tells any restore that
+/// the cluster is running.
+pub(super) fn check(
+    archive: &Archive,
+    roster: &Roster,
+    founding: Founding,
+    lineage: Option<u64>,
+    is_trusted: bool,
+) -> Result<Standing, Outage> {
+    let mut listed = roster.incarnations();
+    listed.retain(|it| it.ledger == founding.ledger);
+    for it in listed.iter().filter(|it| it.is_superseded) {
+        if (it.incarnation == founding.incarnation || Some(it.incarnation) == lineage)
+            && let Some(by) = archive.for_incarnation(it.incarnation).superseded_by()?
+        {
+            return Ok(Standing::Superseded(by));
+        }
+    }
+    // Ignore a failure of these writes, since a bucket that refuses writes can still be read. The
+    // next probe tries again.
+    if !founding.is_rehearsal() {
+        _ = roster.answer_calls(archive);
+        if is_trusted && founding.incarnation != 0 && lineage == Some(founding.incarnation) {
+            _ = roster.record_start(archive);
+        }
+    }
+    let is_listed = listed
+        .iter()
+        .any(|it| it.incarnation == founding.incarnation);
+    let was_restored = listed.iter().any(|it| it.is_superseded);
+    Ok(if lineage.is_none() && was_restored && !is_listed {
+        Standing::Undecided
+    } else {
+        Standing::Current
+    })
+}

@@ -1,0 +1,155 @@
+//! Tests that a cluster which a restore has replaced never acknowledges a payment again.
+
+use mendlog_archive::OutageCause;
+use mendlog_replica::recovery::RecoveryError;
+use mendlog_replica::restore::{History, Plan, Sequential, Settings};
+use mendlog_replica::{Call, OpenError, StopReason};
+use mendlog_sim::{Cluster, Fault, Files, Setup, millis, replicas, seconds, transfer};
+
+use crate::fixtures::*;
+
+fn with_bucket() -> Cluster {
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.assert_archived();
+    cluster
+}
+
+/// Publishes a restore whose new disks are on other machines.
+fn restore_elsewhere(cluster: &mut Cluster) {
+    let sources = cluster.restore_sources([]);
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    cluster
+        .carry_out_restore(&plan, &sources, [], History::Recent)
+        .unwrap();
+}
+
+fn is_superseded(cluster: &Cluster, replica: u8) -> bool {
+    let stopped = cluster.status(replica).stopped;
+    matches!(stopped, Some(StopReason::Superseded(_)))
+}
+
+/// Replaces the cluster, and cuts each replica's power at the moment when its process would exit.
+fn supersede_and_crash(cluster: &mut Cluster) {
+    restore_elsewhere(cluster);
+    let mut running = ALL.to_vec();
+    while !running.is_empty() {
+        cluster.run_until("a replica has stopped", |cluster| {
+            running.iter().any(|&it| is_superseded(cluster, it))
+        });
+        let stopped: Vec<u8> = running
+            .extract_if(.., |it| is_superseded(cluster, *it))
+            .collect();
+        cluster.crash(stopped);
+    }
+}
+
+#[test]
+fn a_superseded_replica_never_starts_again_even_while_the_store_is_down() {
+    let mut cluster = with_bucket();
+    cluster.arm_fault([A, B], Fault::FailedFlush, Files::Any);
+    supersede_and_crash(&mut cluster);
+    cluster.lose_superblocks([F]);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+
+    assert!(
+        cluster
+            .start(ALL)
+            .world
+            .machines
+            .iter()
+            .all(|it| !it.is_up())
+    );
+}
+
+#[test]
+#[should_panic(expected = "the replaced cluster acknowledged a payment")]
+fn known_bug_b30_a_cluster_that_was_replaced_while_it_was_down_acknowledges_nothing() {
+    let mut cluster = with_bucket();
+    restore_elsewhere(cluster.crash(ALL));
+    cluster.bucket(0).service().latency = millis(300);
+
+    let payment = Call::Write(cluster.request(transfer(1, 2, 1)));
+    let answer = cluster.start(ALL).ask(A, payment);
+    assert!(
+        answer.is_err(),
+        "the replaced cluster acknowledged a payment"
+    );
+}
+
+#[test]
+fn a_store_that_hangs_delays_a_recovered_cluster_by_two_seconds_at_most() {
+    let mut cluster = with_bucket();
+    cluster.crash(ALL).recover(ALL);
+    cluster.bucket(0).service().hangs_for = replicas(ALL);
+    let began = cluster.world.now();
+
+    cluster.start(ALL).assert_serves();
+    assert!(cluster.world.now() - began < millis(2500));
+}
+
+#[test]
+fn a_superseded_disk_cannot_be_recovered_but_can_be_salvaged() {
+    let mut cluster = with_bucket();
+    supersede_and_crash(&mut cluster);
+
+    let survey = cluster.survey(A);
+    assert!(matches!(
+        survey,
+        Err(RecoveryError::Open(OpenError::Superseded(_)))
+    ));
+    let old = cluster.destroy_all_disks();
+    let settings = Settings {
+        from: Some(0),
+        ..Settings::default()
+    };
+    let plan = cluster.restore(&settings, &old[..3]);
+    assert!(plan.salvage.unwrap().is_complete);
+    cluster.start(ALL).open(&plan).assert_serves();
+}
+
+#[test]
+fn disks_that_missed_a_restore_are_not_revived_by_recovering_them() {
+    for recoveries in 1..=2 {
+        let mut cluster = with_bucket();
+        cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+        for _ in 1..recoveries {
+            cluster.crash(ALL).recover(ALL);
+            cluster.start(ALL).assert_serves();
+        }
+        cluster.crash(ALL).bucket(0).heal();
+        restore_elsewhere(&mut cluster);
+        let listed = cluster.bucket(0).keys("incarnations/");
+
+        cluster.recover(ALL);
+        cluster.bucket(0).service().latency = millis(100);
+        cluster.start(ALL).assert_refuses_writes();
+        assert!(is_superseded(&cluster, A));
+        assert_eq!(cluster.bucket(0).keys("incarnations/"), listed);
+    }
+}
+
+/// Until it has applied its `Restored` entry, such a cluster looks like one that was recovered from
+/// the replaced disks.
+#[test]
+fn a_restored_cluster_that_is_recovered_is_not_taken_for_the_one_it_replaced() {
+    let mut cluster = with_bucket();
+    cluster.destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    cluster.start(ALL).open(&plan).assert_converges().crash(ALL);
+    cluster.recover(ALL);
+
+    cluster
+        .start(ALL)
+        .stall(ALL, mendlog_replica::Lane::Resolve);
+    cluster.run_for(seconds(7));
+    cluster.unstall(ALL, mendlog_replica::Lane::Resolve);
+    cluster
+        .run_for(seconds(7))
+        .assert_serves()
+        .assert_archived();
+    assert!(ALL.iter().all(|&it| !is_superseded(&cluster, it)));
+}
