@@ -192,8 +192,8 @@ pub const MAX_HEADER_BYTES: usize = 8 << 10;
 pub const MAX_HEADER_BLOCK: usize = 2 * MAX_HEADER_BYTES;
 
 /// The most objects and arrays in one JSON message. Three bytes, `{},`, decode to a transfer of
-/// about 200 bytes. No valid request comes near this limit.
-pub const MAX_JSON_OBJECTS: usize = 2 * MAX_ITEMS;
+/// about 200 bytes. A control or a return is two objects, and the request and its list are two more.
+pub const MAX_JSON_OBJECTS: usize = 2 * MAX_ITEMS + 2;
 
 /// The most values in one JSON message. No valid request comes near this limit.
 pub const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
