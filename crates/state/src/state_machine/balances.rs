@@ -40,7 +40,11 @@ impl ChangeTrackers {
     pub fn note_changes(&self, operations: &[Operation]) {
         for tracker in self.0.lock().iter().filter_map(Weak::upgrade) {
             let mut named = tracker.lock();
-            for operation in operations.iter().take(TOO_MANY.saturating_sub(named.len())) {
+            for operation in operations {
+                // A reader takes a shorter list to be complete, so stop at no other point.
+                if named.len() >= TOO_MANY {
+                    break;
+                }
                 match operation {
                     Operation::Account(account) => named.push(account.id),
                     Operation::Transfer(transfer) => {
@@ -85,5 +89,27 @@ impl StateMachine {
                 .filter_map(|id| states[ids.binary_search(id).ok()?])
                 .collect(),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_ledger::Control;
+
+    use super::*;
+
+    #[test]
+    fn a_tracker_that_is_not_full_has_every_changed_account() {
+        let trackers = ChangeTrackers::default();
+        let tracker = trackers.add();
+        let change = |id| Operation::Control(Control::CloseAccount(AccountId(id)));
+        let names_none = Operation::Control(Control::CloseCycle { cycle: 0 });
+        trackers.note_changes(&vec![change(1); TOO_MANY - 2]);
+        trackers.note_changes(&[names_none, names_none, change(2)]);
+        assert_eq!(tracker.lock().len(), TOO_MANY - 1);
+        assert_eq!(tracker.lock().last(), Some(&AccountId(2)));
+
+        trackers.note_changes(&[change(3); 10]);
+        assert_eq!(tracker.lock().len(), TOO_MANY);
     }
 }
