@@ -16,7 +16,7 @@ use crate::job::Finished;
 use crate::log::pass_on;
 use crate::message::{Body, CallId, RequestBlocks};
 use crate::repair::StepId;
-use crate::{Call, CallToken, Done, Message, Now, Reply};
+use crate::{Call, CallToken, Done, Message, Now};
 
 impl Replica {
     /// Accepts a client's call. Its reply will be an [`Effect::Reply`](crate::Effect::Reply) with
@@ -247,7 +247,7 @@ impl Replica {
             Body::Forward { frontend, requests } => self.on_forward(from, frontend, requests),
             Body::Answer { frontend, answers } if frontend == cx.boot => {
                 for (call, answer) in answers {
-                    self.frontend.answer(cx, call, answer.map(Reply::Written));
+                    self.frontend.on_answer(cx, from, call, answer);
                 }
             }
             Body::BatchSlots {

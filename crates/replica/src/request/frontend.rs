@@ -6,9 +6,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use mendlog_base::{Head, Instant, View};
+use mendlog_base::{Head, Instant, ReplicaId, View};
 use mendlog_ledger::{Caller, Request};
-use mendlog_state::{Query, StateMachine, weight};
+use mendlog_state::{Query, Receipt, StateMachine, weight};
 use mendlog_vsr::{Node, ReadId};
 
 use super::admission::{Admission, Admitted};
@@ -146,6 +146,22 @@ impl Frontend {
         cx.effects.push(Effect::Reply(open.token, reply));
         while self.calls.pop_front_if(|open| open.is_none()).is_some() {
             self.first += 1;
+        }
+    }
+
+    /// Passes on the answer that replica `from` has given to a write.
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        from: ReplicaId,
+        call: CallId,
+        answer: Result<Receipt, Rejection>,
+    ) {
+        // An earlier primary's refusal of a raise is not final, because the request has since been
+        // sent to a later primary, which may log it.
+        let is_current = self.sent_in.map(|view| cx.quorums.owner(view)) == Some(from);
+        if is_current || !matches!(answer, Err(Rejection::LevelNotOffered(_))) {
+            self.answer(cx, call, answer.map(Reply::Written));
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_ledger::{
-    Control, IdWindow, MAX_DATE_LEAD, Operation, Request, Transfer, TransferKind,
+    Control, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Transfer, TransferKind,
 };
 use mendlog_state::{RequestResult, StateMachine, seal_control, seal_with_seed};
 use mendlog_store::Batch;
@@ -39,6 +39,9 @@ pub(crate) struct Sequencer {
     /// The operator's request to raise the level. It bypasses the queue, because it is sealed in a
     /// batch of its own.
     raise: Option<(Origin, Request)>,
+    /// The raises that were refused within the last call timeout. Another copy of one may still be
+    /// on its way, and must be refused too, since the operator was told that it is not logged.
+    refused_raises: Vec<(Instant, RequestId, Rejection)>,
     inflight: VecDeque<InflightBatch>,
     window: ReplicationWindow,
     /// Whether the replication window is the bottleneck: a request has found no room in it, and no
@@ -144,6 +147,7 @@ impl Sequencer {
             view,
             queue: FairQueue::default(),
             raise: None,
+            refused_raises: Vec::new(),
             inflight: VecDeque::new(),
             window,
             is_saturated: false,
@@ -418,11 +422,14 @@ impl Sequencer {
     /// raise gets a batch of its own, so that a backup can recognize it without decoding every
     /// entry of every batch.
     fn seal_raise(&mut self, cx: &mut Context, primary: &PrimaryState) -> Option<Batch> {
-        let (origin, request) = self.raise.take()?;
-        let level = request.raises_level()?;
-        let lacking = primary.peers.not_offering(cx, level);
-        if level > cx.levels.in_force() && !lacking.is_empty() {
-            let rejection = Rejection::LevelNotOffered(lacking);
+        let (origin, request) = self.raise.take_if(|_| {
+            // A refusal says that the request is not logged. So wait while the part of the log
+            // that has not been applied may hold an earlier copy of it.
+            let mut sealed = self.inflight.iter().flat_map(|batch| &batch.requests);
+            primary.applied.blocks >= primary.start.blocks
+                && sealed.all(|request| request.raises_level().is_none())
+        })?;
+        if let Some(rejection) = self.judge_raise(cx, primary, &request) {
             self.dismiss(cx, [(origin, request)], Some(rejection));
             return None;
         }
@@ -437,6 +444,31 @@ impl Sequencer {
         });
         cx.counters.batches += 1;
         Some(batch)
+    }
+
+    /// Decides whether to refuse a request to raise the level, and remembers a refusal.
+    fn judge_raise(
+        &mut self,
+        cx: &Context,
+        primary: &PrimaryState,
+        request: &Request,
+    ) -> Option<Rejection> {
+        let level = request.raises_level()?;
+        if level <= primary.state_machine.stats().level {
+            return None;
+        }
+        let refused = &mut self.refused_raises;
+        refused.retain(|&(at, ..)| cx.now - at < cx.tuning.call_timeout);
+        if let Some(&(.., rejection)) = refused.iter().find(|it| it.1 == request.id()) {
+            return Some(rejection);
+        }
+        let lacking = primary.peers.not_offering(cx, level);
+        if lacking.is_empty() {
+            return None;
+        }
+        let rejection = Rejection::LevelNotOffered(lacking);
+        refused.push((cx.now, request.id(), rejection));
+        Some(rejection)
     }
 
     /// The control entry to log next for the ID window, if any: one that changes its size, or one

@@ -6,7 +6,8 @@ use mendlog_ledger::{Control, Operation, Outcome};
 use mendlog_replica::restore::{Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, Release, Reply, StopReason};
 use mendlog_sim::{
-    Cluster, Fault, Files, Messages, Setup, account, is_superblock, replicas, seconds, transfer,
+    Cluster, Fault, Files, Messages, Setup, account, is_superblock, millis, replicas, seconds,
+    transfer,
 };
 use mendlog_store::FileName;
 
@@ -169,6 +170,47 @@ fn rule_18_a_raise_is_refused_while_a_replica_is_old_or_out_of_reach() {
     assert_eq!(levels(&mut cluster), [OLD.level; 6]);
     raise(&mut cluster).unwrap();
     assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+}
+
+#[test]
+fn rule_18_a_raise_that_is_in_the_log_is_not_refused_when_a_replica_goes_away() {
+    for is_primary_lost in [false, true] {
+        let mut cluster = ready_to_raise(Setup::of(6));
+        let primary = cluster.primary();
+        let lost = (primary + u8::from(!is_primary_lost)) % 6;
+        let call = raise_call(&mut cluster);
+        // The raise reaches every log, and no replica applies it yet.
+        cluster.stall(0..6, Lane::Apply);
+        cluster.call(primary, call.clone());
+        cluster
+            .run_for(millis(100))
+            .stop([lost])
+            .run_for(seconds(1));
+
+        let retry = cluster.call((primary + 2) % 6, call);
+        cluster.run_for(millis(300));
+        let others = cluster.all_but([lost]);
+        cluster.unstall(others, Lane::Apply);
+        let answer = cluster.response(retry);
+        assert!(matches!(answer, Ok(Reply::Written(_))), "{answer:?}");
+        cluster.unstall([lost], Lane::Apply).start([lost]);
+        assert_eq!(levels(&mut cluster), [NEW.level; 6]);
+    }
+}
+
+#[test]
+fn rule_18_a_late_copy_of_a_refused_raise_is_refused_too() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let primary = cluster.primary();
+    let backup = (primary + 1) % 6;
+    let call = raise_call(&mut cluster);
+    cluster.stop([backup]).run_for(seconds(1));
+    let refusal = Err(Rejection::LevelNotOffered(replicas([backup])));
+    assert_eq!(cluster.ask(primary, call.clone()), refusal);
+
+    cluster.start([backup]).run_for(seconds(1));
+    assert_eq!(cluster.ask(primary, call), refusal);
+    raise(&mut cluster).unwrap();
 }
 
 #[test]
