@@ -83,6 +83,14 @@ pub enum Query {
     },
     /// The last position that was logged at or before a time.
     PositionAt(Timestamp),
+    /// The later of `after` and the last position that was logged at or before `time`. Unlike
+    /// [`Self::PositionAt`], it does not need the history that ends at `after`.
+    FeedStart {
+        /// The time up to which a feed leaves entries out.
+        time: Timestamp,
+        /// The feed's cursor.
+        after: Position,
+    },
     /// One page of the caller's feed, with at most `limit` entries. It may have fewer, even before
     /// the log's end.
     Log {
@@ -173,7 +181,7 @@ impl Query {
             | Self::OpenHolds { limit, .. }
             | Self::AccountList { limit, .. }
             | Self::Log { limit, .. } => *limit,
-            Self::PositionAt(_) => 1,
+            Self::PositionAt(_) | Self::FeedStart { .. } => 1,
             Self::Receipt { .. } | Self::Consistency { .. } => PROOF_ITEMS,
             Self::Limits(_) | Self::Restores => 1,
             Self::Positions(_) | Self::Cycle { .. } | Self::Returnable(_) => 1,

@@ -127,6 +127,7 @@ impl Lookup {
                 Query::Statement { .. }
                     | Query::StatementDuring { .. }
                     | Query::PositionAt(_)
+                    | Query::FeedStart { .. }
                     | Query::Receipt { .. }
                     | Query::Consistency { .. }
             )

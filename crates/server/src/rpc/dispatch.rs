@@ -254,7 +254,9 @@ fn kind_and_size(call: &Call) -> (CallKind, usize) {
         Call::Read(_, Query::AccountList { limit, .. }) => {
             (CallKind::Read, limit * size_of::<AccountState>())
         }
-        Call::Read(_, Query::PositionAt(_)) => (CallKind::Read, size_of::<Answer>()),
+        Call::Read(_, Query::PositionAt(_) | Query::FeedStart { .. }) => {
+            (CallKind::Read, size_of::<Answer>())
+        }
         Call::Read(_, Query::Log { limit, .. }) => (CallKind::Feed, entries(*limit)),
         Call::Read(_, Query::Limits(_)) => (CallKind::Read, size_of::<BankLimits>()),
         Call::Read(_, Query::Positions(_) | Query::Cycle { .. } | Query::Returnable(_)) => {

@@ -188,18 +188,22 @@ impl Feed {
             return Ok(());
         };
         if let Some(earlier) = since.0.checked_sub(1) {
-            let earlier = self.position_at(Timestamp(earlier)).await?;
+            let query = Query::FeedStart {
+                time: Timestamp(earlier),
+                after: self.cursor.position(),
+            };
+            let earlier = self.find_position(query).await?;
             self.cursor.start_at_time(since, earlier);
         }
         if until < Timestamp(u64::MAX) {
-            let last = self.position_at(until).await?;
+            let last = self.find_position(Query::PositionAt(until)).await?;
             self.cursor.stop_at(last);
         }
         Ok(())
     }
 
-    async fn position_at(&self, time: Timestamp) -> Result<Position, ConnectError> {
-        let call = Call::Read(self.caller_context.caller, Query::PositionAt(time));
+    async fn find_position(&self, query: Query) -> Result<Position, ConnectError> {
+        let call = Call::Read(self.caller_context.caller, query);
         let reply = self.dispatcher.call(&self.caller_context, call).await;
         match reply.map_err(encode::refusal)? {
             Reply::Read(Answer {

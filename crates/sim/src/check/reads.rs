@@ -89,6 +89,10 @@ pub(crate) fn is_right(
         (&Query::PositionAt(time), Found::Position(found)) => {
             log.iter().filter(|entry| entry.time <= time).count() as u64 == found.0
         }
+        (&Query::FeedStart { time, after }, Found::Position(found)) => {
+            let earlier = log.iter().filter(|entry| entry.time <= time).count();
+            after.max(Position(earlier as u64)) == *found
+        }
         (&Query::Log { after, limit }, Found::Log { entries, through }) => {
             let end = Position(log.len() as u64);
             if after >= end {
@@ -279,7 +283,8 @@ fn look_up(
             .filter(|&&(owner, _)| only.is_none_or(|only| only == owner))
         {
             let entry = &log[position.0 as usize - 1];
-            let is_theirs = names(entry, |id| model.may_see(caller, id));
+            let was_theirs = |id| model.may_see(caller, id) && model.opened_at[&id] <= position;
+            let is_theirs = names(entry, was_theirs);
             let is_wanted = only.is_some() || is_accepted_transfer(entry);
             if caller == Caller::Operator || caller == owner || is_theirs && is_wanted {
                 found.push(shown_to(caller, entry));

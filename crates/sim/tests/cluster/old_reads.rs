@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mendlog_archive::OutageCause;
-use mendlog_base::Position;
+use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, Operation, Outcome, Request};
 use mendlog_replica::{Call, Rejection, Reply, Unavailability};
 use mendlog_sim::{Cluster, Setup, SubscriberSpec, hold, millis, replicas, seconds, transfer};
@@ -100,6 +100,35 @@ fn a_late_retry_is_unavailable_while_the_archive_is_and_never_runs_again() {
         cut_off_from_archive(&mut cluster, []).write(&request),
         receipt
     );
+}
+
+#[test]
+fn the_retry_of_a_recent_request_that_repeats_a_pruned_id_does_not_need_the_archive() {
+    let (mut cluster, pruned, _) = after_pruning(archived(3, Duration::ZERO));
+    cut_off_from_archive(cluster.run_for(seconds(5)), [A, B, C]);
+    let request = cluster.request_all(pruned.operations());
+    let receipt = cluster.write(&request);
+    assert_eq!(*receipt.outcomes, [Outcome::DuplicateId]);
+    assert_eq!(
+        cluster.settle().ask(B, Call::Write(request)),
+        Ok(Reply::Written(receipt))
+    );
+}
+
+#[test]
+fn a_feed_that_is_resumed_with_a_pruned_start_time_does_not_need_the_archive() {
+    let (mut cluster, _, receipt) = after_pruning(archived(3, Duration::ZERO));
+    let time: Timestamp = cluster.read_log()[receipt.first.0 as usize - 1].time;
+    let after = cluster.run_for(seconds(5)).status(B).commit;
+    cluster.reboot([A, B, C]).assert_converges();
+    cut_off_from_archive(&mut cluster, [A, B, C]);
+
+    let read = |query| Call::Read(Caller::Operator, query);
+    assert!(cluster.ask(B, read(Query::PositionAt(time))).is_err());
+    let Ok(Reply::Read(answer)) = cluster.ask(B, read(Query::FeedStart { time, after })) else {
+        panic!("the feed's start needs the archive");
+    };
+    assert_eq!(answer.found, Found::Position(after));
 }
 
 #[test]

@@ -31,8 +31,9 @@ impl StateMachine {
         positions.retain(|it| (Position(1)..=position).contains(it));
         positions.sort_unstable();
         positions.dedup();
-        let entries = self.read(position, |reader| entries_at(reader, &positions))?;
-        let entries = self.visible_entries(caller, entries);
+        let mut entries = self.read(position, |reader| entries_at(reader, &positions))?;
+        entries.retain(|entry| placed_hold(entry).is_some());
+        let entries = self.visible_entries(position, caller, entries)?;
         let holds: Vec<PlacedHold> = entries.iter().filter_map(placed_hold).collect();
 
         // Find which holds are closed now. More batches may have been applied since `position`, but

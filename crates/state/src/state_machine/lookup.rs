@@ -116,7 +116,7 @@ impl StateMachine {
                 others.retain(|entry| matches!(entry.result, Some((_, Outcome::Accepted))));
             }
             visible.extend(own);
-            visible.extend(self.visible_entries(caller, others));
+            visible.extend(self.visible_entries(position, caller, others)?);
         }
         Ok(visible)
     }

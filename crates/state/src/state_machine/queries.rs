@@ -11,7 +11,7 @@ use crate::statement::Bounds;
 use crate::{Answer, Found, Query};
 use crate::{Entry, StateMachine, statement};
 use mendlog_base::{Position, Timestamp};
-use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation};
+use mendlog_ledger::{AccountId, AccountState, BankId, Caller, Operation, Outcome};
 use mendlog_store::Damage;
 
 /// The most entries in a page of the log.
@@ -87,6 +87,20 @@ impl StateMachine {
                 let found = self.read(position, |reader| reader.position_at(time))?;
                 (position, Found::Position(found))
             }
+            Query::FeedStart { time, after } => {
+                let position = self.position();
+                let found = self.read(position, |reader| {
+                    // A feed that is resumed past the epoch of `time` must not wait for the
+                    // archive to say where in that epoch `time` is.
+                    let epochs = &reader.catalog.epochs;
+                    let passed = epochs.partition_point(|epoch| epoch.end.position <= after);
+                    if epochs[..passed].last().is_some_and(|it| it.end.time > time) {
+                        return Ok(after);
+                    }
+                    Ok(reader.position_at(time)?.max(after))
+                })?;
+                (position, Found::Position(found))
+            }
             Query::Log { after, limit } => {
                 let position = self.position();
                 let limit = limit.min(MAX_PAGE);
@@ -137,11 +151,16 @@ impl StateMachine {
         ))
     }
 
-    /// For a bank, keeps only the entries that name one of its accounts, and redacts them for that
-    /// bank. For the operator, returns all the entries unchanged.
-    pub(crate) fn visible_entries(&self, caller: Caller, mut entries: Vec<Entry>) -> Vec<Entry> {
+    /// For a bank, keeps only the entries that are in its feed, and redacts them for that bank. For
+    /// the operator, returns all the entries unchanged. No entry may be after `position`.
+    pub(crate) fn visible_entries(
+        &self,
+        position: Position,
+        caller: Caller,
+        mut entries: Vec<Entry>,
+    ) -> Result<Vec<Entry>, Damage> {
         let Caller::Bank(bank) = caller else {
-            return entries;
+            return Ok(entries);
         };
         let mut visible = Vec::with_capacity(entries.len());
         for entries in entries.chunks(ITEMS_PER_TURN) {
@@ -156,12 +175,20 @@ impl StateMachine {
                 }));
             });
         }
+        // A refused entry may name an account that was opened only later. The bank index says who
+        // owned its accounts when it was logged.
+        for (entry, is_visible) in entries.iter().zip(&mut visible) {
+            if *is_visible && !matches!(entry.result, Some((_, Outcome::Accepted))) {
+                *is_visible =
+                    self.read(position, |reader| reader.is_in_feed(bank, entry.position))?;
+            }
+        }
         let mut visible = visible.into_iter();
         entries.retain(|_| visible.next() == Some(true));
         entries
             .iter_mut()
             .for_each(|entry| entry.redact_for(caller));
-        entries
+        Ok(entries)
     }
 }
 

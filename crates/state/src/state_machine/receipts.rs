@@ -1,7 +1,6 @@
 //! Answers the queries for receipts and consistency proofs, and exchanges tree heads with the
 //! replica, which signs them. The tree itself is in [`receipt_tree`](crate::receipt_tree).
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use mendlog_base::{Level, Position};
@@ -177,9 +176,7 @@ impl StateMachine {
             let entry = entries_at(reader, &[wanted])?.pop();
             let is_sender = entry.as_ref().and_then(Entry::sender) == Some(caller);
             let is_visible = match caller {
-                Caller::Bank(bank) if !is_sender => reader
-                    .scan_bank(bank, wanted..wanted + 1, |_, _| ControlFlow::Break(()))?
-                    .is_break(),
+                Caller::Bank(bank) if !is_sender => reader.is_in_feed(bank, wanted)?,
                 Caller::Bank(_) | Caller::Operator => true,
             };
             Ok(entry.filter(|_| is_visible))

@@ -83,7 +83,9 @@ fn find(
         .operations()
         .next()
         .and_then(|first| claim_of(request.id().caller, &first));
-    for key in first_id.into_iter().chain([Key::request(request.id())]) {
+    // Try the request's own key first. If the request has one, its first transfer's ID may belong
+    // to a much older entry, which only the archive has.
+    for key in [Key::request(request.id())].into_iter().chain(first_id) {
         if let Some(first) = reader.look_up_in(epochs.clone(), &[key])?[0]
             && let Some(found) = compare(reader, first, request)?
         {

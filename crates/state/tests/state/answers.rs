@@ -363,3 +363,32 @@ fn thousands_of_accounts_are_read_at_one_position_while_batches_are_applied() {
         }
     });
 }
+
+#[test]
+fn a_bank_cannot_look_up_a_payment_that_was_refused_before_its_account_was_opened() {
+    let mut rig = Rig::new(TINY);
+    rig.commit(&[request(1, 1, [account(1)])]);
+    rig.commit(&[request(1, 2, [payment(41, 1, 2)])]);
+    rig.commit(&[request(1, 3, [account(2)])]);
+    rig.commit(&[request(1, 4, [payment(42, 99, 2)])]);
+
+    let owner = Caller::Bank(BankId(3));
+    let ids = vec![TransferId(41), TransferId(42)];
+    let during = Query::TransfersDuring {
+        sender: Some(Caller::Operator),
+        ids: ids.clone(),
+        times: Timestamp(0)..=Timestamp(u64::MAX),
+    };
+    for query in [Query::TransfersFrom(Caller::Operator, ids), during] {
+        // Ask once while the entries are in memory, and once when they are in tables.
+        for _ in 0..2 {
+            let answer = rig.state_machine.query(owner, &query).unwrap();
+            let Found::Transfers(entries, _) = answer.found else {
+                unreachable!()
+            };
+            let found: Vec<_> = entries.iter().map(|entry| entry.position).collect();
+            assert_eq!(found, [Position(4)]);
+            rig.finish_maintenance();
+        }
+    }
+}

@@ -32,7 +32,11 @@ pub fn check_enquiries(rig: &Rig, traffic: &mut Traffic) {
             limit: rng.usize(1..12),
             times: times[0]..=times[1],
         };
-        for query in [statement, Query::PositionAt(times[0])] {
+        let start = Query::FeedStart {
+            time: times[0],
+            after: Position(rig.model.log.iter().filter(|it| it.time < times[1]).count() as u64),
+        };
+        for query in [statement, Query::PositionAt(times[0]), start] {
             rig.check_query(Caller::Operator, &query).unwrap();
         }
     }

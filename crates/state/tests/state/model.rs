@@ -158,7 +158,8 @@ impl Model {
                 .map(|account_head| account_head.state)
         };
         let visible = |entry: &&Entry| {
-            caller == Caller::Operator || accounts_of(entry).into_iter().any(may_see)
+            let was_theirs = |id| may_see(id) && self.opened_at[&id] <= entry.position;
+            caller == Caller::Operator || accounts_of(entry).into_iter().any(was_theirs)
         };
         let redacted = |entry: &Entry| match entry.request {
             Some(id) if caller != Caller::Operator && caller != id.caller => Entry {
@@ -314,6 +315,10 @@ impl Model {
                     })
                 };
                 Found::Holds(positions.iter().filter_map(status).collect())
+            }
+            Query::FeedStart { time, after } => {
+                let earlier = self.log.iter().filter(|entry| entry.time <= time);
+                Found::Position(after.max(Position(earlier.count() as u64)))
             }
             Query::PositionAt(time) => {
                 let earlier = self.log.iter().filter(|entry| entry.time <= time);
