@@ -61,11 +61,25 @@ pub struct Config {
     /// Random bytes that the host draws at each start. They seed the ledger's secret key if this
     /// replica is the primary when the operator's first request is logged.
     pub key_seed: KeySeed,
+    /// Keys the in-memory hash tables. The host draws it at each start.
+    pub hash_seed: HashSeed,
     /// The key with which the replica signs receipts.
     pub receipt_key: Arc<dyn KeySource>,
     /// The wire versions and the level that this process offers. It is [`Release::NEWEST`], unless
     /// the process must act as an older release.
     pub release: Release,
+}
+
+/// The secret seed of a replica's in-memory hash tables. A bank that knew it could choose IDs that
+/// collide, so it must not follow from anything that is logged or sent, such as the boot ID.
+#[derive(Clone, Copy)]
+pub struct HashSeed(pub u64);
+
+/// Omits the number, so that printing a replica's settings does not reveal the secret.
+impl std::fmt::Debug for HashSeed {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str("HashSeed(..)")
+    }
 }
 
 /// Where the ledger is archived. By default there is no archive, and no history is ever deleted.

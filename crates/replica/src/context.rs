@@ -12,7 +12,9 @@ use mendlog_vsr::{BootId, Quorums};
 use crate::job::{Finished, Purpose};
 use crate::levels::Levels;
 use crate::message::Body;
-use crate::{Counters, Effect, Event, Founding, Job, Lane, Message, Release, Tuning, Write};
+use crate::{
+    Counters, Effect, Event, Founding, HashSeed, Job, Lane, Message, Release, Tuning, Write,
+};
 
 /// The state that all modules of a replica share.
 pub(crate) struct Context {
@@ -27,6 +29,7 @@ pub(crate) struct Context {
     pub quorums: Quorums,
     pub tuning: Tuning,
     pub key_seed: KeySeed,
+    pub hash_seed: HashSeed,
     pub store: Store,
     /// When this process started.
     pub started: Instant,

@@ -4,6 +4,11 @@
 //! page. A bucket is one cache line, and is searched without branching. A full bucket overflows
 //! into the next. A full page splits in two, which takes microseconds however large the table is.
 //! Buckets store whole tags, so a split never has to read the records.
+//!
+//! Whoever learns the hash seed can make thousands of keys that no split separates. Those go to an
+//! overflow list, so they slow down searches for the same tag, and do no other harm.
+
+use std::collections::BTreeSet;
 
 use super::{Pages, Slab, Slot, Tag};
 use crate::memory::Burst;
@@ -11,6 +16,8 @@ use crate::memory::Burst;
 const BUCKET_BITS: u32 = 9;
 const BUCKETS: usize = 1 << BUCKET_BITS;
 const BUCKET_SIZE: usize = 7;
+/// The most low bits of a tag that may select its page. The other bits select the bucket.
+const MAX_DEPTH: u8 = (Tag::BITS - BUCKET_BITS) as u8;
 
 /// A multimap from [`Tag`] to [`Slot`]. The caller compares the actual keys.
 pub struct Index {
@@ -19,6 +26,8 @@ pub struct Index {
     directory: Vec<u32>,
     pages: Slab<Page>,
     loads: Vec<Load>,
+    /// The slots whose page was full, and could split no further.
+    overflow: BTreeSet<(Tag, Slot)>,
 }
 
 #[derive(Clone, Copy)]
@@ -37,6 +46,7 @@ impl Index {
             directory,
             pages,
             loads: vec![Load { tags: 0, depth: 0 }],
+            overflow: BTreeSet::new(),
         }
     }
 
@@ -51,8 +61,17 @@ impl Index {
     #[inline(always)]
     pub fn find(&self, tag: Tag, wanted: impl Fn(Slot) -> bool) -> Option<Slot> {
         let page = &self.pages[self.page_of(tag)];
-        page.find(tag, wanted)
-            .map(|(bucket, lane)| page.0[bucket].slots[lane])
+        match page.find(tag, &wanted) {
+            Some((bucket, lane)) => Some(page.0[bucket].slots[lane]),
+            None if self.overflow.is_empty() => None,
+            None => self.find_in_overflow(tag, &wanted),
+        }
+    }
+
+    #[cold]
+    fn find_in_overflow(&self, tag: Tag, wanted: &impl Fn(Slot) -> bool) -> Option<Slot> {
+        let candidates = self.overflow.range((tag, Slot::MIN)..=(tag, Slot::MAX));
+        candidates.map(|&(_, slot)| slot).find(|&slot| wanted(slot))
     }
 
     /// Prefetches the first bucket that `tag` may be in.
@@ -70,12 +89,19 @@ impl Index {
                 self.loads[page as usize].tags += 1;
                 return self.pages[page].insert(tag, slot);
             }
+            if self.loads[page as usize].depth == MAX_DEPTH {
+                self.overflow.insert((tag, slot));
+                return;
+            }
             self.split(page, tag);
         }
     }
 
     /// Removes a slot, which must have been inserted under `tag`.
     pub fn remove(&mut self, tag: Tag, slot: Slot) {
+        if self.overflow.remove(&(tag, slot)) {
+            return;
+        }
         let page = self.page_of(tag);
         self.loads[page as usize].tags -= 1;
         self.pages[page].remove(tag, slot);
@@ -90,10 +116,6 @@ impl Index {
     #[inline(never)]
     fn split(&mut self, old: u32, tag: Tag) {
         let depth = self.loads[old as usize].depth;
-        assert!(
-            u32::from(depth) + BUCKET_BITS < Tag::BITS,
-            "thousands of keys have one hash"
-        );
         let bit = 1 << depth;
         if self.directory.len() == bit {
             self.directory.extend_from_within(..);
@@ -279,6 +301,16 @@ mod tests {
         let hasher = Hasher::new(1);
         insert_all_then_remove_a_third(40_000, |slot| {
             hasher.tag([slot.into()]) << if slot < 9000 { 5 } else { 0 }
+        });
+    }
+
+    #[test]
+    fn thousands_of_keys_with_one_hash_are_all_found() {
+        let hasher = Hasher::new(1);
+        insert_all_then_remove_a_third(15_000, |slot| match slot % 4 {
+            0 => hasher.tag([slot.into()]),
+            1 => 0,
+            _ => Tag::MAX,
         });
     }
 }

@@ -182,6 +182,7 @@ impl Args {
                 tuning: self.tuning.tuning()?,
                 archive: self.archive()?,
                 key_seed: mendlog_ledger::KeySeed(rand::random()),
+                hash_seed: mendlog_replica::HashSeed(rand::random()),
                 receipt_key: Arc::new(self.receipt_key()?),
                 release: self.max_level.unwrap_or(Release::NEWEST),
             },

@@ -84,6 +84,12 @@ struct Open {
 }
 
 impl Applier {
+    /// The seed of the state machine's hash tables.
+    #[cfg(test)]
+    pub fn seed(&self) -> u64 {
+        self.seed
+    }
+
     /// Creates an applier that will open the checkpoint named in the superblock. `seed` seeds the
     /// state machine's hash tables.
     pub fn new(critical: &Critical, log: &Log, seed: u64) -> Self {

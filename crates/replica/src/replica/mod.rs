@@ -3,6 +3,8 @@
 
 mod condition;
 mod divergence;
+#[cfg(test)]
+mod hash_seed_tests;
 mod inputs;
 mod invariants;
 mod standby;
@@ -154,6 +156,7 @@ impl Replica {
             tuning,
             archive,
             key_seed,
+            hash_seed,
             receipt_key,
             release,
         } = config;
@@ -187,6 +190,7 @@ impl Replica {
             quorums: Quorums::of(cluster.replicas),
             tuning,
             key_seed,
+            hash_seed,
             store,
             now: now.instant,
             wake: now.instant,
@@ -267,7 +271,7 @@ impl Replica {
                 cx.now,
             ),
             superblock_writer,
-            applier: Applier::new(&state.critical, &log, cx.boot.0.rotate_left(29)),
+            applier: Applier::new(&state.critical, &log, cx.hash_seed.0),
             log,
             relay_picker: RelayPicker::default(),
             puller: LogPuller::default(),

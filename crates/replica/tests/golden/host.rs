@@ -65,6 +65,7 @@ impl Host {
                 keep: Duration::MAX,
             },
             key_seed: KeySeed([7; 32]),
+            hash_seed: mendlog_replica::HashSeed(1),
             receipt_key: Arc::new(FixedKey([8; 32])),
             release,
         };

@@ -238,16 +238,17 @@ impl World {
             keep: self.setup.keep,
         };
         let release = self.machine(me).release;
+        let seed = self.rng.any();
         let config = Config {
             cluster: self.setup.cluster(),
             me,
             tuning: self.setup.tuning.clone(),
             archive,
             key_seed: KEY_SEED,
+            hash_seed: mendlog_replica::HashSeed(!seed),
             release,
             receipt_key: Arc::new(crate::check::key_of(me)),
         };
-        let seed = self.rng.any();
         let origin = Instant(self.rng.scale(0..=1 << 50));
         let machine = &mut self.machines[me.index()];
         let now = Now {
