@@ -47,6 +47,7 @@ type History struct {
 	reads        []Read // in order of position
 	statuses     []Status
 	observations []observation
+	landings     []observation // when each answered write was first sent, and the lowest position of it and all later ones
 }
 
 func NewHistory(calls []*Call) *History {
@@ -65,12 +66,32 @@ func NewHistory(calls []*Call) *History {
 			h.addAttempt(call)
 		} else if call.ok() && call.Method.isRead() {
 			h.reads = append(h.reads, Read{call, position})
-		} else if call.ok() && call.Method == GetStatus {
+		} else if call.ok() && call.Method == GetStatus && call.Caller == operator {
 			h.statuses = append(h.statuses, Status{call, decode[api.GetStatusResponse](call.Reply)})
 		}
 	}
 	slices.SortFunc(h.reads, func(a, b Read) int { return cmp.Compare(a.position, b.position) })
+	h.indexLandings()
 	return h
+}
+
+func (h *History) indexLandings() {
+	for _, write := range h.writes {
+		if len(write.answers) > 0 {
+			h.landings = append(h.landings, observation{at: write.first.Sent, position: decode[api.WriteResponse](write.answers[0].Reply).FirstPosition})
+		}
+	}
+	slices.SortFunc(h.landings, func(a, b observation) int { return cmp.Compare(a.at, b.at) })
+	for i := len(h.landings) - 2; i >= 0; i-- {
+		h.landings[i].position = min(h.landings[i].position, h.landings[i+1].position)
+	}
+}
+
+// MayHaveCommitted reports whether a position can have been committed by a moment. It cannot if a write that was first
+// sent after that moment has an earlier position. This needs none of the replicas' clocks.
+func (h *History) MayHaveCommitted(position uint64, at int64) bool {
+	later := sort.Search(len(h.landings), func(i int) bool { return h.landings[i].at > at })
+	return later == len(h.landings) || position < h.landings[later].position
 }
 
 func (h *History) addAttempt(call *Call) {

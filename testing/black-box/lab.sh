@@ -10,12 +10,13 @@ MENDLOG=$(realpath "${1:-$here/../../target/release/mendlog}")
 seconds=${DURATION:-120} rate=${RATE:-10000} singles=${SINGLES:-0} seed=${SEED:-$RANDOM}
 machine_faults=${MACHINE-power power power kill freeze stall crawl fill skew mislead strand wipe old damage}
 network_faults=${NETWORK-isolate deafen mute link shun muffle choke blur}
+first_faults=${FIRST:-} reserve_mib=${RESERVE_MIB:-512}
 store_faults=${ARCHIVE:+${STORE-hang unmount empty rot}}
 home=$(mktemp -d -t blackbox.XXXXXX)
-export MENDLOG BLACKBOX=${BLACKBOX:-$here/blackbox} MENDLOG_CLUSTER=blackbox MENDLOG_PEERS
+export MENDLOG BLACKBOX=${BLACKBOX:-$here/blackbox} MENDLOG_CLUSTER=blackbox MENDLOG_PEERS MENDLOG_RESERVE=${reserve_mib}MiB
 [ -x "$BLACKBOX" ] || { echo "error: run \`go build\` in $here first" >&2 && exit 2; }
 [[ $machine_faults != *skew* ]] || skewed=--skewed-clocks
-if [[ $machine_faults =~ skew|mislead ]]; then
+if [[ "$machine_faults $first_faults" =~ skew|mislead|relay ]]; then
     faketime=$(ls /usr/lib/*/faketime/libfaketimeMT.so.1) || { echo "error: skewed clocks need libfaketime" >&2 && exit 2; }
 fi
 
@@ -42,7 +43,7 @@ tell() { echo "$(date +%s%N) $2 $1 ${3:-}" >>"$home/faults"; }
 
 # act REPLICA ACTION...: runs replica.sh in that replica's network namespace.
 act() {
-    NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/data MENDLOG_REPLICA=$1 MENDLOG_LISTEN=10.0.$1.2:7400 \
+    NOTES=$home/notes-$1 MENDLOG_DATA=$home/disk-$1/${directory:-data} MENDLOG_REPLICA=$1 MENDLOG_LISTEN=10.0.$1.2:${port:-7400} \
         PRELOAD=${faketime:-} FAKETIME_TIMESTAMP_FILE=$home/clock-$1 FAKETIME_CACHE_DURATION=1 DONT_FAKE_MONOTONIC=1 \
         MENDLOG_TLS_CERT=$home/certs/replica-$1.pem MENDLOG_TLS_KEY=$home/certs/replica-$1.key \
         FAKETIME_DISABLE_SHM=1 nsenter --net="$home/net-$1" "$here/replica.sh" "${@:2}"
@@ -133,6 +134,7 @@ harm_stores() {
         kind=${kinds[RANDOM % $#]} who=${reaches[RANDOM % 3]} time=$((1 + RANDOM % 12))
         [[ ! $kind =~ empty|rot ]] || who=$lossy_store
         echo "$(date -u +%T.%3N) fault: $kind of store $who, $time s"
+        [[ $who != *$sound_store* ]] || each "$all" tell offline
         case $kind in
         hang) each "$who" stall "$time" ;;
         unmount) each "$who" unmount "$time" ;;
@@ -140,11 +142,28 @@ harm_stores() {
         rot) "$BLACKBOX" damage --data "$home/disk-$who/store" --sectors 20 >/dev/null || true ;;
         *) false ;;
         esac || echo "error: that fault could not be made" | tee -a "$home/errors"
+        [[ $who != *$sound_store* ]] || each "$all" tell online
         sleep $((5 + RANDOM % 15))
     done
 }
 
-# restore "0 2 5": cuts the power of all six, and restores the ledger from the archive and those replicas' disks.
+# Starts the replicas that a restore has superseded. The first time, no client can reach them, and each must learn of
+# the restore and stop. The second time they have the clients and no archive, and must still acknowledge nothing.
+revive() {
+    local directory=lost
+    port=7401 MAY_EXIT="1 2" each "$all" act start
+    judge stopped each "$all" act await-exit 30 || touch "$home/errors"
+    each "$all" act kill
+    each "a b" unmount 8 &
+    sleep 0.5
+    MAY_EXIT="1 2" each "$all" act start
+    sleep 6
+    each "$all" act kill
+    wait $!
+}
+
+# restore "0 2 5" [COMMAND]: cuts the power of all six, and restores the ledger from the archive and those replicas'
+# disks. It runs the command before it starts the new cluster.
 restore() {
     local replica incarnation salvage=()
     each "$all" cut_power
@@ -153,12 +172,107 @@ restore() {
     restore_one() { "$MENDLOG" restore --replica "$1" --replicas 6 --data "$home/disk-$1/data" --salvage "${salvage[@]}" "${@:2}" </dev/null; }
     incarnation=$(restore_one 0 2>&1 | tee -a "$home/restores" | awk '/New incarnation/ { print $3 }')
     { restore_one 0 --confirm "$incarnation" && each "1 2 3 4 5" restore_one --confirm "$incarnation"; } >>"$home/restores" 2>&1 &&
-        rm -rf "$home"/disk-?/lost && each "$all" act start && sleep 1 && "$MENDLOG" open --addresses "$addresses" --deadline 60s
+        ${2:-true} && rm -rf "$home"/disk-?/lost && each "$all" act start && sleep 1 && "$MENDLOG" open --addresses "$addresses" --deadline 60s
 }
 
 primary() {
     "$MENDLOG" status --addresses "$addresses" --deadline 300ms --json 2>/dev/null |
         awk '/"status":[^[]*ROLE_PRIMARY/ { print NR - 1; exit }'
+}
+
+# Gives the cluster time to become whole, so that a fault which uses all its margin does not add to an earlier one.
+await_spare() { "$MENDLOG" status --addresses "$addresses" --wait 30s >/dev/null 2>&1 || true; }
+
+# backups COUNT: prints that many replicas, at random, but not the primary.
+backups() { shuf -n "$1" -e $(all_but "$(primary)") | xargs; }
+
+await_pruning() {
+    local as_operator=(${TLS:+--cacert "$MENDLOG_TLS_CA" --cert "$MENDLOG_TLS_CERT" --key "$MENDLOG_TLS_KEY"})
+    until curl -s -m 2 --noproxy '*' "${as_operator[@]}" "http${TLS:+s}://10.0.$1.2:7400/metrics" | grep '^mendlog_pruned_position.* [1-9]' >/dev/null; do
+        ((SECONDS < end)) && sleep 1 || return
+    done
+}
+
+# Restarts a replica that has pruned history with empty, writable directories as its stores, as after a mistyped URL.
+astray() {
+    await_pruning "$1" || return
+    tell "$1" struck && act "$1" kill
+    MENDLOG_ARCHIVE=file://$home/astray/a,file://$home/astray/b act "$1" start
+    sleep 15
+    act "$1" kill && rm -rf "$home/astray" && act "$1" start && tell "$1" spared
+}
+
+# Copies the cluster and its archive, and soon stops it. The copy runs elsewhere, until it has a later view and has pruned
+# more than the real cluster has written. Then all six restart, one of them on its disk from the copy.
+fork() {
+    local staging=$home/staging replica
+    mkdir "$staging" && each "$all" tell struck && each "$all" act freeze || return
+    for replica in $all; do cp -a "$home/disk-$replica/data" "$staging/$replica"; done
+    [ -z "${ARCHIVE:-}" ] || cp -a "$home/disk-$sound_store/store" "$staging/store"
+    each "$all" act thaw && sleep 2 && each "$all" act kill
+    unshare --net "$here/staging.sh" "$staging" && cp -a "$staging/$1" "$home/disk-$1/forked" && rm -rf "$staging" || return
+    directory=forked MAY_EXIT=1 act "$1" start
+    each "$(all_but "$1")" act start && each "$(all_but "$1")" tell spared
+    sleep 15
+    directory=forked act "$1" kill && rm -rf "$home/disk-$1/forked" && act "$1" start && tell "$1" spared
+}
+
+# mangle zeroed|misdirected: four replicas take payments alone, and stop. Two of them have their superblocks and the end
+# of their logs damaged, and start with the two that missed the payments. The two intact disks come back later.
+mangle() {
+    local absent=$(backups 2) replica
+    local victims=$(shuf -n 2 -e $(all_but "$absent") | xargs)
+    each "$absent" tell struck && each "$absent" act kill && sleep 1
+    for replica in $victims; do cp "$home/disk-$replica/data/superblock" "$home/superblock-$replica"; done
+    sleep 2
+    each "$(all_but "$absent")" tell struck && each "$(all_but "$absent")" act kill && each "$victims" tell lost
+    for replica in $victims; do
+        case $1 in
+        zeroed) "$BLACKBOX" mangle --data "$home/disk-$replica/data" ;;
+        misdirected) "$BLACKBOX" mangle --data "$home/disk-$replica/data" --misdirected-since "$home/superblock-$replica" ;;
+        esac || return
+    done
+    each "$absent $victims" act start && sleep 8
+    each "$all" act start && each "$all" tell spared && sleep 5 && each "$victims" tell found
+}
+
+# burst SECONDS FLAG...: adds a heavy load for a time, so that much is in flight when a fault strikes.
+burst() {
+    timeout "$1" "$MENDLOG" bench --addresses "$addresses" --first-bank 910 --accounts 100 --clients 8 --threads 1 --duration 1h "${@:2}" >/dev/null 2>&1
+    true
+}
+
+# Two disks are full, with their reserves untouched. The other four replicas take more than that, until their primary dies.
+brim() {
+    local full=$(backups 2) leader
+    each "$full" tell full && each "$full" act nearly-fill $(((reserve_mib - 1) << 20)) || return
+    burst 14 --rate 80000 --batch 100 &
+    sleep 12
+    leader=$(primary)
+    leader=${leader:-$(all_but "$full" | cut -c1)}
+    tell "$leader" struck && act "$leader" kill && sleep 15
+    each "$full" act make-room && each "$full" tell roomy && act "$leader" start && tell "$leader" spared
+}
+
+# Three replicas are killed under load, and come back to disks that are completely full.
+crowd() {
+    local full=$(backups 3)
+    burst 3 --batch 8000 &
+    sleep 1 && each "$full" tell struck && each "$full" act kill && wait $!
+    each "$full" tell full && each "$full" act fill && each "$full" act start && each "$full" tell spared && sleep 15
+    each "$full" act make-room && each "$full" tell roomy
+}
+
+# Different clocks are wrong in turn, and never more than two at once. Two go fast, their replicas stop, and they are put
+# right. Later a third goes fast.
+relay() {
+    local three=($(backups 3))
+    local two=${three[*]:0:2}
+    each "$all" set_clock 0 && sleep 3
+    each "$two" set_clock 600 && sleep 3
+    each "$two" tell struck && each "$two" act stop && each "$two" set_clock 0 && sleep 15
+    set_clock "${three[2]}" 600 && sleep 5 && set_clock "${three[2]}" 0 && sleep 2
+    each "$two" act start && each "$two" tell spared
 }
 
 # fault KIND REPLICAS SECONDS. The guarantees allow one old disk at a time, so the same replica gets every `old`
@@ -168,12 +282,17 @@ fault() {
     case $kind in
     wipe) who=$((seed % 6)) ;;
     old) who=$(((seed + 3) % 6)) ;;
-    damage | restore) who=$all ;;
+    damage | restore | revive) who=$all ;;
+    astray | fork) who=$(backups 1) ;;
+    zeroed | misdirected | brim | crowd | relay) who=$all ;;
     mislead) who=$misled ;;
     shun | strand) who=$(shuf -n 2 -e $(all_but "$misled") | xargs) ;;
     esac
     local struck=$who
-    [[ ! $kind =~ skew|mislead|damage ]] || struck=
+    # These last longer, and each says for itself whom it strikes and when.
+    local staged='astray|fork|zeroed|misdirected|brim|crowd|relay'
+    [[ ! $kind =~ skew|mislead|damage|fill|$staged ]] || struck=
+    [[ ! $kind =~ $staged ]] || await_spare
     others=$(all_but "$who")
     others=${others:-$all}
     echo "$(date -u +%T.%3N) fault: $kind of $who, $time s"
@@ -195,7 +314,11 @@ fault() {
     mislead) mislead $who ;;
     strand) strand "$who" "$time" ;;
     restore) restore "$(shuf -n 3 -e $all)" ;;
-    fill) each "$who" act fill && sleep "$time" && each "$who" act make-room ;;
+    revive) restore "$(shuf -n 3 -e $all)" revive ;;
+    astray | fork) "$kind" "$who" ;;
+    zeroed | misdirected) mangle "$kind" && await_spare ;;
+    brim | crowd | relay) "$kind" ;;
+    fill) each "$who" tell full && each "$who" act fill && sleep "$time" && each "$who" act make-room && each "$who" tell roomy ;;
     wipe) act "$who" wipe && act "$who" start ;;
     old) act "$who" copy && sleep "$time" && act "$who" put-back && act "$who" start ;;
     damage) each "$who" act damage 20 ;;
@@ -233,12 +356,42 @@ in_turn() {
     done; done
 }
 
+# Injects each of these faults once, in order.
+once_each() {
+    for kind in "$@"; do
+        fault "$kind" "$(target 0 0)" 3
+        ((SECONDS < end + 10)) || { echo "error: DURATION is too short for them all" | tee -a "$home/errors" && return; }
+        sleep 2
+    done
+}
+
+# traffic NAME COMMAND...: runs one of the programs in traffic/ for as long as the load lasts.
+traffic() {
+    MENDLOG_ADDRESSES=$addresses timeout $((seconds + 60)) "${@:2}" $((seconds - 5)) >"$home/reports-$1" ||
+        echo "error: the traffic of the $1 client ended with $?" | tee -a "$home/errors"
+}
+
+# Waits for the replicas to repair the store that has lost data, which their closing scrubs have looked at.
+await_repair() {
+    for _ in {1..30}; do
+        MENDLOG_ARCHIVE=file://$home/disk-$lossy_store/store "$MENDLOG" archive verify >"$home/lossy-store" 2>&1 &&
+            echo "held    repaired" && return
+        sleep 2
+    done
+    tail -5 "$home/lossy-store" && echo "BROKEN  repaired" && false
+}
+
+# judge NAME COMMAND...: prints a verdict like those of `blackbox check`.
+judge() { "${@:2}" && echo "held    $1" || { echo "BROKEN  $1" && false; }; }
+
+replay_archive() { MENDLOG_ARCHIVE=file://$home/disk-$sound_store/store "$MENDLOG" archive verify --replay --scratch "$home" 2>&1 | tail -3; }
+
 clean_up() {
     kill $(jobs -p) 2>/dev/null
     for disk in "$home"/disk-?; do fsfreeze --unfreeze "$disk" 2>/dev/null; done
     each "$all" act kill
     umount "$home"/disk-? "$home"/net-?
-    rm -rf "$home"/image-? "$home"/notes-?/old-copy
+    rm -rf "$home"/image-? "$home"/notes-?/old-copy "$home/staging"
     [ -n "${held:-}" ] && rm -rf "$home" && echo "all held" || echo "FAILED: see $home"
 }
 
@@ -257,6 +410,11 @@ if [ -n "${ARCHIVE:-}" ]; then
     stores=(a b) && lossy_store=${stores[seed % 2]} sound_store=${stores[1 - seed % 2]}
     each "a b" build_store || exit 2
     export MENDLOG_ARCHIVE=file://$home/disk-a/store,file://$home/disk-b/store
+    if [ -n "${STORE_DELAY:-}" ]; then
+        "$BLACKBOX" store --data "$home/disk-a/store" --listen 10.0.0.1:9001 --delay "$STORE_DELAY" &
+        "$BLACKBOX" store --data "$home/disk-b/store" --listen 10.0.0.1:9002 --delay "$STORE_DELAY" &
+        export MENDLOG_ARCHIVE=s3://a?endpoint=http://10.0.0.1:9001,s3://b?endpoint=http://10.0.0.1:9002 AWS_ACCESS_KEY_ID=any AWS_SECRET_ACCESS_KEY=any
+    fi
     export MENDLOG_KEEP=0s MENDLOG_GEOMETRY=${GEOMETRY:-tiny} MENDLOG_ID_WINDOW=10s,1000
 fi
 as_banks=()
@@ -268,13 +426,26 @@ fi
 each "$all" act found 6 && sync -f "$home"/disk-? || exit 2
 
 "$BLACKBOX" record --addresses "$addresses" --record "$home/record" --duration "${seconds}s" --rate "$rate" \
-    --clients 900 --accounts "${ACCOUNTS:-5000}" --settle-timeout "${SETTLE_TIMEOUT:-120}s" --controls=$((singles == 0)) "${as_banks[@]}" &
+    --clients 900 --accounts "${ACCOUNTS:-5000}" --settle-timeout "${SETTLE_TIMEOUT:-120}s" --controls=$((singles == 0)) \
+    --abandon="${ABANDON:-1}" "${as_banks[@]}" &
 work=($!) end=$((SECONDS + seconds - 10))
 if [ "$singles" != 0 ]; then
     timeout $((seconds + 90)) "$MENDLOG" bench --addresses "$addresses" --rate "$singles" --clients 900 ${BENCH:---holds 0.3} \
         --duration $((seconds - 3))s --deadline 40s || echo "error: bench ended with $?" | tee -a "$home/errors" &
     work+=($!)
 fi
+for client in ${CLIENTS:-}; do
+    case $client in
+    command) traffic command python3 "$here/traffic/commands.py" & ;;
+    python) traffic python "${PYTHON:-$here/../../target/python/bin/python}" "$here/traffic/library.py" & ;;
+    java)
+        built=${JAVA_BUILD:-$here/../../clients/java/target}
+        traffic java java -XX:TieredStopAtLevel=1 -XX:+UseSerialGC -cp "$built/classes:$(cat "$built/classpath")" "$here/traffic/Library.java" &
+        ;;
+    *) echo "error: no such client: $client" >&2 && exit 2 ;;
+    esac
+    work+=($!)
+done
 sleep 3
 harm_stores $store_faults &
 work+=($!)
@@ -283,10 +454,15 @@ if [ -n "${IN_TURN:-}" ]; then
 else
     at_random $((seed + 1)) $network_faults &
     work+=($!)
-    at_random "$seed" $machine_faults
+    once_each $first_faults
+    end=$((end - 20 * $(wc -w <<<"${LAST:-}"))) at_random "$seed" $machine_faults
+    once_each ${LAST:-}
 fi
 wait "${work[@]}"
-"$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} &&
-    each "$all" act finish &&
-    { [ -z "${ARCHIVE:-}" ] || MENDLOG_ARCHIVE=file://$home/disk-$sound_store/store "$MENDLOG" archive verify --replay --scratch "$home" 2>&1 | tail -3; } &&
-    [ ! -e "$home/errors" ] && held=1
+[ -z "${CLIENTS:-}" ] || cat "$home"/reports-* >"$home/reports"
+"$BLACKBOX" check --addresses "$addresses" --record "$home/record" --faults "$home/faults" --clock-slack 50ms ${skewed:-} \
+    ${CLIENTS:+--reports "$home/reports"} || failed=1
+[[ ! $store_faults =~ empty|rot ]] || await_repair || failed=1
+judge verified each "$all" act finish || failed=1
+[ -z "${ARCHIVE:-}" ] || judge archived replay_archive || failed=1
+[ -z "${failed:-}" ] && [ ! -e "$home/errors" ] && held=1

@@ -28,6 +28,7 @@ type Load struct {
 	Rate                    float64
 	Banks, Accounts         int
 	Controls, Settles       bool
+	Abandons                bool
 
 	*Cluster
 	firstAccount     uint64 // random, so that other traffic's accounts do not collide with ours
@@ -65,6 +66,7 @@ func (l *Load) Run(cluster *Cluster) error {
 	if !l.openAccounts() {
 		return errors.New("the cluster opened no accounts; is it running at these addresses, with --insecure or the CA in MENDLOG_TLS_CA?")
 	}
+	early := l.newWriter().payEarly()
 	l.end = time.Now().Add(l.Duration)
 	if l.giveUp = l.end; l.Settles {
 		l.giveUp = l.end.Add(l.SettleTimeout)
@@ -95,6 +97,7 @@ func (l *Load) Run(cluster *Cluster) error {
 	}
 	if l.Controls {
 		clients.Go(l.newWriter().applyControls)
+		clients.Go(l.newWriter().holdAcrossCycles)
 	}
 	clients.Go(l.follow)
 	for replica := range l.replicas {
@@ -102,11 +105,17 @@ func (l *Load) Run(cluster *Cluster) error {
 		clients.Go(func() { l.readMuch(replica) })
 		clients.Go(func() { l.enquire(replica) })
 		clients.Go(func() { l.fetchReceipts(replica) })
-		watchers.Go(func() {
-			for ; !written.Load(); time.Sleep(probeGap) {
-				l.Ask(Call{Method: GetStatus, Replica: replica}, callLimit, &api.GetStatusRequest{}, new(api.GetStatusResponse))
-			}
-		})
+		clients.Go(func() { l.readOld(replica, early) })
+		if l.Abandons {
+			clients.Go(func() { l.abandonSearches(replica) })
+		}
+		for caller := range uint32(1 + len(l.members)) {
+			watchers.Go(func() {
+				for ; !written.Load(); time.Sleep(probeGap) {
+					l.Ask(Call{Method: GetStatus, Replica: replica, Caller: caller}, callLimit, &api.GetStatusRequest{}, new(api.GetStatusResponse))
+				}
+			})
+		}
 	}
 	clients.Wait()
 	l.pending.Wait()

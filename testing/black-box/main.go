@@ -17,6 +17,8 @@ const usage = `usage: blackbox COMMAND [FLAGS]
   restored check a restored ledger against a record that ends in the outage, and open it
   tamper   falsify a correct record in many ways, and make sure that check notices each
   damage   corrupt sectors in a replica's directory
+  mangle   zero or misdirect the last writes of a stopped replica's superblock and log
+  store    serve a directory as a slow S3 bucket
   unplug   cut the power of a file system in an image
   blur     delay, reorder, repeat and lose the packets of a TUN device
   distance delay them all alike
@@ -30,7 +32,7 @@ var errBroken = errors.New("a guarantee broke")
 func main() {
 	commands := map[string]func(*flag.FlagSet) func() error{
 		"record": recordCommand, "check": checkCommand, "restored": restoredCommand, "tamper": tamperCommand, "damage": damageCommand,
-		"unplug": unplugCommand, "blur": blurCommand, "distance": distanceCommand,
+		"mangle": mangleCommand, "store": storeCommand, "unplug": unplugCommand, "blur": blurCommand, "distance": distanceCommand,
 	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
@@ -71,6 +73,7 @@ func recordCommand(flags *flag.FlagSet) func() error {
 	flags.IntVar(&load.Banks, "clients", 200, "writing clients")
 	flags.IntVar(&load.Accounts, "accounts", 5_000, "accounts that they share")
 	flags.BoolVar(&load.Controls, "controls", true, "freeze, suspend and cap banks 1 to 4, and close cycles; give other traffic other banks")
+	flags.BoolVar(&load.Abandons, "abandon", true, "keep starting searches of all history, and hang up on them")
 	bankCerts := flags.String("bank-certs", "", "a directory with the certificates of banks 1 to 3, to call as them too")
 	return func() (err error) {
 		cluster, err := dial()
@@ -94,6 +97,7 @@ func checkCommand(flags *flag.FlagSet) func() error {
 	var given Given
 	flags.BoolVar(&given.skewedClocks, "skewed-clocks", false, "over two clocks were wrong, so judge expiry by the log's times alone")
 	flags.DurationVar(&given.clockSlack, "clock-slack", usualClockSlack, "how far the right clocks differ, plus 50 ms")
+	reports := flags.String("reports", "", "a file of what the client libraries and the command line told their callers")
 	faults := flags.String("faults", "", "a file that says which replicas suffered when, to judge the pauses by")
 	return func() error {
 		cluster, err := dial()
@@ -109,7 +113,12 @@ func checkCommand(flags *flag.FlagSet) func() error {
 				return err
 			}
 		}
+		if *reports != "" {
+			if given.reports, err = ReadReports(*reports); err != nil {
+				return err
+			}
+		}
 		history := NewHistory(calls)
-		return Check(history, cluster.Log(0, history.End()), given).Report(guarantees...)
+		return Check(history, cluster.Log(0, history.End()), given).Report(given.judged()...)
 	}
 }

@@ -24,6 +24,8 @@ const (
 	doubt = 2 * time.Second
 )
 
+var changeKinds = []string{"struck", "spared", "behind", "clock", "full", "roomy", "offline", "online", "lost", "found"}
+
 // A Change is one line of the file given to --faults. README.md lists the kinds.
 type Change struct {
 	at      int64
@@ -45,7 +47,7 @@ func ReadFaults(path string) (Faults, error) {
 	for lines.Scan() {
 		var c Change
 		_, err := fmt.Sscan(lines.Text()+" 0", &c.at, &c.kind, &c.replica, &c.seconds)
-		if err != nil || !slices.Contains([]string{"struck", "spared", "behind", "clock"}, c.kind) {
+		if err != nil || !slices.Contains(changeKinds, c.kind) {
 			return nil, fmt.Errorf("%s: %q is not like \"1700000000000000000 struck 3\"", path, lines.Text())
 		}
 		faults = append(faults, c)
@@ -73,11 +75,19 @@ func (f Faults) withCatchingUp(h *History) Faults {
 	return all
 }
 
-// A ClusterState has each replica's number of active faults and its clock error, at one moment.
-type ClusterState []struct {
+// A ReplicaState has the faults of one replica that are in effect at one moment.
+type ReplicaState struct {
 	faults     int
+	full       int // faults that fill its disk, which excuse writes and not reads
+	offline    int // faults that keep it from every sound store
+	lost       int // faults that may have left it no intact copy of some entry in reach
 	clockError time.Duration
 }
+
+func (r ReplicaState) isFree() bool { return r.faults == 0 && r.full == 0 }
+
+// A ClusterState has the state of each replica.
+type ClusterState []ReplicaState
 
 func (s ClusterState) apply(change Change) {
 	switch replica := &s[change.replica]; change.kind {
@@ -85,44 +95,60 @@ func (s ClusterState) apply(change Change) {
 		replica.faults++
 	case "spared":
 		replica.faults--
+	case "full":
+		replica.full++
+	case "roomy":
+		replica.full--
+	case "offline":
+		replica.offline++
+	case "online":
+		replica.offline--
+	case "lost":
+		replica.lost++
+	case "found":
+		replica.lost--
 	case "clock":
 		replica.clockError = time.Duration(change.seconds) * time.Second
 	}
 }
 
-// mustServe reports whether the guarantees require writes to be served. Holds are exempt if only four replicas are
-// healthy and two of their clocks are wrong in the same direction.
-func (s ClusterState) mustServe(holds bool) bool {
-	var free, fast, slow int
+func (s ClusterState) count(fits func(ReplicaState) bool) (count int) {
 	for _, replica := range s {
-		if replica.faults > 0 {
-			continue
-		}
-		if free++; replica.clockError >= doubt {
-			fast++
-		} else if replica.clockError <= -doubt {
-			slow++
+		if fits(replica) {
+			count++
 		}
 	}
-	majority := len(s)/2 + 1
-	return free > majority || free == majority && !(holds && max(fast, slow) >= 2)
+	return count
 }
 
-// unexcused returns the longest unbroken part of a pause during which writes should have been served.
-func (f Faults) unexcused(replicas int, pause Pause, holds bool) time.Duration {
+func (s ClusterState) majority() int { return len(s)/2 + 1 }
+
+// mustWrite reports whether the guarantees require writes to be served.
+func (s ClusterState) mustWrite() bool { return s.count(ReplicaState.isFree) >= s.majority() }
+
+// mustHold is like mustWrite, for holds. They are exempt if only four replicas are healthy and two of their clocks are
+// wrong in the same direction.
+func (s ClusterState) mustHold() bool {
+	fast := s.count(func(r ReplicaState) bool { return r.isFree() && r.clockError >= doubt })
+	slow := s.count(func(r ReplicaState) bool { return r.isFree() && r.clockError <= -doubt })
+	return s.count(ReplicaState.isFree) > s.majority() || s.mustWrite() && max(fast, slow) < 2
+}
+
+// longest returns the longest unbroken part of a pause in which the faults met a condition.
+func (f Faults) longest(replicas int, pause Pause, condition func(ClusterState) bool) time.Duration {
 	state, since, longest := make(ClusterState, replicas), pause.from, int64(0)
 	for _, change := range f {
 		if change.at >= pause.to {
 			break
 		}
-		if state.mustServe(holds) {
+		if condition(state) {
 			longest = max(longest, change.at-since)
 		} else {
 			since = max(since, change.at)
 		}
 		state.apply(change)
 	}
-	if state.mustServe(holds) {
+	if condition(state) {
 		longest = max(longest, pause.to-since)
 	}
 	return time.Duration(longest)
@@ -161,13 +187,13 @@ func placesHold(call *Call) bool {
 // the pauses.
 func checkServing(h *History, given Given, v *Verdict) {
 	faults := given.faults.withCatchingUp(h)
-	for _, what := range []string{"write", "hold"} {
+	for what, mustServe := range map[string]func(ClusterState) bool{"write": ClusterState.mustWrite, "hold": ClusterState.mustHold} {
 		holds := what == "hold"
 		for _, pause := range pauses(h, func(call *Call) bool { return !holds || placesHold(call) }) {
 			v.Peak("ms in the longest pause in "+what+"s", int(pause.length().Milliseconds()))
 			note := fmt.Sprintf("%s no %s is answered for %.1f s", clock(pause.from), what, pause.length().Seconds())
 			if given.faults != nil && !(holds && given.skewedClocks) {
-				unexcused := faults.unexcused(h.replicas, pause, holds)
+				unexcused := faults.longest(h.replicas, pause, mustServe)
 				note += fmt.Sprintf(", and no fault excuses %.1f s on end", unexcused.Seconds())
 				if v.Peak("ms in the longest unexcused pause in "+what+"s", int(unexcused.Milliseconds())); unexcused > servingLimit {
 					v.Break(Serving, "%s", note)

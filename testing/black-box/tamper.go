@@ -21,14 +21,15 @@ import (
 // Evidence is a copy of a record and its log. It shares each call and entry with the original until a mutation
 // picks it.
 type Evidence struct {
-	calls  []*Call
-	log    []*api.Entry
-	faults Faults
+	calls   []*Call
+	log     []*api.Entry
+	faults  Faults
+	reports []Report
 }
 
 func (e *Evidence) check() *Verdict {
 	log := func(yield func([]*api.Entry, error) bool) { yield(e.log, nil) }
-	return Check(NewHistory(e.calls), log, Given{clockSlack: usualClockSlack, faults: e.faults})
+	return Check(NewHistory(e.calls), log, Given{clockSlack: usualClockSlack, faults: e.faults, reports: e.reports})
 }
 
 // call returns a private copy of the last call that fits, for a mutation to change.
@@ -290,10 +291,10 @@ func tamperCommand(flags *flag.FlagSet) func() error {
 
 func (e *Evidence) checkMutations() error {
 	var all sync.WaitGroup
-	mutations := slices.Concat(mutations, enquiryMutations)
+	mutations := slices.Concat(mutations, enquiryMutations, serviceMutations)
 	hasControls := slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Method == ApplyControls })
 	if hasControls {
-		mutations = slices.Concat(mutations, controlMutations)
+		mutations = slices.Concat(mutations, controlMutations, capMutations)
 	}
 	if slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Caller != operator }) {
 		mutations = slices.Concat(mutations, bankMutations)
@@ -302,7 +303,7 @@ func (e *Evidence) checkMutations() error {
 		}
 	}
 	if slices.ContainsFunc(e.log, movesHorizon) {
-		mutations = slices.Concat(mutations, windowMutations)
+		mutations = slices.Concat(mutations, windowMutations, lapseMutations)
 	}
 	if slices.ContainsFunc(e.calls, func(call *Call) bool { return call.Method == GetReceipt && call.ok() }) {
 		mutations = slices.Concat(mutations, receiptMutations)
@@ -314,7 +315,7 @@ func (e *Evidence) checkMutations() error {
 	for i, mutation := range mutations {
 		turns <- struct{}{}
 		all.Go(func() {
-			evidence := Evidence{slices.Clone(e.calls), slices.Clone(e.log), nil}
+			evidence := Evidence{calls: slices.Clone(e.calls), log: slices.Clone(e.log)}
 			if mutation.apply(&evidence); evidence.check().broken[mutation.breaks] == 0 {
 				missed[i] = fmt.Errorf("%q holds although %s", mutation.breaks, mutation.description)
 			} else {

@@ -20,6 +20,13 @@ if [ -n "${ARCHIVE:-}" ]; then
     export MENDLOG_ARCHIVE=file://$home/archive MENDLOG_KEEP=0s MENDLOG_GEOMETRY=${GEOMETRY:-small} MENDLOG_ID_WINDOW=10s,1000
 fi
 
+as_banks=() security=(--insecure)
+if [ -n "${TLS:-}" ]; then
+    "$old" certs --dir "$home/certs" --cluster blackbox --replicas 6 --hosts 127.0.0.1 --banks 1-3 >/dev/null
+    export MENDLOG_TLS_CA=$home/certs/ca.pem MENDLOG_TLS_CERT=$home/certs/operator.pem MENDLOG_TLS_KEY=$home/certs/operator.key
+    as_banks=(--bank-certs "$home/certs") security=(--tls-cert "$home/certs/replica-0.pem" --tls-key "$home/certs/replica-0.key")
+fi
+
 say() { echo "$(date -u +%T.%3N) $*"; }
 fail() { echo "error: $*" >&2 && exit 1; }
 
@@ -29,7 +36,7 @@ install() { ln -sf "$2" "$home/mendlog-$1"; }
 # act REPLICA ACTION...: runs that action of replica.sh.
 act() {
     MENDLOG=$home/mendlog-$1 NOTES=$home/notes-$1 MENDLOG_DATA=$home/data-$1 MENDLOG_REPLICA=$1 \
-        MENDLOG_LISTEN=127.0.0.1:$((port + $1)) "$here/replica.sh" "${@:2}"
+        MENDLOG_TLS_CERT=$home/certs/replica-$1.pem MENDLOG_TLS_KEY=$home/certs/replica-$1.key MENDLOG_LISTEN=127.0.0.1:$((port + $1)) "$here/replica.sh" "${@:2}"
 }
 
 # Waits until the cluster can spare a replica, as docs/operations.md tells an operator to.
@@ -73,10 +80,11 @@ expect_refusal() {
     act 0 stop
     local listing=(find "$home/data-0" -printf '%p %s %T@\n') before refusal
     before=$("${listing[@]}")
-    refusal=$(timeout 10 "$old" start --insecure --data "$home/data-0" --replica 0 --listen "127.0.0.1:$port" 2>&1) || true
+    refusal=$(timeout 10 "$old" start "${security[@]}" --data "$home/data-0" --replica 0 --listen "127.0.0.1:$port" 2>&1) || true
     say "the old binary says: $refusal"
     [[ $refusal == *"needs a mendlog that offers level"* ]] || fail "the old binary did not refuse to start"
     [ "$before" = "$("${listing[@]}")" ] || fail "the old binary changed the directory"
+    echo "held    refused"
     act 0 start
     await_spare
 }
@@ -92,7 +100,7 @@ for replica in "${all[@]}"; do install "$replica" "$old" && act "$replica" found
 await_spare
 end=$((SECONDS + seconds))
 "$BLACKBOX" record --addresses "$MENDLOG_ADDRESSES" --record "$home/record" --duration "${seconds}s" \
-    --rate "$recorded_rate" --clients 900 --controls=false &
+    --rate "$recorded_rate" --clients 900 --controls=false --abandon=false "${as_banks[@]}" &
 recorder=$!
 "$new" bench --rate $((rate - recorded_rate)) --clients 900 --holds 0.3 --duration $((seconds - 3))s >"$home/bench" 2>&1 &
 bench=$!
@@ -112,16 +120,18 @@ expect_refusal
 [ "$(highest level)" = "$level" ] || fail "the level was not raised"
 ((SECONDS < end - 3)) || fail "the load ended before the upgrade did; give a longer DURATION"
 
-wait $bench || { cat "$home/bench" && fail "mendlog bench failed"; }
+wait $bench && echo "held    bench" || { echo "BROKEN  bench" && failure="mendlog bench failed"; }
 cat "$home/bench"
 wait $recorder
-"$BLACKBOX" check --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict"
+"$BLACKBOX" check --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict" || failure="a guarantee broke"
 for replica in "${all[@]}"; do act "$replica" finish; done
 
 # The checker reports only pauses of over 100 ms.
 pause_ms=$(awk '/ms in the longest pause in writes/ { print $1 }' "$home/verdict")
 echo "longest pause: ${pause_ms:-at most 100} ms"
-((${pause_ms:-0} <= longest_pause_ms)) || fail "writes paused for more than $longest_pause_ms ms"
+((${pause_ms:-0} <= longest_pause_ms)) || { echo "BROKEN  pauses" && fail "writes paused for more than $longest_pause_ms ms"; }
+echo "held    pauses"
+[ -z "${failure:-}" ] || fail "$failure"
 trap - EXIT
 rm -rf "$home"
 echo "all held"

@@ -31,21 +31,30 @@ type pastRequest struct {
 // A stamp is the first position that has some time.
 type stamp struct{ position, time uint64 }
 
+// A horizonMove is a position that the horizon has had, with the entry that moved it there.
+type horizonMove struct {
+	to uint64
+	by stamp
+}
+
+// A rise is a client's highest number before the horizon, and the position of the move that made it so.
+type rise struct{ number, position uint64 }
+
 // A Window is the expected state of the ID window.
 type Window struct {
 	policy         *api.SetIdWindow
 	horizon        *api.MoveHorizon
 	archivedEpochs uint32
 	requests       []pastRequest        // those in the window, in order
-	floors         map[ClientKey]uint64 // each client's highest number before the horizon
+	floors         map[ClientKey][]rise // each client's highest number before the horizon, as it has grown
 	stamps         []stamp
-	moves          []stamp // each position that the horizon has had, and when it got there
+	moves          []horizonMove
 }
 
 func NewWindow() *Window {
 	return &Window{
 		policy: &api.SetIdWindow{Seconds: 24 * 3600, Entries: 4_000_000_000}, horizon: &api.MoveHorizon{},
-		floors: map[ClientKey]uint64{},
+		floors: map[ClientKey][]rise{},
 	}
 }
 
@@ -76,11 +85,13 @@ func (w *Window) move(to *api.MoveHorizon, entry *api.Entry) bool {
 		to.Position+w.policy.Entries < entry.Position && to.Time+uint64(w.policy.Seconds)*uint64(time.Second) <= entry.Time
 	for ; len(w.requests) > 0 && w.requests[0].position <= to.Position; w.requests = w.requests[1:] {
 		request := w.requests[0]
-		w.floors[request.client] = max(w.floors[request.client], request.number)
+		if rises := w.floors[request.client]; len(rises) == 0 || rises[len(rises)-1].number < request.number {
+			w.floors[request.client] = append(rises, rise{request.number, entry.Position})
+		}
 		// Otherwise a dated transfer could be sent again, and be neither a duplicate nor too old.
 		isRight = isRight && request.latest <= to.Time
 	}
-	w.horizon, w.moves = to, append(w.moves, stamp{to.Position, entry.Time})
+	w.horizon, w.moves = to, append(w.moves, horizonMove{to.Position, stamp{entry.Position, entry.Time}})
 	return isRight
 }
 
@@ -104,9 +115,22 @@ func (w *Window) TimeOf(position uint64) uint64 {
 	return w.stamps[sort.Search(len(w.stamps), func(i int) bool { return w.stamps[i].position > position })-1].time
 }
 
-// HasLapsed reports whether a client had come at least as far as this number before the horizon.
-func (w *Window) HasLapsed(sender uint32, name Name) bool {
-	return name.Number <= w.floors[ClientKey{sender, idOf(name.Client)}]
+// LapsedAt returns the position of the first move that put this number, or a higher one of its client, before the
+// horizon. It returns 0 if none has.
+func (w *Window) LapsedAt(sender uint32, name Name) uint64 {
+	rises := w.floors[ClientKey{sender, idOf(name.Client)}]
+	if i := sort.Search(len(rises), func(i int) bool { return rises[i].number >= name.Number }); i < len(rises) {
+		return rises[i].position
+	}
+	return 0
+}
+
+// MovePast returns the entry that moved the horizon past a position, if one has.
+func (w *Window) MovePast(position uint64) (stamp, bool) {
+	if i := sort.Search(len(w.moves), func(i int) bool { return w.moves[i].to >= position }); i < len(w.moves) {
+		return w.moves[i].by, true
+	}
+	return stamp{}, false
 }
 
 // IsTooOld reports whether a transfer must be refused for its date.

@@ -1,0 +1,72 @@
+"""Two slow clocks among four replicas, and three clocks that jump for a few seconds. It needs libfaketime."""
+
+from harness import *
+
+FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or set_up_failed("it needs libfaketime")
+HOUR, DAY = 3600, 86400
+
+
+def set_clock(c, i, seconds):
+    with open(f"{c.dir}/clock", "w") as file:
+        file.write("%+d\n" % seconds)
+    os.rename(f"{c.dir}/clock", f"{c.dir}/clock-{i}")
+    c.env[i] = dict(
+        LD_PRELOAD=FAKETIME[0],
+        FAKETIME_TIMESTAMP_FILE=f"{c.dir}/clock-{i}",
+        FAKETIME_CACHE_DURATION="1",
+        DONT_FAKE_MONOTONIC="1",
+        FAKETIME_DISABLE_SHM="1",
+    )
+
+
+def hold(c, seconds):
+    return c.write(request([transfer(kind="TRANSFER_KIND_HOLD", timeoutSeconds=seconds)]), seconds=10)
+
+
+def is_open(c, placed):
+    return c.write({"positions": [placed["firstPosition"]]}, "GetHolds")["holds"][0]["state"] == "HOLD_STATE_OPEN"
+
+
+# The cluster last ran three hours ago, when all six clocks were right.
+c = Cluster("slow")
+for i in ALL:
+    set_clock(c, i, -3 * HOUR)
+placed = hold(c.found(), 90 * 60)
+c.kill(*ALL)
+for i in ALL:
+    set_clock(c, i, -2 * HOUR if i < 2 else 0)
+c.start(0, 1, 2, 3)
+check(
+    "P47",
+    "four replicas with two slow clocks take a payment with no date",
+    "code" not in (answer := c.write(request([transfer()]))),
+    answer,
+)
+code, text = c.cli("pay", "--from", 1, "--to", 2, "--amount", 1)
+check("P59", "and one with a date", code == 0, text)
+check(
+    "P58", "a hold that is 90 minutes overdue expires while they take writes", until(lambda: not is_open(c, placed), 10)
+)
+c.kill(*c.live())
+
+c = Cluster("jump")
+for i in ALL:
+    set_clock(c, i, 0)
+payment = c.found().write(request([transfer()]))
+for i in (0, 1, 2):
+    set_clock(c, i, 40 * DAY)
+time.sleep(4)
+c.write(request([transfer()]), seconds=5)
+for i in ALL:
+    set_clock(c, i, 0)
+time.sleep(5)
+placed = hold(c, 2)
+check(
+    "P58",
+    "once three clocks that jumped are right again, a new hold expires",
+    "code" not in placed and until(lambda: not is_open(c, placed), 30),
+    placed,
+)
+code, text = c.cli("return", "--position", payment["firstPosition"])
+check("P60", "and a payment from just before the jump can be returned", code == 0, text)
+finish()

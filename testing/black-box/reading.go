@@ -1,0 +1,155 @@
+// The checks that reads go on, of new and of old history, and that DATA_LOSS is never given while an intact copy is
+// in reach. The clients that ask for old history, and those that abandon searches of it, are here too.
+
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"blackbox/api"
+)
+
+const (
+	earlyRequests = 20
+	oldReadGap    = 200 * time.Millisecond // between one replica's late retries, and between its reads of old entries
+	abandonGap    = 500 * time.Millisecond // between one replica's abandoned searches
+	abandonedIDs  = 250                    // just few enough to share a queue with small reads
+
+	// The other readers sometimes fill a replica's queue for the archive, so not every refusal counts as a failure.
+	mostRefusedPercent = 50
+)
+
+// payEarly sends the requests that readOld retries, and returns those that were answered.
+func (b *Writer) payEarly() (answered []*api.CreateTransfersRequest) {
+	for range earlyRequests {
+		if request := b.request(b.plainPayment()); b.send(request) != nil {
+			answered = append(answered, request)
+		}
+	}
+	return answered
+}
+
+// readOld keeps asking one replica for the oldest part of the record, by retries and by reading the log.
+func (l *Load) readOld(replica int, early []*api.CreateTransfersRequest) {
+	l.repeatedly(oldReadGap, func() {
+		l.pending.Go(func() {
+			request := &api.ReadLogRequest{AfterPosition: rand.Uint64N(uint64(l.Accounts)), Limit: 5}
+			l.Excerpt(Call{Replica: replica, Old: true}, callLimit, request)
+		})
+		request := early[rand.IntN(len(early))]
+		call := callOf(request)
+		call.Replica, call.Old = replica, true
+		l.Ask(call, callLimit, request, new(api.WriteResponse))
+	})
+}
+
+// abandonSearches searches all of history for IDs that were never used, and hangs up within a second. If a replica goes
+// on with such searches, they crowd out every other read of the archive.
+func (l *Load) abandonSearches(replica int) {
+	l.repeatedly(abandonGap, func() {
+		request := &api.GetTransfersRequest{Since: proto.Uint64(1)}
+		for range abandonedIDs {
+			request.Ids = append(request.Ids, newID())
+		}
+		call := Call{Method: GetTransfers, Replica: replica}
+		if oneIn(2) {
+			call.Caller = rand.Uint32N(uint32(1 + len(l.members)))
+		}
+		l.Ask(call, rand.N(time.Second), request, new(api.GetTransfersResponse))
+	})
+}
+
+// silences returns the intervals in which some kind of call was being made, and none was answered. The last may never
+// have ended.
+func silences(h *History, counts func(*Call) bool) (found []Pause) {
+	var silence Pause
+	for _, call := range h.calls {
+		if call.Closing || !counts(call) {
+			continue
+		}
+		if silence.from == 0 {
+			silence.from = call.Sent
+		}
+		if silence.to = call.Done; call.ok() {
+			found = append(found, silence)
+			silence.from = call.Done
+		}
+	}
+	return append(found, silence)
+}
+
+// mustRead reports whether some replica must answer reads. Full disks are no excuse.
+func (s ClusterState) mustRead() bool {
+	return s.count(func(r ReplicaState) bool { return r.faults == 0 }) >= s.majority()
+}
+
+// checkReadsServed applies the limit on pauses in writes to reads: in the cluster as a whole, at each replica that is
+// free of faults, and there also to old history unless the archive is out of reach.
+func checkReadsServed(h *History, given Given, v *Verdict) {
+	if given.faults == nil {
+		return
+	}
+	faults := given.faults.withCatchingUp(h)
+	check := func(guarantee Guarantee, what, where string, counts func(*Call) bool, mustServe func(ClusterState) bool) {
+		for _, pause := range silences(h, counts) {
+			if pause.length() < time.Second {
+				continue
+			}
+			unexcused := faults.longest(h.replicas, pause, mustServe)
+			if v.Peak("ms in the longest unexcused pause in "+what, int(unexcused.Milliseconds())); unexcused > servingLimit {
+				v.Break(guarantee, "%s %s stop%s for %.1f s, and no fault excuses %.1f s on end", clock(pause.from), what, where, pause.length().Seconds(), unexcused.Seconds())
+			}
+		}
+	}
+	check(Reading, "all reads", "", func(call *Call) bool { return call.Method == GetAccounts }, ClusterState.mustRead)
+	for replica := range h.replicas {
+		where := fmt.Sprintf(" at replica %d", replica)
+		isServing := func(s ClusterState) bool { return s.mustWrite() && s[replica].isFree() }
+		hasArchive := func(s ClusterState) bool { return isServing(s) && s[replica].offline == 0 }
+		check(Reading, "reads", where, func(call *Call) bool { return call.Replica == replica && call.Method == GetAccounts }, isServing)
+		for what, method := range map[string]Method{"late retries": CreateTransfers, "reads of old entries": ReadLog} {
+			counts := func(call *Call) bool { return call.Replica == replica && call.Old && call.Method == method }
+			check(OldReads, what, where, counts, hasArchive)
+			refused := faults.shareRefused(h, counts, hasArchive)
+			if v.Peak("percent of one replica's "+what+" refused with no excuse, at most", refused); refused > mostRefusedPercent {
+				v.Break(OldReads, "%d%% of %s were refused%s while no fault excused it", refused, what, where)
+			}
+		}
+	}
+}
+
+// shareRefused returns the highest percentage of a kind of call that failed, among any hundred in a row that the faults
+// do not excuse.
+func (f Faults) shareRefused(h *History, counts func(*Call) bool, mustServe func(ClusterState) bool) (most int) {
+	isExcused := func(s ClusterState) bool { return !mustServe(s) }
+	refusedSoFar := []int{0}
+	for _, call := range h.calls {
+		// A replica is given as long to recover from a fault as a call is given to be answered.
+		if !counts(call) || f.longest(h.replicas, Pause{call.Sent - int64(answerLimit), call.Done}, isExcused) > 0 {
+			continue
+		}
+		refused := refusedSoFar[len(refusedSoFar)-1]
+		if !call.ok() {
+			refused++
+		}
+		if refusedSoFar = append(refusedSoFar, refused); len(refusedSoFar) > 100 {
+			most = max(most, refused-refusedSoFar[len(refusedSoFar)-101])
+		}
+	}
+	return most
+}
+
+// checkLosses checks that each DATA_LOSS came while the faults say that some entry may have had no intact copy in reach.
+func checkLosses(h *History, given Given, v *Verdict) {
+	isLost := func(s ClusterState) bool { return s.count(func(r ReplicaState) bool { return r.lost > 0 }) > 0 }
+	for _, call := range h.calls {
+		if call.Code == codes.DataLoss && given.faults.longest(h.replicas, Pause{call.Sent, call.Done}, isLost) == 0 {
+			v.Break(NoFalseLoss, "%v ended with DATA_LOSS: %s", call, call.Message)
+		}
+	}
+}
