@@ -100,7 +100,9 @@ Each of these was first a doubt, and then a failing test.
   That probably explains the one false report. The event now needs the store to hold less.
 - **A restore needed the identity object** for the geometry. Each origin now has a copy.
 
-## Open: old reads that outlive their callers
+## Old reads that outlived their callers
+
+This is how the problem first looked. [E2](bugs/E2.md) has the fix.
 
 A job that reads the archive goes on after its caller's deadline, so that a retry finds its blocks in the cache. That assumed that one read fits in the cache.
 [The fault check at the peak](../results/2027-01-02-final-fault-check.md#abandoned-searches-block-all-reads-of-old-history) showed that it need not: look-ups of 500 IDs over 180 epochs held all eight jobs for minutes,

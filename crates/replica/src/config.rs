@@ -978,8 +978,21 @@ pub(crate) const SCAN_JOB_ITEMS: usize = 512;
 /// How many jobs of point reads may run at once.
 pub(crate) const MAX_POINT_READ_JOBS: usize = 6;
 /// How many reads of pruned history may run at once. Each has a job to itself, and mostly waits for
-/// the archive.
+/// the archive. Late retries have as many again of their own.
 pub(crate) const MAX_OLD_READ_JOBS: usize = 8;
+/// How long a read of pruned history keeps its job while others wait. It is a third of the default
+/// [`Tuning::max_queue_delay`], so that a waiting read starts before it is refused.
+pub(crate) const OLD_READ_TURN: Duration = Duration::from_millis(250);
+/// How many unfinished searches of the archive a replica remembers for each caller.
+pub(crate) const MAX_SAVED_SEARCHES: usize = 64;
+/// The memory for the entries that all callers' unfinished searches have found. It has room for the
+/// largest search.
+pub(crate) const SAVED_SEARCH_BYTES: usize = 64 << 20;
+const _: () = assert!(
+    3 * mendlog_state::MAX_SEARCH_ENTRIES * size_of::<mendlog_state::Entry>() < SAVED_SEARCH_BYTES
+);
+/// How long an unfinished search is remembered after its last call.
+pub(crate) const SAVED_SEARCH_LIFETIME: Duration = Duration::from_secs(600);
 
 // Limits for signing receipts.
 

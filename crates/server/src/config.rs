@@ -198,6 +198,13 @@ pub const MAX_JSON_OBJECTS: usize = 2 * MAX_ITEMS + 2;
 /// The most values in one JSON message. No valid request comes near this limit.
 pub const MAX_JSON_VALUES: usize = 20 * MAX_ITEMS;
 
+/// The most bytes in one string of a JSON message. The parser's errors quote a string in full, at
+/// up to thirty times its size. The longest valid one, with every character escaped, has half this.
+pub const MAX_JSON_STRING: usize = 2 << 10;
+
+/// The most bytes of an error's text in a gRPC header or trailer, after percent-encoding.
+pub const MAX_ERROR_TEXT: usize = 512;
+
 /// The size of an HTTP/1 connection's buffer in each direction. A request's head must fit in it.
 pub const HTTP1_BUFFER: usize = 4 * MAX_HEADER_BYTES;
 

@@ -55,7 +55,7 @@ pub use reader::Entry;
 pub use receipt_tree::{SignedHead, TreeHead};
 pub use segment_index::SegmentIndex;
 pub use state_machine::{
-    HoldCounts, MaintenanceKind, MaintenanceTask, Receipt, RequestResult, Resolved, RetryLookup,
-    StateMachine, Stats,
+    HoldCounts, MAX_SEARCH_ENTRIES, MaintenanceKind, MaintenanceTask, Receipt, RequestResult,
+    Resolved, RetryLookup, SearchProgress, SearchStep, StateMachine, Stats,
 };
 pub use work::{BoxedWork, Work};

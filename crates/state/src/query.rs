@@ -206,6 +206,9 @@ pub enum Found {
     /// The entries that were found, and the start of the ID window at the answer's position. An ID
     /// that was not found may still have been used before the start of the window.
     Transfers(Vec<Entry>, Horizon),
+    /// A search of the archive has found more than [`MAX_SEARCH_ENTRIES`](crate::MAX_SEARCH_ENTRIES)
+    /// entries, and was given up.
+    TooMany,
     /// The account's state, one page of its transfers, and the account's balance after each of
     /// those transfers.
     Statement(AccountState, Vec<Entry>, Vec<i64>),

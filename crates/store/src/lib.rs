@@ -41,5 +41,5 @@ pub use geometry::{ClusterId, FORMAT_VERSION, Geometry, LedgerId};
 pub use memory::MemoryDisk;
 pub use overlay::RepairOverlay;
 pub use splice::{find_entry, splice};
-pub use store::{BlockSource, Store};
+pub use store::{BlockSource, Interrupt, Store};
 pub use table::{Table, TableWriter};

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -40,7 +40,23 @@ pub trait BlockSource: Send + Sync {
 
 /// A handle to one replica's blocks. Clones share the disk and the caches.
 #[derive(Clone)]
-pub struct Store(Arc<Shared>);
+pub struct Store(Arc<Shared>, Option<Interrupt>);
+
+/// A flag with which one thread stops another's reads of a [`BlockSource`]. Clones share the flag.
+#[derive(Clone, Default)]
+pub struct Interrupt(Arc<AtomicBool>);
+
+impl Interrupt {
+    /// Makes later reads of the source fail.
+    pub fn raise(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether the flag has been raised.
+    pub fn is_raised(&self) -> bool {
+        self.0.load(Ordering::Relaxed)
+    }
+}
 
 /// The extra state of a [read-through](Store::read_through) store.
 struct Fallback {
@@ -97,6 +113,28 @@ impl Store {
         )
     }
 
+    /// Returns a handle to this [read-through](Self::read_through) store that stops asking the
+    /// source once `interrupt` is raised, and reports [`Flaw::Unreachable`] instead. It caches every
+    /// block that it fetches, so that an interrupted reader gets further the next time.
+    pub fn interruptible(&self, interrupt: Interrupt) -> Self {
+        Self(self.0.clone(), Some(interrupt))
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.1.as_ref().is_some_and(Interrupt::is_raised)
+    }
+
+    fn fetch(&self, source: &dyn BlockSource, names: &[BlockRef]) -> Vec<Result<Block, Flaw>> {
+        if self.is_interrupted() {
+            return vec![Err(Flaw::Unreachable); names.len()];
+        }
+        let fetched = source.fetch(names);
+        for block in fetched.iter().flatten().filter(|_| self.1.is_some()) {
+            self.cache_for(block.address()).insert(block.detached());
+        }
+        fetched
+    }
+
     /// Whether this store was made by [`read_through`](Self::read_through).
     pub fn is_read_through(&self) -> bool {
         self.0.fallback.is_some()
@@ -110,7 +148,7 @@ impl Store {
         cache_blocks: usize,
     ) -> Self {
         let part = cache_blocks / CACHE_PARTS;
-        Self(Arc::new(Shared {
+        let shared = Shared {
             disk,
             fallback,
             ledger,
@@ -121,7 +159,8 @@ impl Store {
             fresh_runs: Cache::new(0),
             written: AtomicU64::new(0),
             floor: Mutex::default(),
-        }))
+        };
+        Self(Arc::new(shared), None)
     }
 
     /// A store on the same disk for a replica that has just learned its ledger ID. Its cache starts
@@ -253,6 +292,9 @@ impl Store {
                 .into_iter()
                 .for_each(|address| self.prefetch(address));
         };
+        if self.is_interrupted() {
+            return;
+        }
         addresses.sort_unstable();
         addresses.dedup();
         addresses.retain(|&address| self.survey_row(address, 1)[0].is_err());
@@ -347,7 +389,7 @@ impl Store {
                 names,
                 results.into_iter().map(Result::ok).collect(),
                 |missing| {
-                    let fetched = source.fetch(missing).into_iter().zip(missing);
+                    let fetched = self.fetch(&**source, missing).into_iter().zip(missing);
                     fetched
                         .map(|(found, &block)| found.map_err(|flaw| Damage { block, flaw }))
                         .collect()

@@ -3,6 +3,9 @@
 use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
 use s3s::auth::SimpleAuth;
@@ -26,6 +29,7 @@ pub struct S3Server {
     root: TempDir,
     address: String,
     runtime: Option<Runtime>,
+    read_delay_millis: Arc<AtomicU64>,
 }
 
 impl S3Server {
@@ -34,7 +38,9 @@ impl S3Server {
             std::env::var_os("TEST_CLUSTERS_DIR").unwrap_or(env!("CARGO_TARGET_TMPDIR").into());
         let root = TempDir::new_in(parent).unwrap();
         fs::create_dir_all(root.path().join("buckets/ledger")).unwrap();
+        let read_delay_millis = Arc::<AtomicU64>::default();
         let mut service = S3ServiceBuilder::new(Objects {
+            read_delay_millis: read_delay_millis.clone(),
             files: s3s_fs::FileSystem::new(root.path().join("buckets")).unwrap(),
             bucket: root.path().join("buckets/ledger"),
         });
@@ -61,6 +67,7 @@ impl S3Server {
             root,
             address,
             runtime: Some(runtime),
+            read_delay_millis,
         };
         server.set_secret_key(SECRET_KEY);
         server
@@ -99,6 +106,11 @@ impl S3Server {
         fs::rename(next, self.keys()).unwrap();
     }
 
+    /// Makes every get take this much longer.
+    pub fn delay_reads(&self, millis: u64) {
+        self.read_delay_millis.store(millis, Relaxed);
+    }
+
     fn keys(&self) -> PathBuf {
         self.root.path().join("keys")
     }
@@ -120,6 +132,7 @@ impl Drop for S3Server {
 struct Objects {
     files: s3s_fs::FileSystem,
     bucket: PathBuf,
+    read_delay_millis: Arc<AtomicU64>,
 }
 
 #[async_trait::async_trait]
@@ -128,6 +141,9 @@ impl S3 for Objects {
         &self,
         request: S3Request<GetObjectInput>,
     ) -> S3Result<S3Response<GetObjectOutput>> {
+        if let millis @ 1.. = self.read_delay_millis.load(Relaxed) {
+            tokio::time::sleep(Duration::from_millis(millis)).await;
+        }
         self.files.get_object(request).await
     }
 

@@ -21,6 +21,14 @@ impl Cluster {
     /// It is not started.
     pub fn certified(replicas: usize) -> Self {
         let mut cluster = Self::formatted(replicas);
+        cluster.certify();
+        cluster
+    }
+
+    /// Gives a cluster what [`certified`](Self::certified) does, and replaces its flags.
+    pub fn certify(&mut self) {
+        let cluster = self;
+        let replicas = cluster.all().len();
         cluster.certs(&format!("--dir certs --replicas {replicas} --banks 1,2-3"));
         cluster.set_deny_list("");
         let root = cluster.root().display().to_string();
@@ -40,7 +48,6 @@ impl Cluster {
                 .collect()
         });
         cluster.options = cluster.options_of("certs/operator");
-        cluster
     }
 
     /// A healthy cluster with TLS, in which banks 1, 2 and 3 own accounts 1, 2 and 3 respectively.

@@ -28,7 +28,7 @@ use mendlog_ledger::{Caller, ClientId, Request};
 use crate::QueueStatus;
 
 /// The most items in a small request.
-const SMALL_ITEMS: usize = 256;
+pub(super) const SMALL_ITEMS: usize = 256;
 
 /// How many times per `max_delay` the queue may be scanned for overdue requests. Scans are limited
 /// because each one visits every bank.
@@ -55,11 +55,6 @@ impl Tenant {
     /// reads share one tenant.
     pub fn of_reader(caller: Caller) -> Self {
         Self::new(caller, ClientId(0))
-    }
-
-    /// Whether the tenant is a bank, and not one of the operator's clients.
-    pub fn is_bank(self) -> bool {
-        self.0 & Self::OPERATOR == 0
     }
 
     fn new(caller: Caller, ClientId(client): ClientId) -> Self {

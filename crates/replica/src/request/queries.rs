@@ -8,22 +8,26 @@
 //!
 //! A look-up that needs pruned history moves to a third queue, and runs again through the archive.
 //! These *old* reads have their own jobs, lane and cache, so a slow archive delays nothing else.
-//! They write nothing to the disk. One old read can search all of history and run for minutes, so a
-//! bank may not occupy all the jobs for old reads.
+//! They write nothing to the disk. They [take turns](super::old_reads), and stop when their callers
+//! leave. Late retries have a queue and jobs apart from the other old reads. A search of a range of
+//! time runs in steps, and [its progress](super::searches) outlasts its call.
 //!
 //! Receipts and consistency proofs count as scans. One that needs a tree that a majority has not
 //! signed yet waits for the next signed tree, and then runs again.
 
 use std::collections::VecDeque;
 
-use mendlog_base::{Instant, Position};
-use mendlog_state::{Answer, Found, NoProof, Query, RetryLookup, StateMachine};
-use mendlog_store::{Address, BlockRef, Damage, Flaw, Store};
+use mendlog_base::{Hash, Instant, Position};
+use mendlog_ledger::Caller;
+use mendlog_state::{Answer, Found, NoProof, Query, RetryLookup, SearchStep, StateMachine};
+use mendlog_store::{Address, BlockRef, Damage, Flaw, Interrupt, Store};
 
-use super::fair_queue::{FairQueue, Size, Tenant};
+use super::fair_queue::{FairQueue, SMALL_ITEMS, Size, Tenant};
+use super::old_reads::{OldReadJob, OldReadQueue};
+use super::searches::SavedSearches;
 use super::{Answers, Frontend, Lookup};
 use crate::apply::CheckpointSet;
-use crate::config::{MAX_OLD_READ_JOBS, MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, SCAN_JOB_ITEMS};
+use crate::config::{MAX_POINT_READ_ITEMS, MAX_POINT_READ_JOBS, SCAN_JOB_ITEMS};
 use crate::context::Context;
 use crate::job::{Finished, Generation, Payload};
 use crate::repair::{Repairer, StepId};
@@ -43,28 +47,31 @@ pub(crate) struct Capacity {
     pub archive: Option<Store>,
 }
 
-/// Which queue a read waits in.
+/// Which queue a read of the local disk waits in.
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Point,
     Scan,
-    Old,
 }
 
 /// The results of one job of look-ups.
 pub(crate) struct LookupResult {
-    kind: Kind,
-    size: Size,
-    /// The bank that the job is for, if the job is a bank's read of pruned history. The bank is
-    /// then listed in [`Queue::job_owners`].
-    owner: Option<Tenant>,
+    job: JobKind,
     began: StepId,
     results: Vec<(Waiting, Result<Finding, Damage>)>,
+}
+
+enum JobKind {
+    Local(Kind, Size),
+    /// A read of pruned history. If it is a search, this has the step that it made.
+    Old(Option<(Caller, Hash, SearchStep)>),
 }
 
 enum Finding {
     Answer(Answer),
     Retry(RetryLookup),
+    /// A read of pruned history was interrupted, or has more steps to do.
+    Unfinished,
 }
 
 struct Waiting {
@@ -74,6 +81,8 @@ struct Waiting {
     until: Instant,
     /// Whether the look-up has been found to need pruned history.
     is_old: bool,
+    /// If the look-up is a search that needs pruned history, its caller and its key.
+    search: Option<(Caller, Hash)>,
 }
 
 /// The look-ups that are queued, running, or waiting for a repair or for signatures.
@@ -81,7 +90,9 @@ struct Waiting {
 pub(crate) struct QueryScheduler {
     points: Queue,
     scans: Queue,
-    old: Queue,
+    old: OldReadQueue<Waiting>,
+    late_retries: OldReadQueue<Waiting>,
+    searches: SavedSearches,
     blocked: Vec<(BlockRef, Waiting)>,
     /// The look-ups that wait for a majority to sign a newer receipt tree, oldest first.
     unsigned: VecDeque<Waiting>,
@@ -96,9 +107,6 @@ struct Queue {
     small_jobs: usize,
     /// How many jobs of large reads are running.
     large_jobs: usize,
-    /// The bank that each running job of an old read is for. The operator's jobs are not listed,
-    /// and the list is empty in the other queues.
-    job_owners: Vec<Tenant>,
 }
 
 impl Lookup {
@@ -136,6 +144,13 @@ impl Lookup {
             Kind::Scan
         } else {
             Kind::Point
+        }
+    }
+
+    fn search(&self) -> Option<(Caller, Hash)> {
+        match self {
+            Self::Query(_, caller, query) => Some((*caller, query.search_key()?)),
+            _ => None,
         }
     }
 
@@ -207,6 +222,7 @@ impl QueryScheduler {
                 lookup,
                 until: cx.now + cx.tuning.call_timeout,
                 is_old: false,
+                search: None,
             },
         );
     }
@@ -214,7 +230,14 @@ impl QueryScheduler {
     /// The depth and recent delay of the queues of point reads, of scans and of old reads, for
     /// metrics.
     pub fn queue_status(&self, now: Instant) -> [QueueStatus; 3] {
-        [&self.points, &self.scans, &self.old].map(|queue| queue.waiting.status(now))
+        let reads = self.old.waiting.status(now);
+        let retries = self.late_retries.waiting.status(now);
+        let old = QueueStatus {
+            items: reads.items + retries.items,
+            delay: reads.delay.max(retries.delay),
+        };
+        let [points, scans] = [&self.points, &self.scans].map(|queue| queue.waiting.status(now));
+        [points, scans, old]
     }
 
     /// How many jobs of scans are running.
@@ -225,6 +248,11 @@ impl QueryScheduler {
     /// Rejects every waiting look-up, because the state machine is being reloaded from a
     /// checkpoint. Until its replay catches up, it would give stale answers.
     pub fn abandon(&mut self, cx: &mut Context, frontend: &mut Frontend) {
+        self.searches = SavedSearches::default();
+        let old = [&mut self.old, &mut self.late_retries].map(|queue| {
+            queue.interrupt_all();
+            queue.waiting.drain(cx.now)
+        });
         let blocked = self.blocked.drain(..).map(|(_, waiting)| waiting);
         let blocked = blocked.chain(self.unsigned.drain(..));
         let queued = self
@@ -232,7 +260,7 @@ impl QueryScheduler {
             .waiting
             .drain(cx.now)
             .chain(self.scans.waiting.drain(cx.now));
-        for waiting in blocked.chain(queued).chain(self.old.waiting.drain(cx.now)) {
+        for waiting in blocked.chain(queued).chain(old.into_iter().flatten()) {
             waiting.lookup.refuse(
                 cx,
                 Rejection::Unavailable(Unavailability::Reloading),
@@ -267,12 +295,7 @@ impl QueryScheduler {
             }
         }
         self.release_unsigned(now, state_machine.signed_position());
-        if capacity.archive.is_none() {
-            self.old
-                .waiting
-                .drain(now)
-                .for_each(|waiting| waiting.lookup.refuse(cx, NO_ARCHIVE, frontend));
-        }
+        self.poll_old(cx, state_machine, generation, frontend, capacity.archive);
         for (kind, jobs, job_items, too_late) in [
             (
                 Kind::Point,
@@ -286,7 +309,6 @@ impl QueryScheduler {
                 SCAN_JOB_ITEMS,
                 Rejection::Overloaded(Overload::Scans),
             ),
-            (Kind::Old, MAX_OLD_READ_JOBS, 1, NO_ARCHIVE),
         ] {
             let queue = self.queue(kind);
             for waiting in queue.waiting.shed(now, cx.tuning.max_queue_delay) {
@@ -307,20 +329,9 @@ impl QueryScheduler {
                     continue;
                 }
                 *queue.jobs(size) += 1;
-                let tenant = lookups[0].lookup.tenant();
-                let owner = (kind == Kind::Old && tenant.is_bank()).then_some(tenant);
-                queue.job_owners.extend(owner);
-                let (state_machine, lane, name) =
-                    match capacity.archive.as_ref().filter(|_| kind == Kind::Old) {
-                        Some(archive) => (
-                            state_machine.reading_through(archive.clone()),
-                            Lane::OldRead,
-                            "look up in archive",
-                        ),
-                        None => (state_machine.clone(), Lane::Read, "look up"),
-                    };
+                let state_machine = state_machine.clone();
                 let began = StepId::next(cx);
-                cx.run(lane, name, move |_| {
+                cx.run(Lane::Read, "look up", move |_| {
                     let run = |waiting: Waiting| {
                         let result = waiting.lookup.run(&state_machine);
                         (waiting, result)
@@ -329,13 +340,79 @@ impl QueryScheduler {
                     Finished::LookupResult(
                         generation,
                         Payload::new(LookupResult {
-                            kind,
-                            size,
-                            owner,
+                            job: JobKind::Local(kind, size),
                             began,
                             results,
                         }),
                     )
+                });
+            }
+            cx.wake_by(queue.waiting.shed_at(cx.tuning.max_queue_delay));
+        }
+    }
+
+    /// Stops the reads of pruned history that nobody waits for, and starts those whose turn it is.
+    fn poll_old(
+        &mut self,
+        cx: &mut Context,
+        state_machine: &StateMachine,
+        generation: Generation,
+        frontend: &mut Frontend,
+        archive: Option<Store>,
+    ) {
+        self.searches.expire(cx.now);
+        for queue in [&mut self.late_retries, &mut self.old] {
+            queue.interrupt_abandoned(cx, |call| frontend.is_awaited(call));
+            let Some(archive) = &archive else {
+                for waiting in queue.waiting.drain(cx.now) {
+                    waiting.lookup.refuse(cx, NO_ARCHIVE, frontend);
+                }
+                continue;
+            };
+            for waiting in queue.waiting.shed(cx.now, cx.tuning.max_queue_delay) {
+                waiting.lookup.refuse(cx, NO_ARCHIVE, frontend);
+            }
+            while let Some(waiting) = queue.next(cx) {
+                if waiting.is_abandoned(cx.now, frontend) {
+                    waiting.lookup.refuse(cx, NO_ARCHIVE, frontend);
+                    continue;
+                }
+                let job = waiting.old_job(cx);
+                let began = job.id;
+                let interrupt = job.interrupt.clone();
+                queue.begin(cx, job);
+                let state_machine =
+                    state_machine.reading_through(archive.interruptible(interrupt.clone()));
+                let search = waiting.search;
+                let progress = search.map(|(caller, key)| self.searches.progress(caller, key));
+                cx.run(Lane::OldRead, "look up in archive", move |_| {
+                    let (step, result) = match (&waiting.lookup, progress) {
+                        (Lookup::Query(_, caller, query), Some(progress)) => {
+                            let (step, answer) =
+                                state_machine.continue_search(*caller, query, &progress);
+                            let finding =
+                                |it: Option<_>| it.map_or(Finding::Unfinished, Finding::Answer);
+                            (Some(step), answer.map(finding))
+                        }
+                        (lookup, _) => (None, lookup.run(&state_machine)),
+                    };
+                    let result = match result {
+                        Err(damage)
+                            if damage.flaw == Flaw::Unreachable && interrupt.is_raised() =>
+                        {
+                            Ok(Finding::Unfinished)
+                        }
+                        result => result,
+                    };
+                    let step = search
+                        .zip(step)
+                        .map(|((caller, key), step)| (caller, key, step));
+                    let finished = LookupResult {
+                        job: JobKind::Old(step),
+                        began,
+                        results: vec![(waiting, result)],
+                    };
+                    Finished::LookupResult(generation, Payload::new(finished))
                 });
             }
             cx.wake_by(queue.waiting.shed_at(cx.tuning.max_queue_delay));
@@ -353,8 +430,16 @@ impl QueryScheduler {
         repairer: &mut Repairer,
         frontend: &mut Frontend,
     ) -> Vec<BlockRef> {
-        self.queue(finished.kind)
-            .end_job(finished.size, finished.owner);
+        match finished.job {
+            JobKind::Local(kind, size) => *self.queue(kind).jobs(size) -= 1,
+            JobKind::Old(step) => {
+                self.old.end(finished.began);
+                self.late_retries.end(finished.began);
+                if let Some((caller, key, step)) = step.filter(|_| checkpoints.is_some()) {
+                    self.searches.advance(cx.now, caller, key, step);
+                }
+            }
+        }
         let mut missing = Vec::new();
         let mut answers = Answers::default();
         for (waiting, result) in finished.results {
@@ -372,7 +457,17 @@ impl QueryScheduler {
                     })),
                     _,
                 ) => self.await_signatures(cx.now, waiting, position),
+                (Ok(Finding::Unfinished), _) if waiting.is_abandoned(cx.now, frontend) => waiting
+                    .lookup
+                    .conclude(cx, Err(NO_ARCHIVE), frontend, &mut answers),
+                (Ok(Finding::Unfinished), _) => self.enqueue(cx.now, waiting),
                 (Ok(finding), _) => {
+                    // An answer that comes too late is lost, so keep the search for the next try.
+                    if let Some((caller, key)) = waiting.search
+                        && !waiting.is_abandoned(cx.now, frontend)
+                    {
+                        self.searches.remove(caller, key);
+                    }
                     cx.counters.old_reads += u64::from(waiting.is_old);
                     waiting
                         .lookup
@@ -384,6 +479,7 @@ impl QueryScheduler {
                             cx.now,
                             Waiting {
                                 is_old: true,
+                                search: waiting.lookup.search(),
                                 ..waiting
                             },
                         );
@@ -446,21 +542,45 @@ impl QueryScheduler {
 
     fn enqueue(&mut self, now: Instant, waiting: Waiting) {
         let lookup = &waiting.lookup;
-        let kind = if waiting.is_old {
-            Kind::Old
-        } else {
-            lookup.kind()
+        let tenant = lookup.tenant();
+        let items = lookup.items();
+        // An old read is charged for one turn at a time, however large it is.
+        let turn = items.min(SMALL_ITEMS);
+        let (queue, items) = match (waiting.is_old, lookup) {
+            (false, _) => (&mut self.queue(lookup.kind()).waiting, items),
+            (true, Lookup::Query(..)) => (&mut self.old.waiting, turn),
+            (true, _) => (&mut self.late_retries.waiting, turn),
         };
-        self.queue(kind)
-            .waiting
-            .push(now, lookup.tenant(), lookup.items(), waiting);
+        queue.push(now, tenant, items, waiting);
     }
 
     fn queue(&mut self, kind: Kind) -> &mut Queue {
         match kind {
             Kind::Point => &mut self.points,
             Kind::Scan => &mut self.scans,
-            Kind::Old => &mut self.old,
+        }
+    }
+}
+
+impl Waiting {
+    /// Whether the caller has left, or the deadline has passed.
+    fn is_abandoned(&self, now: Instant, frontend: &Frontend) -> bool {
+        now >= self.until || self.lookup.is_cancelled(frontend)
+    }
+
+    /// Describes a job that starts now, and runs this look-up through the archive.
+    fn old_job(&self, cx: &mut Context) -> OldReadJob {
+        OldReadJob {
+            id: StepId::next(cx),
+            tenant: self.lookup.tenant(),
+            call: match self.lookup {
+                Lookup::Query(call, ..) => Some(call),
+                _ => None,
+            },
+            began: cx.now,
+            until: self.until,
+            is_search: self.search.is_some(),
+            interrupt: Interrupt::default(),
         }
     }
 }
@@ -473,33 +593,16 @@ impl Queue {
         }
     }
 
-    /// Records that a job has finished.
-    fn end_job(&mut self, size: Size, owner: Option<Tenant>) {
-        *self.jobs(size) -= 1;
-        if let Some(nth) = self.job_owners.iter().position(|&it| Some(it) == owner) {
-            self.job_owners.swap_remove(nth);
-        }
-    }
-
     /// Takes the reads for another job, if fewer than `limit` jobs are running. If the next read is
     /// small, jobs of large reads are not counted. Large reads can run for seconds, and small reads
     /// must not wait for them.
-    ///
-    /// A bank that already has jobs in `job_owners` gets another only while the number of its jobs
-    /// is less than the number that are still free. One bank therefore takes at most half of the
-    /// jobs, and a second bank at most half of the remainder.
     fn next_job(
         &mut self,
         now: Instant,
         limit: usize,
         job_items: usize,
     ) -> Option<(Size, Vec<Waiting>)> {
-        let free = limit.saturating_sub(self.small_jobs + self.large_jobs);
-        let is_eligible = |tenant| {
-            let owned = self.job_owners.iter().filter(|&&it| it == tenant).count();
-            owned < free.max(1)
-        };
-        let size = Size::of(self.waiting.peek_among(is_eligible)?.lookup.items());
+        let size = Size::of(self.waiting.peek()?.lookup.items());
         let running = self.small_jobs
             + if size == Size::Large {
                 self.large_jobs
@@ -518,9 +621,9 @@ impl Queue {
         let mut lookups = Vec::new();
         let mut items = 0;
         while items < wanted
-            && let Some(waiting) = self.waiting.pop_among(now, is_eligible, |next| {
-                Size::of(next.lookup.items()) == size
-            })
+            && let Some(waiting) = self
+                .waiting
+                .pop_if(now, |next| Size::of(next.lookup.items()) == size)
         {
             items += waiting.lookup.items();
             lookups.push(waiting);

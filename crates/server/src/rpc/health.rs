@@ -40,7 +40,7 @@ impl Health {
             }
             REPLICA_SERVICE_SERVICE_NAME => Ok(Status::Serving),
             _ => Err(ConnectError::not_found(format!(
-                "there is no service {service:?}"
+                "there is no such service; ask for {LEDGER_SERVICE_SERVICE_NAME} or {REPLICA_SERVICE_SERVICE_NAME}"
             ))),
         }
     }

@@ -242,6 +242,12 @@ impl api::LedgerService for Ledger {
     ) -> ServiceResult<api::GetTransfersResponse> {
         let query = decode::transfer_ids(CallerContext::of(&context)?.caller, request.view())?;
         let answer = self.read(&context, query).await?;
+        if answer.found == Found::TooMany {
+            return Err(ConnectError::invalid_argument(format!(
+                "over {} entries match; ask for fewer IDs, or a shorter range of time",
+                mendlog_state::MAX_SEARCH_ENTRIES
+            )));
+        }
         let Found::Transfers(entries, horizon) = answer.found else {
             return Err(encode::mismatch());
         };

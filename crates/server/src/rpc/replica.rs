@@ -43,13 +43,14 @@ impl Replica {
 impl api::ReplicaService for Replica {
     async fn get_status(
         &self,
-        _: RequestContext,
+        context: RequestContext,
         _: ServiceRequest<'_, api::GetStatusRequest>,
     ) -> ServiceResult<api::GetStatusResponse> {
-        Response::ok(status(
-            &self.shared,
-            Arc::unwrap_or_clone(self.status.fresh().await),
-        ))
+        let mut fresh = Arc::unwrap_or_clone(self.status.fresh().await);
+        if CallerContext::of(&context)?.is_bank() {
+            redact(&mut fresh);
+        }
+        Response::ok(status(&self.shared, fresh))
     }
 
     async fn get_state_hash(
@@ -81,6 +82,20 @@ impl api::ReplicaService for Replica {
             repaired_blocks: report.repaired,
             ..Default::default()
         })
+    }
+}
+
+/// Removes what a bank may not see: the addresses of the archive's stores, and errors that may
+/// quote an address or a path.
+fn redact(status: &mut Status) {
+    for bucket in status.archive.iter_mut().flat_map(|it| &mut it.buckets) {
+        bucket.name.clear();
+        if let BucketHealth::Failing(outage) = &mut bucket.health {
+            outage.detail.clear();
+        }
+    }
+    if let Some(error) = &mut status.receipts.key_error {
+        *error = "the key cannot be used; the operator's status says why".to_owned();
     }
 }
 

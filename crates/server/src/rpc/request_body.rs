@@ -18,7 +18,9 @@ use mendlog_replica::{Overload, Rejection};
 use parking_lot::Mutex;
 
 use super::{CallerContext, encode};
-use crate::config::{FREE_BYTES, MAX_JSON_OBJECTS, MAX_JSON_VALUES, MAX_MESSAGE, OFFLOAD_BYTES};
+use crate::config::{
+    FREE_BYTES, MAX_JSON_OBJECTS, MAX_JSON_STRING, MAX_JSON_VALUES, MAX_MESSAGE, OFFLOAD_BYTES,
+};
 use crate::quota::Reservation;
 
 /// A bank's JSON request is charged at this multiple of its size, because it is also held in
@@ -74,6 +76,8 @@ struct Message {
     objects: usize,
     values: usize,
     in_string: bool,
+    /// The length so far of the string that is being read, or 0.
+    string_bytes: usize,
     escaped: bool,
 }
 
@@ -225,6 +229,16 @@ impl MessageScanner {
 impl Message {
     fn count_values(&mut self, json: &[u8]) -> Result<(), ConnectError> {
         for &byte in json {
+            self.string_bytes = if self.in_string {
+                self.string_bytes + 1
+            } else {
+                0
+            };
+            if self.string_bytes > MAX_JSON_STRING {
+                return Err(ConnectError::invalid_argument(format!(
+                    "a string in a request must have under {MAX_JSON_STRING} bytes"
+                )));
+            }
             match byte {
                 _ if self.escaped => self.escaped = false,
                 b'"' => self.in_string = !self.in_string,

@@ -100,6 +100,53 @@ fn after_the_window_only_an_undated_payment_in_a_new_request_is_paid_again() {
     cluster.assert_guarantees_hold();
 }
 
+/// A cluster with a slow archive and a long history before the ID window, and a search of it that
+/// takes many calls. Also returns the positions that the search must find, in order.
+fn with_a_long_search() -> (Cluster, Call, Vec<Position>) {
+    let mut cluster = Cluster::led_by(A, with_window());
+    let mut paid = Vec::new();
+    for _ in 0..200 {
+        paid.push(cluster.commit(transfer(1, 2, 1)));
+        cluster.run_for(millis(50));
+    }
+    forget(&mut cluster);
+    paid.push(cluster.commit(transfer(1, 2, 1)));
+    paid.reverse();
+    for bucket in &cluster.world.buckets {
+        bucket.service().latency = millis(100);
+    }
+    let search = Query::TransfersDuring {
+        sender: None,
+        ids: paid.iter().map(|paid| paid.transfer.id).collect(),
+        times: Timestamp(0)..=Timestamp(u64::MAX),
+    };
+    let positions = paid.iter().map(|paid| paid.position).collect();
+    (cluster, Call::Read(Caller::Operator, search), positions)
+}
+
+#[test]
+fn a_search_of_the_archive_stops_with_its_call_and_goes_on_with_the_next() {
+    let (mut cluster, search, positions) = with_a_long_search();
+    let mut tries = 0;
+    let found = loop {
+        tries += 1;
+        assert!(tries < 100, "the search never finishes");
+        if let Ok(Reply::Read(answer)) = cluster.ask(B, search.clone()) {
+            break answer.found;
+        }
+        // The search would count as an old read if it ran to its end for nobody.
+        let finished = cluster.run_for(seconds(60)).status(B).counters.old_reads;
+        assert_eq!(finished, 0, "the search went on after try {tries}");
+    };
+
+    assert!(tries > 3, "the search is too short to show anything");
+    let Found::Transfers(entries, _) = found else {
+        panic!("{found:?}");
+    };
+    assert!(entries.iter().map(|entry| entry.position).eq(positions));
+    cluster.assert_guarantees_hold();
+}
+
 #[test]
 fn no_outcome_waits_for_the_archive_and_nothing_is_forgotten_while_it_is_out() {
     let mut cluster = Cluster::led_by(A, with_window());

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use mendlog_archive::OutageCause;
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Position, ReplicaId, Timestamp};
 use mendlog_ledger::{AccountId, BankId, Caller, Operation, Outcome, Request};
-use mendlog_replica::{Call, Rejection, Reply, Unavailability};
+use mendlog_replica::{Call, Lane, Rejection, Reply, Unavailability};
 use mendlog_sim::{Cluster, Setup, SubscriberSpec, hold, millis, replicas, seconds, transfer};
 use mendlog_state::{Found, Query, Receipt};
 
@@ -270,4 +270,84 @@ fn one_banks_slow_reads_of_the_archive_leave_room_for_another_banks() {
 
     let answer = cluster.ask(B, read(2, first));
     assert!(answer.is_ok(), "{answer:?}");
+}
+
+fn set_latency(cluster: &mut Cluster, latency: Duration) {
+    for bucket in &cluster.world.buckets {
+        bucket.service().latency = latency;
+    }
+}
+
+/// Starts many reads of pruned history for each of `readers`, which take several seconds each.
+/// Returns the cluster, with a request that has been pruned and its receipt.
+fn with_slow_reads_of(readers: &[Caller]) -> (Cluster, Request, Receipt) {
+    let (mut cluster, request, receipt) = after_pruning(archived(3, Duration::ZERO));
+    prune(&mut cluster, [A, B, C], receipt.first + 180);
+    set_latency(cluster.run_for(seconds(5)), seconds(2));
+    for (nth, &caller) in (0..).zip(readers) {
+        for read in 1..=10 {
+            let position = receipt.first + 4 * (10 * nth + read);
+            cluster.call(B, Call::Read(caller, Query::Returnable(position)));
+        }
+        cluster.run_for(millis(20));
+    }
+    set_latency(cluster.run_for(millis(50)), millis(10));
+    (cluster, request, receipt)
+}
+
+fn four_banks() -> [Caller; 4] {
+    [3, 4, 5, 6].map(|bank| Caller::Bank(BankId(bank)))
+}
+
+#[test]
+fn neither_the_operator_nor_several_banks_keep_a_bank_from_old_history() {
+    for readers in [&[Caller::Operator][..], &four_banks()] {
+        let (mut cluster, _, receipt) = with_slow_reads_of(readers);
+        let read = Call::Read(Caller::Bank(BankId(2)), Query::Returnable(receipt.first));
+        let answer = cluster.ask(B, read);
+        assert!(answer.is_ok(), "beside {readers:?}: {answer:?}");
+    }
+}
+
+#[test]
+fn a_late_retry_never_waits_for_reads_of_the_archive() {
+    for readers in [&[Caller::Operator][..], &four_banks()] {
+        let (mut cluster, request, receipt) = with_slow_reads_of(readers);
+        let answer = cluster.ask(B, Call::Write(request));
+        assert_eq!(answer, Ok(Reply::Written(receipt)));
+    }
+}
+
+#[test]
+fn one_callers_reads_of_the_archive_leave_jobs_free() {
+    for caller in [Caller::Operator, Caller::Bank(BankId(3))] {
+        let (mut cluster, _, receipt) = with_slow_reads_of(&[caller]);
+        set_latency(&mut cluster, millis(1));
+        let began = cluster.world.now();
+        let read = Call::Read(Caller::Bank(BankId(2)), Query::Returnable(receipt.first));
+        assert!(cluster.ask(B, read).is_ok());
+        let waited = cluster.world.now() - began;
+        assert!(waited < millis(100), "{waited:?} beside {caller:?}");
+    }
+}
+
+#[test]
+fn a_job_reads_nothing_from_the_archive_once_its_caller_has_left_or_timed_out() {
+    for has_hung_up in [true, false] {
+        let (mut cluster, request, _) = after_pruning(archived(3, Duration::ZERO));
+        cluster.world.stall(ReplicaId(B), Lane::OldRead, true);
+        let read = cluster.call(B, first_page());
+        cluster.run_for(millis(100));
+        if has_hung_up {
+            cluster.world.cancel_read(ReplicaId(B), read);
+            cluster.run_for(millis(100));
+        } else {
+            cluster.call(B, Call::Write(request));
+            cluster.run_for(seconds(5));
+        }
+
+        cluster.world.stall(ReplicaId(B), Lane::OldRead, false);
+        assert_eq!(cluster.run_for(seconds(5)).status(B).counters.old_reads, 0);
+        assert!(cluster.ask(B, first_page()).is_ok());
+    }
 }

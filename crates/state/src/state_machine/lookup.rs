@@ -73,12 +73,7 @@ impl StateMachine {
         let candidates = self.read(position, |reader| {
             let mut positions = Vec::new();
             for epochs in epochs_during(reader, horizon.epochs, times) {
-                match sender {
-                    Some(sender) => {
-                        positions.extend(owners(reader, epochs, sender, ids)?.into_iter().flatten())
-                    }
-                    None => positions.extend(all_owners(reader, epochs, ids.to_vec())?),
-                }
+                positions.extend(candidates_in(reader, epochs, sender, ids)?);
             }
             Ok(positions)
         })?;
@@ -91,7 +86,7 @@ impl StateMachine {
     }
 
     /// Reads the entries at the `candidates` positions, and returns those that `caller` may see.
-    fn visible_at(
+    pub(super) fn visible_at(
         &self,
         position: Position,
         caller: Caller,
@@ -125,7 +120,7 @@ impl StateMachine {
 /// Returns the ranges of epochs to search for entries logged within `times`. Each epoch before the
 /// ID window is a separate range, and the whole window is one range. Within one range, the index
 /// has at most one entry for a given sender and transfer ID.
-fn epochs_during(
+pub(super) fn epochs_during(
     reader: &LogReader,
     horizon: u32,
     times: &RangeInclusive<Timestamp>,
@@ -140,6 +135,20 @@ fn epochs_during(
         .chain(std::iter::once(horizon..u32::MAX))
         .filter(overlaps)
         .collect()
+}
+
+/// The positions of the entries with these IDs in these epochs, of one sender or of all.
+pub(super) fn candidates_in(
+    reader: &LogReader,
+    epochs: Range<u32>,
+    sender: Option<Caller>,
+    ids: &[TransferId],
+) -> Result<Vec<Position>, Damage> {
+    let Some(sender) = sender else {
+        return all_owners(reader, epochs, ids.to_vec());
+    };
+    let positions = owners(reader, epochs, sender, ids)?;
+    Ok(positions.into_iter().flatten().collect())
 }
 
 /// For each transfer ID, the position of the entry in these epochs with which the given sender used
@@ -180,7 +189,7 @@ pub(super) fn entries_at(reader: &LogReader, positions: &[Position]) -> Result<V
 
 /// Orders the entries by the requested IDs. An ID with several entries is answered only at its
 /// first occurrence, so that repeating it cannot multiply the answer's size.
-fn in_order_asked(mut entries: Vec<Entry>, ids: &[TransferId]) -> Vec<Entry> {
+pub(super) fn in_order_asked(mut entries: Vec<Entry>, ids: &[TransferId]) -> Vec<Entry> {
     entries.sort_by_cached_key(|entry| (id_of(entry), entry.position));
     let mut answered = BTreeSet::new();
     let mut answer = Vec::with_capacity(entries.len());

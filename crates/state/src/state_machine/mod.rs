@@ -22,6 +22,7 @@ mod queries;
 mod receipts;
 mod resolve;
 mod retry_lookup;
+mod search;
 mod settlement;
 mod snapshot;
 
@@ -41,6 +42,7 @@ use self::maintenance::Maintenance;
 pub use self::maintenance::{MaintenanceKind, MaintenanceTask};
 pub use self::resolve::Resolved;
 pub use self::retry_lookup::RetryLookup;
+pub use self::search::{MAX_SEARCH_ENTRIES, SearchProgress, SearchStep};
 use self::snapshot::{CheckpointMark, Scan};
 use crate::catalog::Catalog;
 use crate::client_table::ClientTables;

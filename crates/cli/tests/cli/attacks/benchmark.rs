@@ -17,7 +17,9 @@ use mendlog_client::{AccountId, Client, Options, Transfer, TransferKind};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::archive_searches::{self, History};
 use super::catalog::{ALL, Attack};
+use super::wire::Attacker;
 use super::{HONEST, Running, cluster_of, evidence, get, ledger_floods, peak_memory, samples};
 
 const MAX_MEMORY_MIB: u64 = 1024;
@@ -153,7 +155,12 @@ async fn row_of(attack: &Attack, banks: u32, seconds: u32) -> Row {
 }
 
 async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
-    let mut cluster = cluster_of(6, 1 + banks).await;
+    let (mut cluster, history) = if attack.name == archive_searches::ATTACK.name {
+        let (cluster, history) = History::start(1 + banks).await;
+        (cluster, Some(history))
+    } else {
+        (cluster_of(6, 1 + banks).await, None)
+    };
     let primary = cluster.settle().await;
     let address = cluster.address(primary);
     let http = cluster.http_address(primary);
@@ -166,7 +173,13 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
     assert!(pay(honest.clone(), 2).await);
 
     let running = Running::start(attack, &cluster, primary, 2..=1 + banks);
-    let (payments, connections, probes) = tokio::join!(
+    let failed_old_reads = async {
+        let Some(history) = &history else { return 0 };
+        let read = |_| history.is_served(Attacker::new(&cluster, primary, 1));
+        Waits::measure(1, seconds, read).await.failed
+    };
+    let (failed_old_reads, mut payments, connections, probes) = tokio::join!(
+        failed_old_reads,
         Waits::measure(1000, seconds, |number| pay(honest.clone(), number)),
         Waits::measure(10, seconds, |_| pay(connect(), 2)),
         Waits::measure(20, seconds, |_| {
@@ -177,6 +190,10 @@ async fn measure(attack: &Attack, banks: u32, seconds: u32) -> Row {
     sleep(HOLD_TIMEOUT + MAX_LATENESS).await;
     let page = get(&http, "/metrics").await.unwrap_or_default();
     drop(running);
+    payments.failed += failed_old_reads;
+    if let Some(history) = &history {
+        history.store.delay_reads(0);
+    }
 
     let named: Result<Vec<_>, _> = (2..=1 + banks)
         .map(|bank| evidence(&page, attack, bank))
@@ -249,7 +266,12 @@ async fn all_attacks() {
     }
 
     let mut rows = Vec::new();
-    for attack in [&NO_ATTACK].into_iter().chain(ALL).filter(is_chosen) {
+    for attack in [&NO_ATTACK]
+        .into_iter()
+        .chain(ALL)
+        .chain([&archive_searches::ATTACK])
+        .filter(is_chosen)
+    {
         rows.push(row_of(attack, banks, seconds).await);
     }
     let mut flood_rows = Vec::new();
@@ -262,7 +284,7 @@ async fn all_attacks() {
     println!(
         "\n{banks} hostile banks, {seconds} s each. Memory is the largest replica's peak, and times are in ms."
     );
-    println!("Failures are of payments, of new connections, and of /livez.\n");
+    println!("Failures are of payments and old reads, of new connections, and of /livez.\n");
     let titles = [
         "attack",
         "MiB",

@@ -54,6 +54,8 @@ const STREAM_TRANSFERS: &str = "mendlog.v1.LedgerService/StreamTransfers";
 const GET_ACCOUNTS: &str = "mendlog.v1.LedgerService/GetAccounts";
 const READ_LOG: &str = "mendlog.v1.LedgerService/ReadLog";
 const GET_STATUS: &str = "mendlog.v1.ReplicaService/GetStatus";
+const GET_TRANSFERS: &str = "mendlog.v1.LedgerService/GetTransfers";
+const CHECK_HEALTH: &str = "grpc.health.v1.Health/Check";
 const WATCH_HEALTH: &str = "grpc.health.v1.Health/Watch";
 const REFLECTION: &str = "grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
 
@@ -161,6 +163,25 @@ attacks! {
     bank stalled_connections_within_the_quota ["memory_reclaimed"] |attacker| {
         let requests = reflection_request().repeat(1000);
         attacker.http2(60, 2, Stalled, |id| [head(id, REFLECTION, GRPC, &[]), data(id, &requests)].concat()).await
+    }
+
+    /// Sends a long string where a boolean belongs, which the parser's error would quote at twenty
+    /// times its size, and never reads the errors.
+    bank unread_errors_of_json ["invalid_argument"] |attacker| {
+        let request = prefixed(&[&br#"{"ownOnly":""#[..], &[0x7f; 1_900_000], br#""}"#].concat());
+        attacker.http2(16, 4, Stalled, |id| call(id, GET_TRANSFERS, "application/grpc+json", &request)).await
+    }
+
+    /// Asks for the health of a service with a long name, and never reads the errors.
+    bank unread_errors_of_health_checks ["not_found"] |attacker| {
+        let request = prefixed(&[&b"\x0a\x80\x7d"[..], &[0x7f; 16_000]].concat());
+        attacker.http2(16, 500, Stalled, |id| call(id, CHECK_HEALTH, GRPC, &request)).await
+    }
+
+    /// Calls an unknown method with a long name, and never reads the errors.
+    bank unread_errors_of_unknown_methods ["unimplemented"] |attacker| {
+        let method = format!("a/{}", "%".repeat(7000));
+        attacker.http2(16, 2000, Stalled, |id| call(id, &method, GRPC, &prefixed(&[]))).await
     }
 
     /// Sends JSON in which every three bytes decode to a whole transfer.

@@ -4,6 +4,7 @@
 //! identify the attacker, and that the replica's memory stays bounded while it keeps serving.
 //! [`benchmark`] runs the same attacks for longer, and measures them.
 
+mod archive_searches;
 mod benchmark;
 mod catalog;
 mod ledger_floods;
@@ -35,6 +36,11 @@ const MOST_GROWTH_MIB: u64 = 200;
 /// A started cluster with TLS, and certificates and accounts for banks 1 to `banks`. Banks 1 to 3
 /// always exist.
 async fn cluster_of(replicas: usize, banks: u32) -> Cluster {
+    start_with_banks(Cluster::certified(replicas), banks).await
+}
+
+/// Like [`cluster_of`], for a cluster that has been formatted and given certificates.
+async fn start_with_banks(cluster: Cluster, banks: u32) -> Cluster {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(
         Resource::Nofile,
@@ -44,7 +50,7 @@ async fn cluster_of(replicas: usize, banks: u32) -> Cluster {
         },
     )
     .ok();
-    let cluster = Cluster::secure(replicas).await;
+    let cluster = cluster.start_with_banks().await;
     for bank in 4..=banks {
         cluster
             .run(&format!(
@@ -302,6 +308,23 @@ async fn buffers_are_not_pinned_by_more_bytes_than_the_replica_may_grow() {
         is_out_of_memory(page) || received as u64 >> 20 > MOST_GROWTH_MIB * 3 / 2
     };
     assert_stays_small(&catalog::buffer_pinning::ATTACK, has_sent_enough).await;
+}
+
+#[tokio::test]
+async fn errors_that_are_never_read_do_not_fill_the_memory() {
+    // Each attack ends when it has sent this much, or earlier if its bank runs out of memory.
+    let attacks = [
+        (catalog::unread_errors_of_json::ATTACK, 16e6),
+        (catalog::unread_errors_of_health_checks::ATTACK, 40e6),
+        (catalog::unread_errors_of_unknown_methods::ATTACK, 60e6),
+    ];
+    for (attack, bytes) in attacks {
+        let has_sent_enough = |page: &str| {
+            let received = samples(page, "bank_received_bytes_total", "2");
+            is_out_of_memory(page) || received.values().sum::<f64>() > bytes
+        };
+        assert_stays_small(&attack, has_sent_enough).await;
+    }
 }
 
 #[tokio::test]

@@ -234,10 +234,14 @@ pub fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 
 /// Encodes a header as an HPACK literal that is not added to the table.
 pub fn field(name: &str, value: &str) -> Vec<u8> {
+    let length = match value.len().checked_sub(127) {
+        None => vec![value.len() as u8],
+        Some(rest) => vec![127, rest as u8 | 128, (rest >> 7) as u8],
+    };
     [
         &[0, name.len() as u8],
         name.as_bytes(),
-        &[value.len() as u8],
+        &length,
         value.as_bytes(),
     ]
     .concat()

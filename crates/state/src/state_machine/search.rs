@@ -1,0 +1,171 @@
+//! Runs a [`Query::TransfersDuring`] in short steps, when it has to read the archive.
+//!
+//! Such a *search* makes a few round trips for each ID in each epoch before the ID window, which
+//! can take far longer than one call may wait. Those epochs never change, so what a step has found
+//! stays true, and a later call with the same query can go on from there. The ID window does
+//! change, so it is searched last and in one piece, and the answer has that step's position.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use mendlog_base::{Hash, Position, Timestamp};
+use mendlog_ledger::{Caller, MAX_ITEMS, TransferId};
+use mendlog_store::Damage;
+
+use super::lookup::{candidates_in, epochs_during, in_order_asked};
+use crate::{Answer, Entry, Found, Query, StateMachine};
+
+/// The most entries that a search may find before the ID window. An ID can be used again in every
+/// window, so without a limit one answer could fill a replica's memory.
+pub const MAX_SEARCH_ENTRIES: usize = 4 * MAX_ITEMS;
+
+/// How many times one step looks for an ID in an epoch.
+const STEP_PROBES: usize = 32;
+
+/// The next thing for a search to do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Probe {
+    epoch: u32,
+    /// An index into the query's IDs.
+    id: usize,
+}
+
+/// How far a search has come, and what it has found. It is cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct SearchProgress {
+    next: Probe,
+    found: Arc<BTreeMap<Position, Entry>>,
+}
+
+/// The work that one step did, which counts even if the step then failed.
+#[derive(Debug)]
+pub struct SearchStep {
+    from: Probe,
+    to: Probe,
+    found: Vec<Entry>,
+}
+
+impl SearchProgress {
+    /// Records a step. Two calls may run the same search at once, so steps may overlap. A step
+    /// that began beyond this progress is ignored, since it would leave part of the history out.
+    pub fn advance(&mut self, step: SearchStep) {
+        if step.from <= self.next && self.next < step.to {
+            self.next = step.to;
+            for entry in step.found {
+                Arc::make_mut(&mut self.found).insert(entry.position, entry);
+            }
+        }
+    }
+
+    /// An estimate of the memory that the entries found so far take. A tree's nodes may be half
+    /// empty.
+    pub fn bytes(&self) -> usize {
+        2 * self.found.len() * size_of::<Entry>()
+    }
+}
+
+impl Query {
+    /// If this is a search of a range of time, returns a hash that identifies it.
+    pub fn search_key(&self) -> Option<Hash> {
+        let Self::TransfersDuring { sender, ids, times } = self else {
+            return None;
+        };
+        let sender = sender.map_or(u64::MAX, Caller::number);
+        let words = [sender, times.start().0, times.end().0];
+        let mut bytes = words.map(u64::to_le_bytes).concat();
+        for id in ids {
+            bytes.extend_from_slice(&id.0.to_le_bytes());
+        }
+        Some(Hash::of(&bytes))
+    }
+}
+
+/// The fields of a [`Query::TransfersDuring`], and who asked.
+struct Search<'a> {
+    caller: Caller,
+    sender: Option<Caller>,
+    ids: &'a [TransferId],
+    times: &'a RangeInclusive<Timestamp>,
+}
+
+impl StateMachine {
+    /// Does the next step of a query that has a [`search_key`](Query::search_key). `progress` must
+    /// be for the same caller and key. Returns the work done, and the answer if this was the last
+    /// step.
+    pub fn continue_search(
+        &self,
+        caller: Caller,
+        query: &Query,
+        progress: &SearchProgress,
+    ) -> (SearchStep, Result<Option<Answer>, Damage>) {
+        let Query::TransfersDuring { sender, ids, times } = query else {
+            unreachable!("only searches have a key");
+        };
+        let search = Search {
+            caller,
+            sender: *sender,
+            ids,
+            times,
+        };
+        let mut step = SearchStep {
+            from: progress.next,
+            to: progress.next,
+            found: Vec::new(),
+        };
+        let answer = self.step(&search, progress, &mut step);
+        (step, answer)
+    }
+
+    fn step(
+        &self,
+        search: &Search,
+        progress: &SearchProgress,
+        step: &mut SearchStep,
+    ) -> Result<Option<Answer>, Damage> {
+        let (position, horizon) = self.with_ledger(|ledger| ledger.window().horizon);
+        let find = |epochs: &std::ops::Range<u32>, ids: &[TransferId]| {
+            let candidates = self.read(position, |reader| {
+                candidates_in(reader, epochs.clone(), search.sender, ids)
+            })?;
+            let mut found = self.visible_at(position, search.caller, search.sender, candidates)?;
+            found.retain(|entry| search.times.contains(&entry.time));
+            Ok::<_, Damage>(found)
+        };
+        let mut ranges = self.read(position, |reader| {
+            Ok(epochs_during(reader, horizon.epochs, search.times))
+        })?;
+        let window = ranges.pop_if(|epochs| epochs.start == horizon.epochs);
+        ranges.retain(|epochs| epochs.start >= progress.next.epoch);
+
+        let mut probes = 0;
+        for epochs in &ranges {
+            step.to = step.to.max(Probe {
+                epoch: epochs.start,
+                id: 0,
+            });
+            while let Some(&id) = search.ids.get(step.to.id) {
+                if progress.found.len() > MAX_SEARCH_ENTRIES {
+                    let found = Found::TooMany;
+                    return Ok(Some(Answer { position, found }));
+                }
+                if probes == STEP_PROBES {
+                    return Ok(None);
+                }
+                step.found.extend(find(epochs, &[id])?);
+                step.to.id += 1;
+                probes += 1;
+            }
+        }
+
+        let mut entries = match window {
+            Some(window) => find(&window, search.ids)?,
+            None => Vec::new(),
+        };
+        entries.extend(progress.found.values().chain(&step.found).cloned());
+        entries.sort_unstable_by_key(|entry| entry.position);
+        entries.dedup_by_key(|entry| entry.position);
+        let found = Found::Transfers(in_order_asked(entries, search.ids), horizon);
+        Ok(Some(Answer { position, found }))
+    }
+}

@@ -1,0 +1,24 @@
+# E2: abandoned searches of the archive block all old reads
+
+**Status:** fixed
+
+**How it showed.** Eight look-ups of 250 IDs with `since`, from the operator or from four banks, kept every late retry, old
+statement and receipt from a replica, long after their callers had left.
+
+**Cause.** A job on the archive could not be stopped, the operator had no share, and late retries used the same eight jobs.
+
+**Fix.** Jobs can be interrupted: when the caller leaves, at the deadline, and after a turn of 250 ms if a caller with no job
+waits. The operator is a tenant. Late retries have their own queue and jobs. A search runs in steps, and the replica keeps its
+progress for ten minutes, so the same query finishes over several calls. A cursor in the API was the other option. It would have
+needed every client to change, and an old client would have taken part of an answer for the whole. The part of a search that is
+inside the ID window still runs in one job, because its answer must hold at one position. If that part finds thousands of pruned
+entries in a slow store, the caller must ask for fewer IDs.
+
+**Test.** `a_search_of_the_archive_stops_with_its_call_and_goes_on_with_the_next`,
+`a_job_reads_nothing_from_the_archive_once_its_caller_has_left_or_timed_out`, `a_late_retry_never_waits_for_reads_of_the_archive`,
+`neither_the_operator_nor_several_banks_keep_a_bank_from_old_history`, `one_callers_reads_of_the_archive_leave_jobs_free`, and the
+row `abandoned_archive_searches` of `make attacks`.
+
+**Cost.** The operator gets four jobs instead of eight. A search reads the entries that it finds one at a time. Progress is kept
+by each replica, so a client that moves between six may need six times as long. Up to 64 MiB of memory. A search that matches over
+40,000 entries before the window is refused.
