@@ -17,4 +17,4 @@ gRPC-Web) are therefore bounded by that and by the limit on headers, and are cha
 `an_errors_headers_are_short_and_are_charged_until_they_are_dropped`, `an_answer_with_no_body_is_charged`, and the rows
 `unread_errors_of_*` of `make attacks`.
 
-**Cost.** An unknown field in a JSON request may not hold a string of 2 KiB.
+**Cost.** None.

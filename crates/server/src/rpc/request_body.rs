@@ -78,6 +78,7 @@ struct Message {
     in_string: bool,
     /// The length so far of the string that is being read, or 0.
     string_bytes: usize,
+    has_long_string: bool,
     escaped: bool,
 }
 
@@ -160,8 +161,20 @@ impl BodyAccount {
     }
 
     fn count(&self, chunk: &[u8]) -> io::Result<()> {
+        self.check(|state| state.count(chunk))
+    }
+
+    /// Checks the last message, now that the body has ended.
+    fn end(&self) -> io::Result<()> {
+        self.check(|state| state.scanner.message.check_whole())
+    }
+
+    fn check(
+        &self,
+        check: impl FnOnce(&mut BodyState) -> Result<(), ConnectError>,
+    ) -> io::Result<()> {
         let mut state = self.0.lock();
-        state.count(chunk).map_err(|failure| {
+        check(&mut state).map_err(|failure| {
             state.failure = Some(failure);
             io::ErrorKind::OutOfMemory.into()
         })
@@ -221,12 +234,26 @@ impl MessageScanner {
             if self.is_json {
                 self.message.count_values(part)?;
             }
+            if self.remaining == 0 {
+                self.message.check_whole()?;
+            }
         }
         Ok(())
     }
 }
 
 impl Message {
+    /// Checks a message that has arrived in full, before the library parses it. A long string is
+    /// refused only now, because a message that is too large must be told so instead.
+    fn check_whole(&self) -> Result<(), ConnectError> {
+        if self.has_long_string && self.bytes <= MAX_MESSAGE {
+            return Err(ConnectError::invalid_argument(format!(
+                "a string in a request must have under {MAX_JSON_STRING} bytes"
+            )));
+        }
+        Ok(())
+    }
+
     fn count_values(&mut self, json: &[u8]) -> Result<(), ConnectError> {
         for &byte in json {
             self.string_bytes = if self.in_string {
@@ -234,11 +261,7 @@ impl Message {
             } else {
                 0
             };
-            if self.string_bytes > MAX_JSON_STRING {
-                return Err(ConnectError::invalid_argument(format!(
-                    "a string in a request must have under {MAX_JSON_STRING} bytes"
-                )));
-            }
+            self.has_long_string |= self.string_bytes > MAX_JSON_STRING;
             match byte {
                 _ if self.escaped => self.escaped = false,
                 b'"' => self.in_string = !self.in_string,
@@ -277,12 +300,18 @@ where
             return Poll::Pending;
         }
         let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        if frame.is_none() {
+            self.account.end()?;
+        }
         Poll::Ready(frame.map(|frame| {
             let chunk = frame
                 .map_err(io::Error::other)?
                 .into_data()
                 .unwrap_or_default();
             self.account.count(&chunk)?;
+            if self.body.is_end_stream() {
+                self.account.end()?;
+            }
             // Copy a bank's chunk. Otherwise a one-byte chunk could keep a whole read buffer
             // allocated.
             Ok(Frame::data(if self.is_bank {
