@@ -7,7 +7,6 @@ from typing import Literal
 from uuid import uuid4
 
 from mendlog._errors import (
-    Denied,
     Error,
     IdConflict,
     Invalid,
@@ -15,7 +14,6 @@ from mendlog._errors import (
     OutcomeUnknown,
     Refused,
     TooOld,
-    Unavailable,
     Write,
 )
 from mendlog._feed import read_log
@@ -25,6 +23,9 @@ from mendlog._route import ITEMS_PER_ENTRY, Attempts, Route
 from mendlog._tls import Tls
 from mendlog._transfers import Id, Time, nanoseconds
 from mendlog.v1 import ledger_pb2 as api
+
+# How far a transfer's date may be ahead of the ledger's clock, in nanoseconds.
+MAX_DATE_LEAD = 3600 * 10**9
 
 
 def _bound(time: Time | None) -> int | None:
@@ -335,8 +336,11 @@ class Client:
             method, attempts = "CreateTransfers", Attempts(self._route, len(request.transfers))
         try:
             answer = attempts.call(method, request, api.WriteResponse)
-        except (Unavailable, Denied) as error:
-            # The outcome is unknown even if access was denied, since an earlier attempt may have run.
+        except Invalid:
+            # An invalid request is rejected on every attempt, so no earlier one can have run either.
+            raise
+        except Error as error:
+            # Any other error is about the last attempt only. An earlier one may have run.
             if sent_before or attempts.may_have_run:
                 raise OutcomeUnknown(request, error) from error
             raise
@@ -344,20 +348,42 @@ class Client:
         receipts = [Receipt(position, outcome) for position, outcome in numbered]
         if isinstance(request, api.CreateTransfersRequest) and api.OUTCOME_DUPLICATE_ID in answer.outcomes:
             try:
-                owners = self._owners(duplicate_ids(request.transfers, receipts), attempts.due)
+                owners = self._owners(request, receipts, attempts.due)
             except Error as error:
                 # The look-up failed, but the first transfer with this ID may have moved money.
                 raise OutcomeUnknown(request, error) from error
             return with_first_outcomes(request.transfers, receipts, owners)
         return receipts
 
-    def _owners(self, ids: set[str], due: float) -> dict[str, api.Entry]:
-        """The caller's own entry for each of the IDs, all of which the ledger has said are used."""
-        attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(ids))
-        attempts.due = due
-        request = api.GetTransfersRequest(ids=ids, own_only=True)
-        entries = attempts.call("GetTransfers", request, api.GetTransfersResponse).entries
-        owners = {entry.transfer.id: entry for entry in entries}
-        if missing := ids - owners.keys():
-            raise Error(f"the ID {min(missing)} is used, but its first transfer was not found")
-        return owners
+    def _owners(
+        self, write: api.CreateTransfersRequest, receipts: list[Receipt], due: float
+    ) -> dict[str, api.Entry]:
+        """The caller's own earlier entry for each ID that the ledger reported as a duplicate.
+
+        The answer to a request may be fetched long after it ran. By then the owners may have left the ID window,
+        and later entries may have taken their IDs. So the archive is searched for those that are missing: first
+        from the transfers' earliest date, and then from the start.
+        """
+        missing = duplicate_ids(write.transfers, receipts)
+        earliest = min(transfer.created_at for transfer in write.transfers if transfer.id.lower() in missing)
+        owners: dict[str, api.Entry] = {}
+        until = None
+        for since in (None, max(0, earliest - MAX_DATE_LEAD), 0):
+            attempts = Attempts(self._route, ITEMS_PER_ENTRY * len(missing))
+            attempts.due = due
+            request = api.GetTransfersRequest(
+                ids=missing, own_only=True, since=since and until and min(since, until), until=until
+            )
+            found = attempts.call("GetTransfers", request, api.GetTransfersResponse)
+            for entry in found.entries:
+                # Of several owners in turn, one that moved money must not be hidden by a later refusal.
+                known = owners.get(entry.transfer.id)
+                if entry.position <= receipts[-1].position and not (known and known.outcome == api.OUTCOME_ACCEPTED):
+                    owners[entry.transfer.id] = entry
+            missing -= owners.keys()
+            if not missing:
+                return owners
+            if not found.window_start:
+                break
+            until = found.window_start
+        raise Error(f"the ID {min(missing)} is used, but its first transfer was not found")

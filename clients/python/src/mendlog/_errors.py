@@ -12,6 +12,15 @@ Write = api.CreateAccountsRequest | api.CreateTransfersRequest | api.ApplyContro
 class Error(Exception):
     """Any failure of a call."""
 
+    def __reduce__(self) -> tuple[object, ...]:
+        # By default, unpickling passes the message to `__init__`, which in some subclasses takes other arguments.
+        # A process pool hangs if a worker's exception cannot be unpickled.
+        return _unpickle, (type(self), self.args), self.__dict__
+
+
+def _unpickle(kind: type[Error], args: tuple[object, ...]) -> Error:
+    return kind.__new__(kind, *args)
+
 
 class Refused(Error):
     """The ledger refused the transfer, now or when it was first sent. No money has moved under its ID.

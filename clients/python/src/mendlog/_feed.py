@@ -5,13 +5,14 @@ answer only if it is up to date and can reach a quorum.
 """
 
 from collections.abc import Callable, Generator
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import wait
 from uuid import uuid4
 
 import grpc
 
 from mendlog._errors import StaleCursor
 from mendlog._route import LEDGER, Attempts, Route, Silent, Untrusted, status_of
+from mendlog._threads import in_background
 from mendlog.v1 import ledger_pb2 as api
 
 QUIET = 0.5
@@ -25,49 +26,48 @@ def read_log(
 ) -> Generator[api.Entry, None, None]:
     """Reads the feed that `request` describes, and keeps the cursor in it up to date."""
     attempts = Attempts(route)
-    # gRPC cannot wait for a stream's next message with a timeout, so another thread does the waiting.
-    with ThreadPoolExecutor(1) as reader:
-        while True:
-            link = route.link
-            try:
-                link.check_certificates(attempts.timeout())
-            except (Silent, Untrusted) as error:
-                attempts.failed(link, *status_of(error))
-                continue
-            start: grpc.UnaryStreamMultiCallable[bytes, bytes] = link.channel.unary_stream(LEDGER + "ReadLog")
-            stream = start(request.SerializeToString())
-            try:
-                while True:
-                    reading = reader.submit(lambda: next(iter(stream), None))
-                    while not wait([reading], min(QUIET, route.deadline / 2)).done:
-                        probe = api.GetTransfersRequest(ids=[str(uuid4())])
-                        link.call(
-                            LEDGER + "GetTransfers",
-                            probe,
-                            api.GetTransfersResponse,
-                            QUIET + attempts.timeout(),
-                        )
-                        attempts.restart()
-                    if (message := reading.result()) is None:
-                        break
-                    page = api.ReadLogResponse.FromString(message)
-                    if page.incarnation != request.incarnation:
-                        request.incarnation = page.incarnation
-                        if on_incarnation:
-                            on_incarnation(page.incarnation)
-                    yield from page.entries
-                    if page.through_position > request.after_position:
-                        request.after_position = page.through_position
-                        if on_progress:
-                            on_progress(page.through_position)
+    while True:
+        link = route.link
+        try:
+            link.check_certificates(attempts.timeout())
+        except (Silent, Untrusted) as error:
+            attempts.failed(link, *status_of(error))
+            continue
+        start: grpc.UnaryStreamMultiCallable[bytes, bytes] = link.channel.unary_stream(LEDGER + "ReadLog")
+        stream = start(request.SerializeToString())
+        try:
+            while True:
+                # gRPC cannot wait for a stream's next message with a timeout, so another thread does the waiting.
+                reading = in_background(lambda: next(iter(stream), None))
+                while not wait([reading], min(QUIET, route.deadline / 2)).done:
+                    probe = api.GetTransfersRequest(ids=[str(uuid4())])
+                    link.call(
+                        LEDGER + "GetTransfers",
+                        probe,
+                        api.GetTransfersResponse,
+                        QUIET + attempts.timeout(),
+                    )
                     attempts.restart()
-                if not request.follow:
-                    return
-                code, details = grpc.StatusCode.UNAVAILABLE, "it ended the feed"
-            except grpc.RpcError as error:
-                code, details = status_of(error)
-            finally:
-                stream.cancel()
-            if code == grpc.StatusCode.FAILED_PRECONDITION:
-                raise StaleCursor(details)
-            attempts.failed(link, code, details)
+                if (message := reading.result()) is None:
+                    break
+                page = api.ReadLogResponse.FromString(message)
+                if page.incarnation != request.incarnation:
+                    request.incarnation = page.incarnation
+                    if on_incarnation:
+                        on_incarnation(page.incarnation)
+                yield from page.entries
+                if page.through_position > request.after_position:
+                    request.after_position = page.through_position
+                    if on_progress:
+                        on_progress(page.through_position)
+                attempts.restart()
+            if not request.follow:
+                return
+            code, details = grpc.StatusCode.UNAVAILABLE, "it ended the feed"
+        except grpc.RpcError as error:
+            code, details = status_of(error)
+        finally:
+            stream.cancel()
+        if code == grpc.StatusCode.FAILED_PRECONDITION:
+            raise StaleCursor(details)
+        attempts.failed(link, code, details)

@@ -160,14 +160,14 @@ class Route:
         self._credentials = None if tls is None else Credentials(tls)
         self._lock = threading.Lock()
         self._moves = 0
-        self._closed = False
+        self.closed = False
         self._kept: dict[str, grpc.Channel] = {}
         self.link = Link(addresses[0], self._credentials)
 
     def leave(self, failed: Link, keep: bool) -> None:
         """Switches to the next replica. Many calls may see one link fail, and only the first causes a switch."""
         with self._lock:
-            if self.link is failed and not self._closed:
+            if self.link is failed and not self.closed:
                 self._moves += 1
                 if keep:
                     self._kept[failed.address] = failed.channel
@@ -176,7 +176,7 @@ class Route:
 
     def close(self) -> None:
         with self._lock:
-            self._closed = True
+            self.closed = True
             for channel in (self.link.channel, *self._kept.values()):
                 channel.close()
 
@@ -205,6 +205,8 @@ class Attempts:
     def call(self, method: str, request: Message, answer: type[Answer]) -> Answer:
         while True:
             link, sent = self.route.link, False
+            if self.route.closed:
+                raise Unavailable("the client is closed")
             try:
                 link.check_certificates(self.timeout())
                 link.check_status(self.timeout())
@@ -219,6 +221,8 @@ class Attempts:
             except (grpc.RpcError, Silent, Untrusted) as error:
                 code, details = status_of(error)
             except ValueError as closed:
+                # The channel may have been closed after the request went out, while its answer was awaited.
+                self.may_have_run |= sent
                 raise Unavailable("the client is closed") from closed
             self.may_have_run |= sent and code not in FINAL and code != StatusCode.UNAUTHENTICATED
             self.failed(link, code, details)

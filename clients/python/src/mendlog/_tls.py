@@ -7,6 +7,7 @@ before gRPC connects to a replica, the client makes one handshake of its own, wh
 import os
 import socket
 import ssl
+from concurrent.futures import wait
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +16,7 @@ from urllib.parse import urlsplit
 import grpc
 
 from mendlog._errors import Invalid
+from mendlog._threads import in_background
 
 # The start of an HTTP/2 connection, with empty settings. A replica answers it with its own.
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + bytes([0, 0, 0, 4, 0, 0, 0, 0, 0])
@@ -46,6 +48,13 @@ class Credentials:
 
     def refusal(self, address: str, timeout: float) -> str | None:
         """Why one side refuses the other's certificate, if it does. Raises `TimeoutError` if the replica is silent."""
+        # A socket's timeout does not cover resolving the host's name, so another thread makes the handshake.
+        handshake = in_background(lambda: self._handshake(address, timeout))
+        if not wait([handshake], max(timeout, 0.001)).done:
+            raise TimeoutError
+        return handshake.result()
+
+    def _handshake(self, address: str, timeout: float) -> str | None:
         try:
             target = urlsplit(f"//{address}")
             with (
