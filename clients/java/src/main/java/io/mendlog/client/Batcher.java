@@ -225,8 +225,11 @@ final class Batcher {
       isPumpScheduled = true;
       route.loop.execute(
           () -> {
-            pump();
-            isPumpScheduled = false;
+            try {
+              pump();
+            } finally {
+              isPumpScheduled = false;
+            }
           });
     }
   }
@@ -371,17 +374,26 @@ final class Batcher {
     }
     finish(batch, receipts, Map.of());
     if (!batch.waiting.isEmpty()) {
-      lookUpOwners(batch, receipts);
+      lookUpOwners(batch, receipts, new HashMap<>(), GetTransfersRequest.newBuilder());
     }
   }
 
   /**
    * Makes one look-up for all the duplicate IDs of a request. The request keeps its place in the
    * window meanwhile.
+   *
+   * <p>The answer to a request may be fetched long after it ran. By then the owners may have left
+   * the ID window, and later entries may have taken their IDs. So the archive is searched for those
+   * that are missing: first from the transfers' earliest date, and then from the start.
    */
-  private void lookUpOwners(Batch batch, List<Receipt> receipts) {
+  private void lookUpOwners(
+      Batch batch,
+      List<Receipt> receipts,
+      Map<String, io.mendlog.v1.Entry> owners,
+      GetTransfersRequest.Builder times) {
     Set<String> ids = Idempotency.duplicateIds(batch.request.transfers(), receipts);
-    var request = GetTransfersRequest.newBuilder().addAllIds(ids).setOwnOnly(true).build();
+    ids.removeAll(owners.keySet());
+    var request = times.addAllIds(ids).setOwnOnly(true).build();
     var call =
         new Call<>(
             route,
@@ -398,10 +410,17 @@ final class Batcher {
                     + error.getMessage());
             return;
           }
-          Map<String, io.mendlog.v1.Entry> owners = new HashMap<>();
-          found.getEntriesList().forEach(entry -> owners.put(entry.getTransfer().getId(), entry));
+          Idempotency.addOwners(owners, found.getEntriesList(), receipts);
           finish(batch, receipts, owners);
-          failUnknown(batch, "an ID is used, but its first transfer was not found");
+          boolean hasSearchedAll = request.hasSince() && request.getSince() == 0;
+          if (batch.waiting.isEmpty() || found.getWindowStart() == 0 || hasSearchedAll) {
+            failUnknown(batch, "an ID is used, but its first transfer was not found");
+            return;
+          }
+          long since = request.hasSince() ? 0 : Idempotency.searchFrom(batch.request.transfers(), ids);
+          long until = found.getWindowStart();
+          var older = GetTransfersRequest.newBuilder().setSince(Math.min(since, until));
+          lookUpOwners(batch, receipts, owners, older.setUntil(until));
         });
     call.start(route.link());
   }

@@ -165,6 +165,9 @@ final class Call<Q, A> {
       timer = route.after(retries.after(failure, attempt.link), () -> start(route.link()));
     } catch (MendlogException error) {
       answer.completeExceptionally(error);
+    } catch (RuntimeException error) {
+      // The call now has no attempt and no timer, so it would otherwise never end.
+      answer.completeExceptionally(new MendlogException.Unavailable(error.toString()));
     }
   }
 

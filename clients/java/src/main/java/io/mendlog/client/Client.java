@@ -16,6 +16,8 @@ import io.mendlog.v1.GetPositionsRequest;
 import io.mendlog.v1.GetReceiptResponse;
 import io.mendlog.v1.GetReturnableRequest;
 import io.mendlog.v1.LedgerServiceGrpc;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -562,7 +564,15 @@ public final class Client implements AutoCloseable {
 
     private static boolean isAddress(String address) {
       var parts = ADDRESS.matcher(address);
-      return parts.matches() && Integer.parseInt(parts.group("port")) <= MAX_PORT;
+      if (!parts.matches() || Integer.parseInt(parts.group("port")) > MAX_PORT) {
+        return false;
+      }
+      // gRPC makes this check too, but only when it first dials the address, during a failover.
+      try {
+        return new URI("//" + address).getHost() != null;
+      } catch (URISyntaxException malformed) {
+        return false;
+      }
     }
   }
 }

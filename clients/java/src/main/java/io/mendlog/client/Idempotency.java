@@ -15,7 +15,36 @@ import java.util.Set;
  * ID's owner, which is the first transfer that used it, and this class compares the two.
  */
 final class Idempotency {
+  /** How far a transfer's date may be ahead of the ledger's clock, in nanoseconds. */
+  private static final long MAX_DATE_LEAD = 3_600_000_000_000L;
+
   private Idempotency() {}
+
+  /** The earliest time at which the transfers with these IDs can have been logged. */
+  static long searchFrom(List<io.mendlog.v1.Transfer> transfers, Set<String> ids) {
+    var named = transfers.stream().filter(transfer -> ids.contains(transfer.getId()));
+    long earliest = named.mapToLong(io.mendlog.v1.Transfer::getCreatedAt).min().orElse(0);
+    return Math.max(MAX_DATE_LEAD, earliest) - MAX_DATE_LEAD;
+  }
+
+  /**
+   * Adds the entries that are not newer than the request of {@code receipts}. Of several owners in
+   * turn, one that moved money is not hidden by a later refusal.
+   */
+  static void addOwners(
+      Map<String, io.mendlog.v1.Entry> owners,
+      List<io.mendlog.v1.Entry> entries,
+      List<Receipt> receipts) {
+    long last = receipts.get(receipts.size() - 1).position();
+    for (var entry : entries) {
+      if (entry.getPosition() <= last) {
+        owners.merge(
+            entry.getTransfer().getId(),
+            entry,
+            (known, next) -> Wire.decode(known.getOutcome()) == Outcome.ACCEPTED ? known : next);
+      }
+    }
+  }
 
   /** The IDs that the ledger reported as duplicates. */
   static Set<String> duplicateIds(List<io.mendlog.v1.Transfer> transfers, List<Receipt> receipts) {

@@ -63,6 +63,9 @@ final class Route {
               thread.setDaemon(true);
               return thread;
             });
+    // This kind of executor has no maximum by default. A task that arrives as the idle thread ends
+    // could then start two threads.
+    loop.setMaximumPoolSize(1);
     loop.setRemoveOnCancelPolicy(true);
     // The thread ends by itself, so the executor is never shut down, and a late callback is never
     // rejected.

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 
 /**
  * A healthy backup whose answers to writes are given by the test, since a real one cannot be
@@ -55,8 +56,12 @@ final class FakeReplica implements AutoCloseable {
 
   final BlockingQueue<Pending> writes = new LinkedBlockingQueue<>();
 
-  /** How look-ups of transfers end. If OK, they find nothing. */
+  /** How look-ups of transfers end. */
   volatile Status lookUps = Status.OK;
+
+  /** What look-ups that end with OK find. */
+  volatile Function<GetTransfersRequest, GetTransfersResponse> found =
+      request -> GetTransfersResponse.getDefaultInstance();
 
   private final Server server;
 
@@ -81,7 +86,7 @@ final class FakeReplica implements AutoCloseable {
           public void getTransfers(
               GetTransfersRequest request, StreamObserver<GetTransfersResponse> reply) {
             if (lookUps.isOk()) {
-              reply.onNext(GetTransfersResponse.getDefaultInstance());
+              reply.onNext(found.apply(request));
               reply.onCompleted();
             } else {
               reply.onError(lookUps.asException());

@@ -1,0 +1,99 @@
+package io.mendlog.client;
+
+import static io.mendlog.client.Client.await;
+import static io.mendlog.v1.Outcome.OUTCOME_ACCEPTED;
+import static io.mendlog.v1.Outcome.OUTCOME_DUPLICATE_ID_VALUE;
+import static io.mendlog.v1.Outcome.OUTCOME_TOO_OLD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.grpc.InsecureChannelCredentials;
+import io.mendlog.v1.GetTransfersResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tests of mistakes and rare moments after which a client could make no more progress. */
+class StallsTest {
+  /**
+   * The thread is made to end whenever it is idle, so that many tasks arrive just as it ends. With
+   * one thread at most, no timing can fail this test.
+   */
+  @Test
+  void tasksThatArriveAsTheIdleThreadEndsNeverRunTogether() throws Exception {
+    var route = new Route(List.of("127.0.0.1:1"), InsecureChannelCredentials.create(), 1, 1);
+    route.loop.setKeepAliveTime(1, TimeUnit.NANOSECONDS);
+    var running = new AtomicInteger();
+    var overlapped = new AtomicBoolean();
+    Runnable task =
+        () -> {
+          if (running.incrementAndGet() > 1) {
+            overlapped.set(true);
+          }
+          spin(100_000);
+          running.decrementAndGet();
+        };
+    long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+    for (int round = 0; System.nanoTime() - end < 0 && !overlapped.get(); round++) {
+      route.loop.execute(task);
+      var second = route.loop.submit(task);
+      while (!second.isDone()) {
+        Thread.yield();
+      }
+      spin(round % 200 * 50);
+    }
+    route.close();
+    assertFalse(overlapped.get());
+    assertEquals(1, route.loop.getMaximumPoolSize());
+  }
+
+  private static void spin(long nanos) {
+    long end = System.nanoTime() + nanos;
+    while (System.nanoTime() - end < 0) {
+      Thread.onSpinWait();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"127.0.0.300:7400", "ledger_1:7400", "ledger..1:7400", "[1.2]:7400"})
+  void anAddressThatCannotBeDialedIsRefusedAtOnce(String mistyped) {
+    var builder = Client.builder("127.0.0.1:1", mistyped).inOrder();
+    assertThrows(MendlogException.Invalid.class, builder::build);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDuplicateGetsTheOutcomeOfAnOwnerThatHasLeftTheIdWindow(boolean isIdUsedAgain)
+      throws Exception {
+    try (var replica = new FakeReplica();
+        var client =
+            Client.builder(replica.address())
+                .deadline(Duration.ofSeconds(60))
+                .attemptTimeout(Duration.ofSeconds(60))
+                .build()) {
+      var paid = client.pay(Transfer.of(1, 2, 7));
+      var write = replica.next();
+      var transfer = write.request().getTransfers(0);
+      long date = transfer.getCreatedAt();
+      replica.found =
+          request -> {
+            var found = GetTransfersResponse.newBuilder().setWindowStart(date + 1_000);
+            var entry = io.mendlog.v1.Entry.newBuilder().setTransfer(transfer);
+            if (request.getSince() <= date && date <= request.getUntil()) {
+              found.addEntries(entry.setPosition(3).setOutcome(OUTCOME_ACCEPTED));
+            } else if (isIdUsedAgain) {
+              found.addEntries(entry.setPosition(900).setOutcome(OUTCOME_TOO_OLD));
+            }
+            return found.build();
+          };
+      write.answer(OUTCOME_DUPLICATE_ID_VALUE);
+      assertEquals(new Receipt(3, Outcome.ACCEPTED, true), await(paid));
+    }
+  }
+}

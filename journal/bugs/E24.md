@@ -1,0 +1,14 @@
+# E24: the Java client can get a second thread, and then stops for good
+
+**Status:** fixed
+
+**How it showed.** After a call at the instant when its idle thread ended, a client had two threads. Under load it stopped
+sending, and `close()` hung.
+
+**Cause.** A `ScheduledThreadPoolExecutor` has no maximum size.
+
+**Fix.** Its maximum is 1. The flag that schedules sending is also cleared if sending throws.
+
+**Test.** `tasksThatArriveAsTheIdleThreadEndsNeverRunTogether`
+
+**Cost.** None.
