@@ -23,15 +23,18 @@ import (
 
 const (
 	number       = `(0|[1-9][0-9]*)`
+	origin       = `((mendlog/[0-9a-f]{16})(?:-[1-9a-f][0-9a-f]{0,15})?)`
 	proofAndNote = `((?:[!-~]+\n)*)\n((?s:.*))$`
 	openingSize  = 41
+	maxReplicas  = 255
+	maxTextSize  = 1 << 16
 )
 
 var (
 	receiptText    = regexp.MustCompile(`^c2sp\.org/tlog-proof@v1\nextra ([!-~]+)\nindex ` + number + `\n` + proofAndNote)
 	proofText      = regexp.MustCompile(`^old ` + number + `\n` + proofAndNote)
-	checkpointText = regexp.MustCompile(`^((mendlog/[0-9a-f]{16})[!-~]*)\n([1-9][0-9]*)\n([!-~]+)\n\n((?:— [!-~]+ [!-~]+\n)+)$`)
-	keyText        = regexp.MustCompile(`^(((mendlog/[0-9a-f]{16})[^/]*)/replica-[0-9]+-of-([0-9]+))\+[0-9a-f]{8}\+([!-~]+)$`)
+	checkpointText = regexp.MustCompile(`^` + origin + `\n([1-9][0-9]*)\n([!-~]+)\n\n((?:— [!-~]+ [!-~]+\n)+)$`)
+	keyText        = regexp.MustCompile(`^` + origin + `/replica-` + number + `-of-` + number + `\+[0-9a-f]{8}\+([!-~]+)$`)
 )
 
 // key is one replica's public key. Its name gives the log, the replica and the size of the cluster.
@@ -62,11 +65,12 @@ func parseKeys(text string) ([]key, error) {
 		if parts == nil || err != nil {
 			return nil, fmt.Errorf("the key %q is malformed", line)
 		}
-		replicas, err := strconv.Atoi(parts[4])
-		if err != nil {
-			return nil, err
+		replica, errReplica := strconv.Atoi(parts[3])
+		replicas, errReplicas := strconv.Atoi(parts[4])
+		if errReplica != nil || errReplicas != nil || replica >= replicas || replicas > maxReplicas {
+			return nil, fmt.Errorf("the key %q is malformed", line)
 		}
-		k := key{verifier, parts[2], parts[3], parts[5], replicas}
+		k := key{verifier, parts[1], parts[2], parts[5], replicas}
 		for _, other := range keys {
 			sharesKey := k.encoded == other.encoded && k.Name() != other.Name()
 			if k.ledger != other.ledger || k.origin == other.origin && (k.replicas != other.replicas || sharesKey) {
@@ -135,6 +139,14 @@ func verifyCheckpoint(keys []key, text string) (*checkpoint, error) {
 	opened, err := note.Open([]byte(text), note.VerifierList(verifiers...))
 	if err != nil {
 		return nil, err
+	}
+	// note.Open skips a second signature by one key, even if it is wrong. So open each by itself too.
+	body, signatures, _ := strings.Cut(text, "\n\n")
+	for _, line := range strings.SplitAfter(signatures, "\n") {
+		var wrong *note.InvalidSignatureError
+		if _, err := note.Open([]byte(body+"\n\n"+line), note.VerifierList(verifiers...)); errors.As(err, &wrong) {
+			return nil, err
+		}
 	}
 	// The old and the new key of a replaced replica have the same name, and so count once.
 	names := map[string]bool{}
@@ -206,6 +218,9 @@ func verify(keyList, trusted, text string) (*checkpoint, error) {
 	keys, err := parseKeys(keyList)
 	if err != nil {
 		return nil, err
+	}
+	if len(text) > maxTextSize || len(trusted) > maxTextSize {
+		return nil, errors.New("the text is too long")
 	}
 	if trusted != "" || strings.HasPrefix(text, "old ") {
 		return verifyConsistency(keys, trusted, text)

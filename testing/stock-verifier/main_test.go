@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/mod/sumdb/note"
 )
 
 func must(t *testing.T, err error) {
@@ -62,6 +65,26 @@ func TestTheSharedVectors(t *testing.T) {
 		}
 		if v.EveryByte {
 			refusesEveryChangedByte(t, v.Keys, v.Trusted, text, len(text))
+		}
+	}
+}
+
+func TestAListWithAMalformedNameIsRefused(t *testing.T) {
+	const ledger = "mendlog/01cff82c43a071dd"
+	for name, isSound := range map[string]bool{
+		"/replica-0-of-6":    true,
+		"-1f/replica-5-of-6": true,
+		"/replica-00-of-6":   false,
+		"/replica-0-of-06":   false,
+		"/replica-6-of-6":    false,
+		"/replica-0-of-256":  false,
+		"-0/replica-0-of-6":  false,
+		"x/replica-0-of-6":   false,
+	} {
+		_, line, err := note.GenerateKey(rand.Reader, ledger+name)
+		must(t, err)
+		if _, err := parseKeys(line); (err == nil) != isSound {
+			t.Errorf("%s: the error is %v", name, err)
 		}
 	}
 }

@@ -372,6 +372,13 @@ impl Vectors {
         let other_tree = self.log.sign(1, &signers(ORIGIN, [5])).to_string();
         let wrong = format!("{paid}{}\n", other_tree.lines().last().unwrap());
         self.receipt("four signatures, and a wrong one", wrong, "5-of-6 is wrong");
+        let other_tree = self.log.sign(1, &signers(ORIGIN, [3])).to_string();
+        let second = format!("{paid}{}\n", other_tree.lines().last().unwrap());
+        self.receipt(
+            "four signatures, and a wrong second one by one of their keys",
+            second,
+            "3-of-6 is wrong",
+        );
         // The last signature's base64 ends in one "=". Replacing that with an "A" appends a zero
         // byte to the signature.
         let longer = format!("{}A\n", paid.to_string().trim_end_matches(['=', '\n']));
