@@ -43,6 +43,8 @@ pub(crate) struct Caller {
     deadline: Instant,
     time_allowed: Duration,
     reply: oneshot::Sender<Result<Answered>>,
+    /// Whether the caller is asking about an earlier request, whose items must keep its number.
+    is_resolving: bool,
 }
 
 impl Caller {
@@ -52,6 +54,15 @@ impl Caller {
             deadline: Instant::now() + time_allowed,
             time_allowed,
             reply,
+            is_resolving: false,
+        }
+    }
+
+    /// Marks the caller as asking about an earlier request.
+    pub fn resolving(self) -> Self {
+        Self {
+            is_resolving: true,
+            ..self
         }
     }
 
@@ -109,6 +120,20 @@ impl InflightRequest {
     /// The earliest time by which one of the callers must be answered. `None` if no caller is left.
     pub fn deadline(&self) -> Option<Instant> {
         self.shares.iter().map(|(_, caller)| caller.latest()).min()
+    }
+
+    /// Moves each payment that shares this request into a new request of its own. Call this only if
+    /// the request is invalid, and so has never run.
+    pub fn split_off_shared(&mut self, numbering: &Numbering) -> Vec<Self> {
+        let transfers = self.request.transfers().unwrap_or_default();
+        let shared = self.shares.extract_if(.., |(items, caller)| {
+            !caller.is_resolving && items.len() < transfers.len()
+        });
+        let alone = shared.map(|(items, caller)| Self {
+            request: numbering.request(Items::Transfers(transfers[items.clone()].to_vec())),
+            shares: vec![(0..items.len(), caller)],
+        });
+        alone.collect()
     }
 
     /// Gives each caller its part of the answer. If `answer` is an error other than `Invalid`, each

@@ -183,12 +183,8 @@ impl Client {
         // Read the clock before searching. If the searches do not find an ID, the ID is then known
         // to have been unused at the time `searched_at`.
         let searched_at = date_now();
-        let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
-        let recent = self.look_up(Some(Sender::Own), (None, None), &ids).await?;
+        let (recent, archived) = self.own_entries(transfers).await?;
         let mut owners = Owners::new(recent.entries);
-        let archived = self
-            .archived_owners(transfers, &owners, recent.window_start)
-            .await?;
         owners.extend(archived.clone());
         let archived = Owners::new(archived);
 
@@ -197,9 +193,10 @@ impl Client {
         for chain in chains(transfers) {
             let mut found = owners.first_receipts(&transfers[chain.clone()]);
             if found.contains(&None) {
-                // These IDs have left the ID window, so the ledger would not detect their reuse.
-                // Detect it here, from the archived entries.
-                match archived.conflict(&transfers[chain.clone()]) {
+                // The ledger would not detect the reuse of an ID that has left the ID window, so
+                // detect it here. The chain's other IDs may have owners in the window.
+                let members = &transfers[chain.clone()];
+                match archived.conflict(members).and(owners.conflict(members)) {
                     Some(conflict) => found = conflict.into_iter().map(Some).collect(),
                     None => unsent.extend(chain),
                 }
@@ -223,9 +220,34 @@ impl Client {
             .collect())
     }
 
+    /// Finds the entries with which you have already used the IDs of from 1 to 10,000 transfers,
+    /// and sends nothing. It searches as [`resubmit`](Self::resubmit) does, and reads only each
+    /// transfer's ID and date. An ID that was used again after the ID window has several entries.
+    pub async fn earlier_uses(&self, transfers: &[Transfer]) -> Result<Found> {
+        let (recent, mut entries) = self.own_entries(transfers).await?;
+        entries.extend(recent.entries);
+        Ok(Found {
+            entries,
+            not_in_window: Vec::new(),
+            window_start: recent.window_start,
+        })
+    }
+
+    /// The caller's entries with the IDs of `transfers`: those in the ID window, and older ones.
+    async fn own_entries(&self, transfers: &[Transfer]) -> Result<(Found, Vec<Entry>)> {
+        let ids: Vec<Uuid> = transfers.iter().map(|transfer| transfer.id).collect();
+        let recent = self.look_up(Some(Sender::Own), (None, None), &ids).await?;
+        let owners = Owners::new(recent.entries.clone());
+        let archived = self
+            .archived_owners(transfers, &owners, recent.window_start)
+            .await?;
+        Ok((recent, archived))
+    }
+
     /// Searches the history before the ID window for the caller's earlier entries with the IDs of
-    /// `transfers`. It skips IDs that `recent` has from the window with an outcome other than
-    /// `TooOld`, and transfers that were created after `window_start`.
+    /// `transfers`. It skips transfers that were created after `window_start`, and IDs that
+    /// `recent` has as accepted. A refusal in the window is not enough: it may be the late retry
+    /// of a transfer that was paid.
     async fn archived_owners(
         &self,
         transfers: &[Transfer],
@@ -234,9 +256,7 @@ impl Client {
     ) -> Result<Vec<Entry>> {
         let date = |transfer: &Transfer| transfer.created_at.unwrap_or(0);
         let may_be_older = |transfer: &&Transfer| {
-            window_start > 0
-                && date(transfer) <= window_start
-                && recent.first_decided_at(transfer.id).is_none()
+            window_start > 0 && date(transfer) <= window_start && !recent.was_accepted(transfer.id)
         };
         let doubtful = transfers.iter().filter(may_be_older);
         let Some(earliest) = doubtful.clone().map(date).min() else {
@@ -289,7 +309,7 @@ impl Client {
         // Resend on the stream if possible. An outage can leave thousands of writes to resolve, and
         // unary calls are limited to a few at a time.
         let answer = if self.numbering.streams(&write.request) {
-            self.command(|caller| Command::Resolve(Box::new(write.clone()), caller))
+            self.command(|caller| Command::Resolve(Box::new(write.clone()), caller.resolving()))
                 .await
                 .map(|answered| answered.receipts)
         } else {
@@ -470,12 +490,16 @@ impl Client {
         };
         let transfers = &transfers[items.clone()];
         let ids = duplicate_ids(transfers, &receipts);
-        let with_time_left = self.with_deadline(due.saturating_duration_since(Instant::now()));
+        let end = receipts.first_position + transfers.len() as u64;
+        let earliest = transfers
+            .iter()
+            .zip(&receipts.outcomes)
+            .filter(|&(_, &outcome)| outcome == Outcome::DuplicateId)
+            .map(|(transfer, _)| transfer.created_at.unwrap_or(0))
+            .min();
+        let look_up = self.owners_before(end, &ids, earliest.unwrap_or(0), due);
         // Box the look-up, to keep the future of an ordinary payment small.
-        let cause = match Box::pin(with_time_left.transfers_from(Sender::Own, &ids))
-            .await
-            .map(Owners::new)
-        {
+        let cause = match Box::pin(look_up).await {
             Ok(owners) if ids.iter().all(|&id| owners.contains(id)) => {
                 owners.restore_first_outcomes(transfers, &mut receipts);
                 return Ok(receipts);
@@ -492,6 +516,41 @@ impl Client {
             items,
             cause,
         }))
+    }
+
+    /// Finds the caller's entries below position `end` that used `ids`. The answer to a request may
+    /// be fetched long after it ran. By then the owners may have left the ID window, and later
+    /// entries may have taken their IDs. So the archive is searched for those that are missing:
+    /// first from `earliest`, the transfers' earliest date, and then from the start.
+    async fn owners_before(
+        &self,
+        end: u64,
+        ids: &[Uuid],
+        earliest: u64,
+        due: Instant,
+    ) -> Result<Owners> {
+        let mut owners = Owners::default();
+        let mut missing = ids.to_vec();
+        let mut until = None;
+        for since in [
+            None,
+            Some(earliest.saturating_sub(MAX_DATE_LEAD_NANOS)),
+            Some(0),
+        ] {
+            let since = since.min(until);
+            let with_time_left = self.with_deadline(due.saturating_duration_since(Instant::now()));
+            let mut found = with_time_left
+                .look_up(Some(Sender::Own), (since, until), &missing)
+                .await?;
+            found.entries.retain(|entry| entry.position < end);
+            owners.extend(found.entries);
+            missing.retain(|&id| !owners.contains(id));
+            if missing.is_empty() || found.window_start == 0 {
+                break;
+            }
+            until = Some(found.window_start);
+        }
+        Ok(owners)
     }
 
     async fn look_up(

@@ -51,9 +51,15 @@ impl Owners {
         self.0.contains_key(&id)
     }
 
+    /// Whether any earlier transfer with `id` was accepted.
+    pub fn was_accepted(&self, id: Uuid) -> bool {
+        let mut uses = self.0.get(&id).into_iter().flatten();
+        uses.any(|(_, receipt)| receipt.outcome == Outcome::Accepted)
+    }
+
     /// The position of the first earlier transfer with `id` whose outcome was not `TooOld`. A
     /// `TooOld` outcome is skipped because it does not show whether the ID had been used before.
-    pub fn first_decided_at(&self, id: Uuid) -> Option<u64> {
+    fn first_decided_at(&self, id: Uuid) -> Option<u64> {
         let mut receipts = self.0.get(&id)?.iter().map(|(_, receipt)| receipt);
         receipts
             .find(|receipt| receipt.outcome != Outcome::TooOld)
@@ -74,6 +80,10 @@ impl Owners {
                 .iter()
                 .filter(|(owner, _)| transfer.is_repeat_of(owner));
             let receipts = same.map(|&(_, receipt)| receipt);
+            // A refusal says that no money has moved under the ID. That is untrue if a different
+            // transfer was accepted under it.
+            let was_accepted = self.was_accepted(transfer.id);
+            let receipts = receipts.filter(|it| it.outcome == Outcome::Accepted || !was_accepted);
             receipts.min_by_key(|it| {
                 (
                     it.outcome != Outcome::Accepted,

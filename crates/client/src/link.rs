@@ -91,8 +91,11 @@ pub(crate) enum Failure {
     Unavailable(String),
     /// The replica refused the call because of overload or a rate limit.
     Overloaded(String),
-    /// One side rejected the other's certificate. The attempt may still succeed at another replica.
+    /// The TLS session failed, most likely because one side rejected the other's certificate. The
+    /// attempt may still succeed at another replica. A session can also fail after a write has run.
     Untrusted(String),
+    /// The replica answered that it does not accept the caller's certificate, so nothing ran.
+    Unauthenticated(String),
     /// Every replica would give this error, and nothing ran.
     Final(Error),
 }
@@ -101,6 +104,11 @@ impl Failure {
     /// The failure for a response that this client cannot decode.
     pub fn bad_answer() -> Self {
         Self::Unavailable("its answer makes no sense to this version of the client".to_owned())
+    }
+
+    /// Whether the replica itself said that it did not run the attempt.
+    pub fn proves_nothing_ran(&self) -> bool {
+        matches!(self, Self::Final(_) | Self::Unauthenticated(_))
     }
 
     fn transport(error: &dyn StdError) -> Self {
@@ -126,7 +134,9 @@ impl Failure {
             Self::Unreachable(text) | Self::Unavailable(text) | Self::Overloaded(text) => {
                 Error::Unavailable(format!("{address}: {text}"))
             }
-            Self::Untrusted(text) => Error::Denied(format!("{address}: {text}")),
+            Self::Untrusted(text) | Self::Unauthenticated(text) => {
+                Error::Denied(format!("{address}: {text}"))
+            }
             Self::Final(error) => error,
         }
     }
@@ -147,7 +157,7 @@ impl From<ConnectError> for Failure {
             ErrorCode::NotFound => Self::Final(Error::NotFound(text)),
             ErrorCode::FailedPrecondition => Self::Final(Error::Precondition(text)),
             ErrorCode::PermissionDenied => Self::Final(Error::Denied(text)),
-            ErrorCode::Unauthenticated => Self::Untrusted(text),
+            ErrorCode::Unauthenticated => Self::Unauthenticated(text),
             ErrorCode::ResourceExhausted => Self::Overloaded(text),
             ErrorCode::Unavailable | ErrorCode::DataLoss => Self::Unavailable(text),
             _ => Self::Unreachable(text),
@@ -262,6 +272,8 @@ pub(crate) struct Services {
     pub ledger: LedgerServiceClient<Transport>,
     pub replica: ReplicaServiceClient<Transport>,
     pub transport: Transport,
+    /// The replica's certificate, in DER. `None` without TLS.
+    pub certificate: Option<Vec<u8>>,
     /// The `trouble` text of the replica's last status.
     trouble: Mutex<String>,
 }
@@ -281,13 +293,14 @@ impl Services {
             .with_protocol(Protocol::Grpc)
             .with_default_element_memory_limit(DECODED_LIMIT);
         let dial = Box::pin(async {
-            let transport = connect(address, tls)
+            let (transport, certificate) = connect(address, tls)
                 .await
                 .map_err(|error| Failure::transport(&*error))?;
             let services = Self {
                 ledger: LedgerServiceClient::new(transport.clone(), config.clone()),
                 replica: ReplicaServiceClient::new(transport.clone(), config),
                 transport,
+                certificate,
                 trouble: Mutex::default(),
             };
             services.check_status().await?;
@@ -324,20 +337,26 @@ impl Services {
     }
 }
 
+/// Connects to a replica. With TLS, also returns its certificate.
 async fn connect(
     address: &Address,
     tls: Option<&Tls>,
-) -> Result<Transport, Box<dyn StdError + Send + Sync>> {
+) -> Result<(Transport, Option<Vec<u8>>), Box<dyn StdError + Send + Sync>> {
     let socket = TcpStream::connect(address.as_str()).await?;
     socket.set_nodelay(true)?;
     let Some(tls) = tls else {
-        return Ok(Transport::over(socket).await?);
+        return Ok((Transport::over(socket).await?, None));
     };
     let host = ServerName::try_from(address.0.host().trim_matches(['[', ']']).to_owned())?;
     let socket = tokio_rustls::TlsConnector::from(tls.0.clone())
         .connect(host, socket)
         .await?;
-    Ok(Transport::over(socket).await?)
+    let chain = socket.get_ref().1.peer_certificates();
+    let certificate = chain
+        .and_then(<[_]>::first)
+        .ok_or("it has no certificate")?;
+    let certificate = certificate.to_vec();
+    Ok((Transport::over(socket).await?, Some(certificate)))
 }
 
 /// An HTTP/2 connection. It closes once all its clones and calls have been dropped.

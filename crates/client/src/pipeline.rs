@@ -13,6 +13,7 @@ use futures::future::{Fuse, FusedFuture, FutureExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
+use crate::Error;
 use crate::answer_timer::AnswerTimer;
 use crate::batcher::{Batcher, Command, InflightRequest};
 use crate::link::{Failure, Link};
@@ -45,6 +46,7 @@ pub(crate) struct Pipeline {
     /// for its answer or its deadline.
     commands: mpsc::UnboundedReceiver<Command>,
     batcher: Batcher,
+    numbering: Arc<Numbering>,
     retries: Retries,
     /// The moving average of the time between answers while requests are in flight.
     latency: AnswerLatency,
@@ -60,7 +62,8 @@ impl Pipeline {
     pub fn spawn(route: Arc<Route>, numbering: Arc<Numbering>) -> mpsc::UnboundedSender<Command> {
         let (sender, commands) = mpsc::unbounded_channel();
         let pipeline = Self {
-            batcher: Batcher::new(numbering, &route.options),
+            batcher: Batcher::new(numbering.clone(), &route.options),
+            numbering,
             route,
             commands,
             retries: Retries::default(),
@@ -234,13 +237,24 @@ impl Pipeline {
     /// Resends a request as a unary call, to find out whether this request caused an error. An
     /// error that ends a stream does not say which of the stream's requests caused it.
     fn send_unary(&self, inflight: InflightRequest) {
-        let Some(deadline) = inflight.deadline() else {
-            return;
-        };
-        let route = self.route.clone();
-        tokio::spawn(async move {
-            let answer = route.write(&inflight.request, deadline).await;
-            inflight.complete(answer.map_err(|gave_up| gave_up.error));
-        });
+        spawn_unary(self.route.clone(), self.numbering.clone(), inflight);
     }
+}
+
+fn spawn_unary(route: Arc<Route>, numbering: Arc<Numbering>, mut inflight: InflightRequest) {
+    let Some(deadline) = inflight.deadline() else {
+        return;
+    };
+    tokio::spawn(async move {
+        let answer = route.write(&inflight.request, deadline).await;
+        let answer = answer.map_err(|gave_up| gave_up.error);
+        if matches!(answer, Err(Error::Invalid(_))) {
+            // The server has a rule that this client lacks. Send each caller's transfers alone, so
+            // that only the faulty one fails.
+            for alone in inflight.split_off_shared(&numbering) {
+                spawn_unary(route.clone(), numbering.clone(), alone);
+            }
+        }
+        inflight.complete(answer);
+    });
 }

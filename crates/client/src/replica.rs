@@ -41,12 +41,15 @@ impl Replica {
 
     /// The replica's role, progress and health. It answers even without a quorum.
     pub async fn status(&self) -> Result<GetStatusResponse> {
+        Ok(self.status_and_certificate().await?.0)
+    }
+
+    /// Like [`status`](Self::status). With TLS, it also returns the DER certificate of the replica
+    /// that gave the status, against which its claims can be checked.
+    pub async fn status_and_certificate(&self) -> Result<(GetStatusResponse, Option<Vec<u8>>)> {
         let status = self.call(|services| async move {
-            Ok(services
-                .replica
-                .get_status(Default::default())
-                .await?
-                .into_owned())
+            let status = services.replica.get_status(Default::default()).await?;
+            Ok((status.into_owned(), services.certificate.clone()))
         });
         let silent = || Failure::Silent(self.deadline).into_error(&self.address);
         timeout(self.deadline, status).await.map_err(|_| silent())?

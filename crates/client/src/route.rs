@@ -417,7 +417,7 @@ impl Route {
                             Failure::Silent(began.elapsed())
                         }
                     };
-                    may_have_run |= !matches!(failure, Failure::Final(_) | Failure::Untrusted(_));
+                    may_have_run |= !failure.proves_nothing_ran();
                     failure
                 }
             };
@@ -534,7 +534,7 @@ impl Retries {
     /// if retrying is useless.
     pub fn after(&mut self, failure: Failure, link: &Arc<Link>, route: &Route) -> Result<Instant> {
         let replicas = route.addresses.len();
-        let is_untrusted = matches!(failure, Failure::Untrusted(_));
+        let is_untrusted = matches!(failure, Failure::Untrusted(_) | Failure::Unauthenticated(_));
         self.untrusted_in_a_row = if is_untrusted {
             self.untrusted_in_a_row + 1
         } else {

@@ -106,10 +106,16 @@ impl Transfer {
             "only a void or a return can have a reason",
         )?;
         match self.kind {
-            TransferKind::Return { original } => require(
-                !original.id.is_nil(),
-                "the original payment's ID cannot be nil",
-            ),
+            TransferKind::Return { original } => {
+                require(
+                    !original.id.is_nil(),
+                    "the original payment's ID cannot be nil",
+                )?;
+                require(
+                    (1..=i64::MAX as u64).contains(&original.amount),
+                    "the original payment's amount must be from 1 to 2^63 - 1",
+                )
+            }
             TransferKind::Immediate => Ok(()),
             TransferKind::Hold { timeout_seconds } => require(
                 (1..=MAX_TIMEOUT_SECONDS).contains(&timeout_seconds),

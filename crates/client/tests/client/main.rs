@@ -10,7 +10,8 @@ use std::time::Duration;
 use connectrpc::ErrorCode::{InvalidArgument, PermissionDenied, ResourceExhausted, Unavailable};
 use futures::future::join_all;
 use mendlog_client::{
-    Account, AccountId, Client, Error, MAX_ITEMS, Options, Outcome, Receipt, Transfer,
+    Account, AccountId, Client, Error, MAX_ITEMS, Options, Original, Outcome, Receipt, Transfer,
+    TransferKind,
 };
 
 use crate::fake::{Fake, INVALID, SENT_BEFORE, Step, TOO_MUCH};
@@ -278,14 +279,43 @@ async fn a_request_that_ends_the_stream_fails_alone() {
 }
 
 #[tokio::test]
+async fn an_invalid_payment_does_not_fail_those_that_share_its_request() {
+    let fake = Fake::start(&[&[]]).await;
+    let client = fake.client(long_timeouts());
+
+    let answers = join_all([1, INVALID, 3].map(|amount| client.pay(of(amount)))).await;
+
+    assert!(
+        matches!(answers[..], [Ok(_), Err(Error::Invalid(_)), Ok(_)]),
+        "{answers:?}"
+    );
+    assert_eq!(fake.shared.received.lock()[0].1.transfers.len(), 3);
+    let mut amounts = fake.amounts();
+    amounts.sort_unstable();
+    assert_eq!(amounts, [1, 3]);
+}
+
+#[tokio::test]
 async fn a_malformed_payment_is_never_sent() {
     let fake = Fake::start(&[&[]]).await;
     let client = fake.client(long_timeouts());
 
     let endless_hold = Transfer::hold(AccountId(1), AccountId(2), 5, Duration::MAX);
     let long_reference = of(5).with_reference("é".repeat(18));
+    let original = Original {
+        id: of(5).id,
+        position: 3,
+        time: 1,
+        amount: 0,
+        seal: 1,
+    };
+    let return_of_nothing = Transfer {
+        kind: TransferKind::Return { original },
+        ..of(5)
+    };
     for transfers in [
         vec![],
+        vec![return_of_nothing],
         vec![of(0)],
         vec![of(5).linked()],
         vec![endless_hold],

@@ -1,0 +1,17 @@
+# E28: `resolve` never ends once an ID has left the window
+
+**Status:** fixed
+
+**How it showed.** A repeated payment was logged as a duplicate. A day later, every `resolve` of it gave an unknown outcome.
+
+**Cause.** All three clients looked for the ID's owner only in the window. They would also have taken a later entry with that ID
+for the owner, and reported its outcome.
+
+**Fix.** They ignore entries that are newer than the request, and search the archive for missing owners: from the transfer's date,
+and then from the start. For a transfer with no date, that search of all history may outlast the deadline, as `resubmit`'s does.
+
+**Test.** `a_repeated_payment_is_resolved_after_its_first_entry_has_left_the_window`,
+`test_a_duplicate_gets_the_outcome_of_an_owner_that_has_left_the_id_window`,
+`aDuplicateGetsTheOutcomeOfAnOwnerThatHasLeftTheIdWindow`
+
+**Cost.** None.
