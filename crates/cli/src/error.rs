@@ -3,6 +3,7 @@
 
 use std::any::Any;
 use std::fmt::Display;
+use std::io::Write;
 use std::process::ExitCode;
 
 use crate::hints;
@@ -15,11 +16,12 @@ pub const EXIT_CODES: &str = "\
 Exit codes:
   0  Done
   1  Failed, or found damage
-  2  The command line or the input is malformed; nothing ran
+  2  The command line or the input is malformed or ambiguous; nothing ran
   3  The ledger refused; no money moved
   4  No such account or transfer
-  5  No answer from the cluster; a write may or may not have run
-  6  The ID was used for a different transfer, or is too old to check; money may have moved under it";
+  5  No answer from the cluster, or none could be printed; a write may or may not have run
+  6  The ID was used for a different transfer, or is too old to check; money may have moved under it
+  7  The ledger accepted some lines of an import, and refused others";
 
 /// The exit code of a failed command. [`EXIT_CODES`] describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,7 @@ pub enum Exit {
     NotFound = 4,
     NoAnswer = 5,
     IdConflict = 6,
+    PartlyRefused = 7,
 }
 
 /// A failure with a message for a person. `?` converts any `std::error::Error` to one.
@@ -77,6 +80,11 @@ impl Error {
         self
     }
 
+    /// The exit code.
+    pub fn code(&self) -> Exit {
+        self.exit
+    }
+
     /// Fails with [`Exit::NotFound`] if `missing` has any IDs. `what` names their kind, such as
     /// "account".
     pub fn if_any_missing(what: &str, missing: impl Iterator<Item = impl Display>) -> Result {
@@ -97,7 +105,7 @@ impl Error {
             NotFound(_) => self.exit(Exit::NotFound),
             Precondition(why) if why.contains("level") => self.help("`mendlog status` shows the ledger's level, and the level that each replica offers"),
             Precondition(_) => self,
-            StaleCursor(_) => self.help("if the position was read since the restore, give that incarnation with --incarnation"),
+            StaleCursor(_) => self.help("--incarnation must be the one that --after was read in; never keep --after and change only --incarnation to get past this"),
             Denied(why) => self.hint(why).help("check that --tls-cert is a caller who may do this, and that it and --tls-ca are this cluster's"),
             Unavailable(why) if hints::is_from_replica(why) => self
                 .help("a replica answered, and gave that reason; `mendlog status` shows the state of each")
@@ -112,9 +120,11 @@ impl Error {
 
     /// Prints the error to standard error, and returns its exit code.
     pub fn report(self) -> ExitCode {
-        eprintln!("error: {}", self.message);
+        // Ignore a failure to print, so that the exit code still says what happened.
+        let mut stderr = std::io::stderr();
+        let _ = writeln!(stderr, "error: {}", self.message);
         for help in &self.help {
-            eprintln!("help: {help}");
+            let _ = writeln!(stderr, "help: {help}");
         }
         ExitCode::from(self.exit as u8)
     }

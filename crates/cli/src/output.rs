@@ -14,7 +14,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use mendlog_client::{AccountState, Transfer, TransferKind};
 use serde::Serialize;
 
-use crate::error::{Context, Result};
+use crate::error::{Context, Error, Exit, Result};
 
 /// The exit code that a shell reports for a program killed by SIGPIPE, as in `mendlog log | head`.
 const EXIT_BROKEN_PIPE: i32 = 141;
@@ -39,19 +39,52 @@ impl Format {
         if values.is_empty() {
             return Ok(());
         }
-        if !self.json {
-            return print(for_people(values));
-        }
-        let lines = values
-            .iter()
-            .map(serde_json::to_string)
-            .collect::<serde_json::Result<Vec<_>>>()?;
-        print(lines.join("\n"))
+        print(self.text(values, for_people)?)
     }
 
     /// Like [`Self::print`], for one value.
     pub fn print_one<T: Serialize>(self, value: &T, for_people: impl FnOnce() -> String) -> Result {
         self.print(&[value], |_| for_people())
+    }
+
+    /// Like [`Self::print`], for the results of a write. If they cannot be printed, the error has
+    /// them instead, with an exit code that does not say that nothing ran.
+    pub fn print_written<T: Serialize>(
+        self,
+        values: &[T],
+        for_people: impl FnOnce(&[T]) -> String,
+    ) -> Result {
+        let text = self.text(values, for_people)?;
+        let written = std::io::stdout().write_all(format!("{text}\n").as_bytes());
+        written.map_err(|error| {
+            Error::new(format!("cannot write to standard output: {error}"))
+                .help(format!("the command has run, and its result is: {text}"))
+                .exit(Exit::NoAnswer)
+        })
+    }
+
+    /// Like [`Self::print_written`], for one value.
+    pub fn print_one_written<T: Serialize>(
+        self,
+        value: &T,
+        for_people: impl FnOnce() -> String,
+    ) -> Result {
+        self.print_written(&[value], |_| for_people())
+    }
+
+    fn text<T: Serialize>(
+        self,
+        values: &[T],
+        for_people: impl FnOnce(&[T]) -> String,
+    ) -> Result<String> {
+        if !self.json {
+            return Ok(for_people(values));
+        }
+        let lines = values
+            .iter()
+            .map(serde_json::to_string)
+            .collect::<serde_json::Result<Vec<_>>>()?;
+        Ok(lines.join("\n"))
     }
 }
 
@@ -138,9 +171,10 @@ pub fn accounts(states: &[AccountState]) -> String {
     text
 }
 
-/// Formats nanoseconds since 1970 as an RFC 3339 time.
+/// Formats nanoseconds since 1970 as an RFC 3339 time. It has every digit, because an entry's time
+/// is passed back to flags such as `--to-time`, and a rounded time would name another entry.
 pub fn time(nanoseconds: u64) -> String {
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_nanos(nanoseconds)).to_string()
+    humantime::format_rfc3339_nanos(UNIX_EPOCH + Duration::from_nanos(nanoseconds)).to_string()
 }
 
 /// Formats a duration in the largest unit, from minutes to years, of which it has at least two. A

@@ -4,7 +4,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mendlog_client::{
-    AccountId, Client, Entry, Outcome, Period, Search, Sender, Transfer, TransferKind, Uuid,
+    AccountId, Client, Entry, Found, Outcome, Period, Search, Sender, Transfer, TransferKind, Uuid,
 };
 use serde::Serialize;
 
@@ -66,18 +66,25 @@ impl PeriodFilter {
     }
 }
 
-/// Parses an RFC 3339 time, or a date, which means the start of that day in UTC.
+/// Parses an RFC 3339 time. A time with no offset is in UTC, and a date means the start of that day.
 pub fn parse_time(text: &str) -> Result<SystemTime, &'static str> {
-    let time = humantime::parse_rfc3339_weak(text);
-    let time = time.or_else(|_| humantime::parse_rfc3339(&format!("{text}T00:00:00Z")));
-    time.map_err(|_| "a time is in UTC, such as 2027-01-31 or 2027-01-31T09:30:00Z")
+    ["", "Z", "T00:00:00Z"]
+        .iter()
+        .find_map(|ending| parse_rfc3339(&format!("{text}{ending}")))
+        .ok_or("a time is like 2027-01-31, 2027-01-31T09:30:00Z or 2027-01-31T10:30:00.250+01:00")
+}
+
+/// Parses a complete RFC 3339 time, from 1970 on.
+pub fn parse_rfc3339(text: &str) -> Option<SystemTime> {
+    let time = chrono::DateTime::parse_from_rfc3339(text).ok()?;
+    let seconds = time.timestamp().try_into().ok()?;
+    Some(UNIX_EPOCH + Duration::new(seconds, time.timestamp_subsec_nanos()))
 }
 
 /// The flag that says whose transfer ID is meant, since each bank has its own namespace.
 #[derive(clap::Args)]
 pub struct SenderFilter {
-    /// Whose ID it is: a bank's number, `operator` or `own` [default: your own, or else any
-    /// sender's]
+    /// Whose ID it is: a bank's number, `operator` or `own` [default: any sender's]
     #[arg(long, value_name = "BANK", value_parser = parse_sender)]
     sender: Option<Sender>,
 }
@@ -90,6 +97,36 @@ impl SenderFilter {
             ..Search::default()
         }
     }
+
+    /// Finds every entry that `id` may mean. A plain look-up gives only the caller's own entry if it
+    /// has one, but an intermediary has both an incoming and an outgoing transfer under one UETR.
+    pub async fn candidates(&self, client: &Client, id: Uuid) -> Result<Candidates> {
+        let mut found = client.search_transfers(self.search(), &[id]).await?;
+        let mut own = None;
+        if self.sender.is_none() {
+            own = client.transfers_from(Sender::Own, &[id]).await?.pop();
+        }
+        if let Some(own) = &own {
+            // A search by time gives every sender's entry.
+            let whole_window = Search {
+                since: Some(UNIX_EPOCH + Duration::from_nanos(found.window_start + 1)),
+                ..Search::default()
+            };
+            found = client.search_transfers(whole_window, &[id]).await?;
+            if !found.entries.contains(own) {
+                found.entries.push(own.clone());
+            }
+        }
+        Ok(Candidates { found, own })
+    }
+}
+
+/// The entries that a transfer ID on the command line may mean.
+pub struct Candidates {
+    /// All of them.
+    pub found: Found,
+    /// The caller's own, if no sender was named.
+    own: Option<Entry>,
 }
 
 /// Parses the value of `--sender`.
@@ -131,6 +168,42 @@ struct Sent<'a> {
 }
 
 impl Sending {
+    /// Recovers a post, void or return that has already run, when what it names can no longer be
+    /// found or is no longer unique. `error` is the failure to find that. `rebuild` is given the
+    /// transfer that was sent earlier under `--id`, and returns the transfer that this command
+    /// would make of it, or `None` if it is about something else.
+    pub async fn sent_earlier(
+        &self,
+        client: &Client,
+        sender: &SenderFilter,
+        error: Error,
+        rebuild: impl Fn(&Transfer) -> Option<Transfer>,
+    ) -> Result<Transfer> {
+        let is_not_found = matches!(error.code(), Exit::NotFound | Exit::Usage);
+        let Some(id) = self.id.filter(|_| is_not_found) else {
+            return Err(error);
+        };
+        let probe = Transfer::new(AccountId(0), AccountId(0), 0);
+        let probe = match self.created_at {
+            Some(date) => probe.with_id_and_date(id, date),
+            None => probe.with_id(id),
+        };
+        let mut earlier = client.earlier_uses(&[probe]).await?;
+        if earlier.entries.is_empty() {
+            return Err(error);
+        }
+        // While the ID window has the whole log, a named sender's transfer is always found.
+        let is_another_senders = sender.sender.is_some() && earlier.window_start == 0;
+        earlier
+            .entries
+            .sort_by_key(|entry| entry.outcome != Some(Outcome::Accepted));
+        let mut transfers = earlier.entries.iter().filter_map(Entry::transfer);
+        transfers
+            .find_map(rebuild)
+            .filter(|_| !is_another_senders)
+            .ok_or_else(|| id_conflict(id))
+    }
+
     /// Applies the flags to `transfer`, sends it idempotently, and prints the result.
     pub async fn send(self, client: &Client, mut transfer: Transfer) -> Result {
         transfer = match (self.id, self.created_at) {
@@ -169,7 +242,7 @@ impl Sending {
 
         let accepted = result.outcome == Outcome::Accepted;
         if accepted || self.format.json {
-            self.format.print_one(
+            self.format.print_one_written(
                 &Sent {
                     transfer: &transfer,
                     result,
@@ -187,24 +260,32 @@ impl Sending {
 
 /// Looks up the hold with this ID, because its post or void must name the same accounts.
 pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Result<Transfer> {
-    let found = client.search_transfers(sender.search(), &[id]).await?;
+    let Candidates { found, own } = sender.candidates(client, id).await?;
     let entries = found.entries;
     let is_hold = |entry: &&Entry| {
         entry
             .transfer()
             .is_some_and(|it| matches!(it.kind, TransferKind::Hold { .. }))
     };
+    let is_own = |entry: &Entry| own.as_ref() == Some(entry);
     let mut holds: Vec<&Entry> = entries.iter().filter(is_hold).collect();
     if holds
         .iter()
         .any(|hold| hold.outcome == Some(Outcome::Accepted))
     {
-        holds.retain(|hold| hold.outcome == Some(Outcome::Accepted));
+        holds.retain(|hold| hold.outcome == Some(Outcome::Accepted) || is_own(hold));
     }
     match holds[..] {
+        // Another sender's hold that is older than the ID window is not found unless that sender
+        // is named. A bank that means such a hold would pay out on its own.
+        [hold] if is_own(hold) && hold.sender_bank.is_some() && found.window_start > 0 => {
+            Err(Error::new(format!("the hold {id} is your own, and another bank may have an older one with that ID"))
+                .help("give --sender own, or the other bank's number")
+                .exit(Exit::Usage))
+        }
         [hold] => Ok(hold.transfer().expect("a hold is a transfer").clone()),
         [_, _, ..] => Err(Error::new(format!("{} senders have placed a hold with the ID {id}", holds.len()))
-            .help(format!("`mendlog lookup {id}` shows them; choose one with --sender"))
+            .help(choose_among(&holds))
             .exit(Exit::Usage)),
         [] if !found.not_in_window.is_empty() => {
             Err(Error::new(format!("there is no hold {id} in the ID window"))
@@ -224,6 +305,31 @@ pub async fn find_hold(client: &Client, id: Uuid, sender: &SenderFilter) -> Resu
             ))
             .exit(Exit::NotFound)),
     }
+}
+
+/// Advice that lists the transfers of several senders that have one ID.
+pub fn choose_among(entries: &[&Entry]) -> String {
+    let mut text = "choose one:".to_owned();
+    for (entry, transfer) in entries.iter().filter_map(|it| Some((it, it.transfer()?))) {
+        let sender = entry.sender_bank.map(|bank| bank.to_string());
+        text += &format!(
+            "\n  --sender {} for {} from {} to {}, at position {}",
+            sender.as_deref().unwrap_or("operator"),
+            transfer.amount,
+            transfer.debit,
+            transfer.credit,
+            entry.position
+        );
+    }
+    text
+}
+
+fn id_conflict(id: Uuid) -> Error {
+    Error::new("the ID is already used by a different transfer")
+        .help(format!(
+            "this one did not run, but that one may have moved money: see `mendlog lookup {id}`"
+        ))
+        .exit(Exit::IdConflict)
 }
 
 fn sentence(transfer: &Transfer, result: WriteResult) -> String {
@@ -252,18 +358,14 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
     } = transfer;
     let position = result.position.unwrap_or_default();
     if result.outcome == Outcome::DuplicateId {
-        return Error::new("the ID is already used by a different transfer")
-            .help(format!(
-                "this one did not run, but that one may have moved money: see `mendlog lookup {id}`"
-            ))
-            .exit(Exit::IdConflict);
+        return id_conflict(*id);
     }
     if result.outcome == Outcome::TooOld {
         return Error::new(format!(
             "refused at position {position}: {}",
             result.outcome
         ))
-        .help("check --created-at and this machine's clock")
+        .help("check this machine's clock, but never give a transfer that was sent before a later --created-at")
         .help(format!(
             "before you pay under a new ID, see `mendlog lookup {id} --since TIME`"
         ))
@@ -308,5 +410,39 @@ fn refusal(transfer: &Transfer, result: WriteResult) -> Error {
         true => error
             .help("this ID was refused earlier, and that is final; to try again, use a new one"),
         false => error,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_spelling_of_a_moment_is_read_as_that_moment() {
+        let moment = UNIX_EPOCH + Duration::from_millis(1_798_887_512_047);
+        for text in [
+            "2027-01-02T10:58:32.047Z",
+            "2027-01-02T10:58:32.047",
+            "2027-01-02 10:58:32.047+00:00",
+            "2027-01-02T11:58:32.047+01:00",
+            "2027-01-02T16:28:32.047000+05:30",
+            "2027-01-01T23:58:32.047-11:00",
+        ] {
+            assert_eq!(parse_time(text), Ok(moment), "{text}");
+        }
+        assert_eq!(
+            parse_time("2027-01-02"),
+            parse_time("2027-01-02T01:00:00+01:00")
+        );
+        for text in [
+            "2027-01-02T11:58:32.047+01",
+            "2027-01-02T11:58:32.047+0100",
+            "2027-01-02T11:58:32.047+01:00[Europe/Paris]",
+            "2027-01-02T11:58:32.047Z+01:00",
+            "2027-02-30",
+            "1969-12-31",
+        ] {
+            assert!(parse_time(text).is_err(), "{text}");
+        }
     }
 }

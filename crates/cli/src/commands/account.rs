@@ -223,7 +223,7 @@ async fn create(args: Create) -> Result {
         .zip(results)
         .map(|(account, result)| Opened { account, result });
     let results: Vec<_> = results.collect();
-    args.format.print(&results, |all| {
+    args.format.print_written(&results, |all| {
         all.iter()
             .map(Opened::sentence)
             .collect::<Vec<_>>()

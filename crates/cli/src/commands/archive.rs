@@ -56,7 +56,7 @@ impl AcceptLoss {
         let receipts = self.cluster.client()?.apply_controls(vec![control]).await?;
         let position = receipts.all_accepted()?;
         self.format
-            .print_one(&json!({"epochs": epochs, "position": position}), || {
+            .print_one_written(&json!({"epochs": epochs, "position": position}), || {
                 format!(
                     "Accepted losses in the first {epochs} archived epochs, at position {position}."
                 )

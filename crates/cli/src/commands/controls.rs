@@ -44,7 +44,7 @@ impl Controlling {
                 outcome: receipt.outcome,
             });
         let applied: Vec<_> = applied.collect();
-        self.format.print(&applied, |all| {
+        self.format.print_written(&applied, |all| {
             all.iter()
                 .map(Applied::sentence)
                 .collect::<Vec<_>>()

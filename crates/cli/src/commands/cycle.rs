@@ -109,8 +109,14 @@ async fn close(args: Close) -> Result {
     } else {
         eprintln!("cycle {number} was already closed");
     }
-    let cycle = client.cycle(Some(number), None).await?;
-    args.format.print_one(&cycle, || table(&cycle))
+    let cycle = client.cycle(Some(number), None).await.map_err(|error| {
+        Error::from(error)
+            .help(format!(
+                "cycle {number} is closed; `mendlog cycle show {number}` has its totals"
+            ))
+            .exit(Exit::NoAnswer)
+    })?;
+    args.format.print_one_written(&cycle, || table(&cycle))
 }
 
 fn table(cycle: &Cycle) -> String {

@@ -168,7 +168,7 @@ async fn set(
         .zip(first..)
         .map(|(control, position)| Applied { control, position });
     let line = |it: &Applied| format!("set {} at position {}", describe(&it.control), it.position);
-    format.print(&applied.collect::<Vec<_>>(), |all| {
+    format.print_written(&applied.collect::<Vec<_>>(), |all| {
         all.iter().map(line).collect::<Vec<_>>().join("\n")
     })
 }

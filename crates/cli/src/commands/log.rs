@@ -122,6 +122,8 @@ pub async fn run(args: Args) -> Result {
                     feed.position()
                 );
             }
+            // The feed's position has been given up, and the error says from where to go on.
+            Err(error @ mendlog_client::Error::StaleCursor(_)) => return Err(error.into()),
             Err(error) if feed.position() == args.after => return Err(error.into()),
             Err(error) => {
                 return Err(Error::from(error).help(format!("go on with {}", resume_flags(&feed))));

@@ -56,7 +56,7 @@ pub async fn run(args: Args) -> Result {
         .apply_controls(vec![Control::Open { incarnation }])
         .await?
         .all_accepted()?;
-    args.format.print_one(
+    args.format.print_one_written(
         &json!({"incarnation": incarnation, "position": position}),
         || format!("Opened the ledger at position {position}, in incarnation {incarnation}."),
     )

@@ -7,11 +7,13 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use futures::future::join_all;
+use mendlog_base::ReplicaId;
 use mendlog_client::{
     Checkpoint, Entry, ReceiptKeys, ReceiptQuery, Replica, Sender, Uuid, VerifiedReceipt,
     VerifyError,
 };
 use mendlog_receipt::{Consistency, MAX_TEXT_SIZE, PublicKey, Receipt};
+use mendlog_server::{CertIdentity, Identity};
 
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
@@ -264,18 +266,16 @@ async fn checkpoint(args: GetCheckpoint) -> Result {
 
 async fn keys(args: GetKeys) -> Result {
     let replicas = args.cluster.replicas()?;
-    let mut first_error = None;
-    let mut keys = Vec::new();
-    for key in join_all(replicas.iter().map(key_of)).await {
-        match key {
-            Ok(key) => keys.push(key),
-            Err(error) => _ = first_error.get_or_insert(error),
-        }
-    }
-    if !keys.is_empty() {
-        output::print(list_of(&keys)?)?;
-    }
-    first_error.map_or(Ok(()), |error| Err(error.during("the list is incomplete")))
+    // Print all the keys or none. Each replica's claims are checked against the others', so a
+    // dishonest one could say anything while they are down.
+    let keys = join_all(replicas.iter().map(key_of)).await;
+    let keys: Result<Vec<_>> = keys.into_iter().collect();
+    let keys = keys.map_err(|error| {
+        error
+            .during("no keys were printed, because the list is incomplete")
+            .help("if a replica will stay down, leave it out of --addresses")
+    })?;
+    output::print(list_of(&keys)?)
 }
 
 /// Formats the keys of one cluster's replicas, one to a line, unless it would be unsafe to append
@@ -295,6 +295,16 @@ fn list_of(keys: &[PublicKey]) -> Result<String> {
     {
         return Err(refuse(&"the replicas disagree about the log's origin"));
     }
+    // A verifier's list may hold a replica's old and new keys, but a replica has one at a time.
+    for key in keys {
+        let is_rival = |other: &PublicKey| other.name == key.name && other.bytes != key.bytes;
+        if keys.iter().any(is_rival) {
+            let replica = key.name.replica;
+            return Err(refuse(&format!(
+                "two addresses claim to be replica {replica}"
+            )));
+        }
+    }
     let lines: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
     let list = lines.join("\n");
     // Check that a verifier can parse the list. Appending an invalid list to a verifier's file of
@@ -305,15 +315,35 @@ fn list_of(keys: &[PublicKey]) -> Result<String> {
 }
 
 async fn key_of(replica: &Replica) -> Result<PublicKey> {
-    let key = replica.status().await?.receipt_key;
-    if key.is_empty() {
+    let (status, certificate) = replica.status_and_certificate().await?;
+    if status.receipt_key.is_empty() {
         return Err(
             Error::new(format!("{} has no key for receipts", replica.address())).help(
                 "a replica makes its key once it has joined a cluster of level 2; see `mendlog status`",
             ),
         );
     }
-    key.parse().context(replica.address())
+    let key: PublicKey = status.receipt_key.parse().context(replica.address())?;
+    if let Some(certificate) = certificate {
+        check_holder(&key, &certificate, &status.cluster).context(replica.address())?;
+    }
+    Ok(key)
+}
+
+/// Checks that a key is named after the replica whose certificate it came with. One dishonest
+/// replica could otherwise give a key in each replica's name in turn, and then sign for them all.
+fn check_holder(key: &PublicKey, certificate: &[u8], cluster: &str) -> Result {
+    let holder = CertIdentity::read(certificate, cluster)
+        .map_err(Error::new)?
+        .identity;
+    let named = Identity::Replica(ReplicaId(key.name.replica));
+    if holder != named {
+        return Err(Error::new(format!(
+            "its certificate is {holder}'s, but it gave a key in the name of {named}"
+        ))
+        .help("that machine may have been taken over"));
+    }
+    Ok(())
 }
 
 fn describe(
@@ -403,6 +433,31 @@ fn save(path: &Path, text: &str) -> Result {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const KEY: &str = "mendlog/01cff82c43a071dd/replica-0-of-6+a7154d98+AbIgGFVfRi+ybmddMy2WnjNDkNub8YqVF2iWNjehTiI4";
+
+    #[test]
+    fn two_keys_for_one_replica_are_not_printed_together() {
+        let first: PublicKey = KEY.parse().unwrap();
+        let mut second = first;
+        assert!(list_of(&[first, second]).is_ok());
+        second.bytes[0] ^= 1;
+        assert!(list_of(&[first, second]).is_err());
+    }
+
+    #[test]
+    fn a_key_must_be_named_after_the_holder_of_the_certificate() {
+        let key: PublicKey = KEY.parse().unwrap();
+        for (holder, is_accepted) in [("replica-0", true), ("replica-5", false), ("bank-1", false)]
+        {
+            let uri = holder.parse::<Identity>().unwrap().uri("test");
+            let mut params = rcgen::CertificateParams::default();
+            params.subject_alt_names = vec![rcgen::SanType::URI(uri.try_into().unwrap())];
+            let certificate = params.self_signed(&rcgen::KeyPair::generate().unwrap());
+            let checked = check_holder(&key, certificate.unwrap().der(), "test");
+            assert_eq!(checked.is_ok(), is_accepted, "{holder}");
+        }
+    }
 
     #[test]
     fn keys_of_two_origins_are_not_printed_together() {

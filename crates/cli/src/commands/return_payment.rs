@@ -1,25 +1,25 @@
 //! `mendlog return`: pays back an earlier payment.
 
-use mendlog_client::{Client, Entry, Outcome, TransferKind, Uuid};
+use mendlog_client::{Client, Entry, Outcome, Returnable, Transfer, TransferKind, Uuid};
 
 use crate::error::{Error, Exit, Result};
-use crate::payment::{SenderFilter, Sending, parse_amount, parse_id};
+use crate::payment::{SenderFilter, Sending, choose_among, parse_amount, parse_id};
 
 /// Pay back some or all of a payment
 #[derive(clap::Args)]
 #[command(after_help = "\
 A payment can be returned for 30 days, and its returns cannot together exceed it.
-Name one that has left the ID window by its position, which statements show.
+For one that has left the ID window, add its position, which statements show.
 
 Examples:
   mendlog return 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --reason AC04
-  mendlog return --position 1207 --amount 500")]
+  mendlog return 7f1c9d1e-5b0a-4c57-9a63-2f8e4d6b1a90 --position 1207 --amount 500")]
 pub struct Args {
     /// The ID of the payment or post
     #[arg(value_parser = parse_id, required_unless_present = "position")]
     payment: Option<Uuid>,
-    /// Its position in the log, instead of its ID
-    #[arg(long, conflicts_with = "payment")]
+    /// Its position in the log. The ID may then be left out, unless the ledger has been restored
+    #[arg(long)]
     position: Option<u64>,
     /// How much to pay back, in minor units [default: the whole payment]
     #[arg(long, value_parser = parse_amount, allow_negative_numbers = true)]
@@ -36,22 +36,73 @@ pub struct Args {
 /// Runs `mendlog return`.
 pub async fn run(args: Args) -> Result {
     let client = args.sending.cluster.client()?;
-    let position = match args.payment {
-        Some(id) => find_payment(&client, id, &args.sender).await?,
-        None => args.position.unwrap_or_default(),
+    let payment = match returnable(&client, &args).await {
+        Ok(payment) => payment.pay_back(payment.original.amount),
+        Err(error) => {
+            let rebuild = |earlier: &Transfer| {
+                let TransferKind::Return { original } = earlier.kind else {
+                    return None;
+                };
+                let is_named = args.payment.is_none_or(|id| id == original.id)
+                    && args.position.is_none_or(|it| it == original.position);
+                is_named.then(|| Transfer {
+                    kind: earlier.kind,
+                    ..Transfer::new(earlier.debit, earlier.credit, original.amount)
+                })
+            };
+            args.sending
+                .sent_earlier(&client, &args.sender, error, rebuild)
+                .await?
+        }
     };
-    let payment = client.returnable(position).await?;
     // Without `--amount`, return the payment's full amount and not what remains of it. The
     // remainder changes once the return has run, so running the command again would send a
     // different transfer under the same ID.
-    let transfer = payment.pay_back(args.amount.unwrap_or(payment.original.amount));
-    let transfer = transfer.with_reason(args.reason.unwrap_or_default());
+    let transfer = Transfer {
+        amount: args.amount.unwrap_or(payment.amount),
+        ..payment.with_reason(args.reason.unwrap_or_default())
+    };
     args.sending.send(&client, transfer).await
+}
+
+/// Finds the payment that the flags name. A restore uses positions again, so afterwards a position
+/// alone may name another payment than it did when the command was written.
+async fn returnable(client: &Client, args: &Args) -> Result<Returnable> {
+    let position = match (args.position, args.payment) {
+        (None, Some(id)) => find_payment(client, id, &args.sender).await?,
+        (position, _) => position.unwrap_or_default(),
+    };
+    let payment = client.returnable(position).await?;
+    let found = payment.original.id;
+    match args.payment {
+        Some(id) if id != found => Err(Error::new(format!(
+            "the payment at position {position} is {found}, and not {id}"
+        ))
+        .help("a restore uses positions again; find the payment with `mendlog lookup`")
+        .exit(Exit::NotFound)),
+        None if was_restored(client, position).await? => Err(Error::new(
+            "the ledger has been restored, so a position alone may name another payment",
+        )
+        .help("give the payment's ID too, from your own record of it")
+        .exit(Exit::Usage)),
+        _ => Ok(payment),
+    }
+}
+
+/// Whether the ledger has ever been restored. The caller must be able to see the entry at
+/// `position`.
+async fn was_restored(client: &Client, position: u64) -> Result<bool> {
+    let mut feed = client.read_log(position - 1).limit(1);
+    match feed.next().await {
+        Err(mendlog_client::Error::StaleCursor(_)) => Ok(true),
+        Err(error) => Err(error.into()),
+        Ok(_) => Ok(feed.incarnation() != 0),
+    }
 }
 
 /// Returns the position of the accepted payment with this ID.
 async fn find_payment(client: &Client, id: Uuid, sender: &SenderFilter) -> Result<u64> {
-    let found = client.search_transfers(sender.search(), &[id]).await?;
+    let found = sender.candidates(client, id).await?.found;
     let is_payment = |entry: &&Entry| {
         let kind = entry.transfer().map(|transfer| transfer.kind);
         entry.outcome == Some(Outcome::Accepted)
@@ -60,7 +111,8 @@ async fn find_payment(client: &Client, id: Uuid, sender: &SenderFilter) -> Resul
                 Some(TransferKind::Immediate | TransferKind::Post { .. })
             )
     };
-    match found.entries.iter().filter(is_payment).collect::<Vec<_>>()[..] {
+    let payments: Vec<_> = found.entries.iter().filter(is_payment).collect();
+    match payments[..] {
         [payment] => Ok(payment.position),
         [] => Err(Error::new(format!(
             "there is no accepted payment {id} in the ID window"
@@ -70,9 +122,7 @@ async fn find_payment(client: &Client, id: Uuid, sender: &SenderFilter) -> Resul
         _ => Err(Error::new(format!(
             "several senders have made a payment with the ID {id}"
         ))
-        .help(format!(
-            "`mendlog lookup {id}` shows them; choose one with --sender"
-        ))
+        .help(choose_among(&payments))
         .exit(Exit::Usage)),
     }
 }

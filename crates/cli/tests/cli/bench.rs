@@ -18,7 +18,7 @@ async fn under_way(cluster: &Cluster) -> Child {
 }
 
 /// Starts a run that uses account 1, and waits until its transfers have begun.
-async fn started(cluster: &Cluster, line: &str) -> Child {
+pub async fn started(cluster: &Cluster, line: &str) -> Child {
     let bench = cluster
         .command()
         .args(line.split(' '))
@@ -37,7 +37,7 @@ async fn started(cluster: &Cluster, line: &str) -> Child {
 }
 
 /// Waits for a run to end. Returns its exit code and its report.
-fn finish(bench: Child) -> (Option<i32>, Value) {
+pub fn finish(bench: Child) -> (Option<i32>, Value) {
     let output = bench.wait_with_output().unwrap();
     eprintln!("{}", String::from_utf8_lossy(&output.stderr));
     (

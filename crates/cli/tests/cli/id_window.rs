@@ -1,13 +1,16 @@
 //! Payments that are repeated after their IDs have left the window, on a real replica.
 
 use std::fs;
+use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
-use mendlog_client::{AccountId, Error, Search, Transfer, Uuid};
+use mendlog_client::{AccountId, Error, Outcome, Search, Transfer, Uuid};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 
-use crate::cluster::{Cluster, Ran, eventually};
+use crate::cluster::{Cluster, Ran, eventually, signal};
 use crate::load::pay_all;
 use crate::payments::{balance, json_of};
+use crate::scheme::run_as;
 
 /// One replica with an archive, an ID window of two seconds and 1,000 entries, and accounts 1 to 4.
 async fn with_short_window() -> Cluster {
@@ -125,6 +128,183 @@ async fn commands_that_are_run_again_after_the_window_pay_nothing_twice() {
         .assert_fails(6, "ID window");
     cluster.run(&format!("post {hold}")).assert_ok();
     assert_eq!(balance(&cluster, 2), 26_411);
+}
+
+/// Like [`with_short_window`], but with TLS. Banks 1, 2 and 3 own accounts 1, 2 and 3.
+async fn with_short_window_and_banks() -> Cluster {
+    let mut cluster = Cluster::certified(1);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    let flags = ["--replicas=1", "--id-window=2s,1000", "--geometry=tiny"];
+    Ran::of(cluster.member("format", 0).args(flags)).assert_ok();
+    let archive = cluster.root().join("archive");
+    fs::create_dir(&archive).unwrap();
+    cluster.add_flags([
+        format!("--archive=file://{}", archive.display()),
+        "--geometry=tiny".into(),
+    ]);
+    let cluster = cluster.start_with_banks().await;
+    run_as(
+        &cluster,
+        "operator",
+        "account create 4 --bank 3 --currency GBP",
+    )
+    .assert_ok();
+    cluster
+}
+
+#[tokio::test]
+async fn posts_voids_and_returns_of_what_has_left_the_window_can_be_run_again() {
+    let cluster = with_short_window_and_banks().await;
+    let [posted, voided, paid, passed_on] = [(); 4].map(|()| Uuid::new_v4());
+    for (verb, id) in [
+        ("hold", posted),
+        ("hold", voided),
+        ("pay", paid),
+        ("hold", passed_on),
+    ] {
+        let line = format!("{verb} --from 1 --to 2 --amount 500 --id {id}");
+        run_as(&cluster, "bank-1", &line).assert_ok();
+    }
+    let run = |line: &str| run_as(&cluster, "bank-2", line);
+    let part = format!("return {paid} --amount 50 --id {}", Uuid::new_v4());
+    run(&part).assert_ok();
+    forget(&cluster).await;
+
+    assert!(run(&part).assert_ok().starts_with("already returned 50"));
+    run(&part.replace("--amount 50", "--amount 51")).assert_fails(6, "already used");
+    for (verb, hold) in [("post", posted), ("void", voided)] {
+        let id = Uuid::new_v4();
+        let line = format!("{verb} {hold} --sender 1 --id {id}");
+        run(&line).assert_ok();
+        assert!(run(&line).assert_ok().starts_with("already"));
+        run(&format!("{line} --reference other")).assert_fails(6, "already used");
+        run(&format!("{verb} {paid} --id {id}")).assert_fails(6, "already used");
+    }
+
+    // The incoming hold cannot be found without its sender, so the outgoing one seems to be alone.
+    run(&format!(
+        "hold --from 2 --to 3 --amount 490 --id {passed_on}"
+    ))
+    .assert_ok();
+    run(&format!("post {passed_on}")).assert_fails(2, "--sender own");
+}
+
+#[tokio::test]
+async fn an_import_that_is_corrected_after_the_window_is_not_paid_again_under_a_new_date() {
+    let cluster = with_short_window().await;
+    let import = |name: &str, lines: &str, date: SystemTime| {
+        let text = format!("from,to,amount\n{lines}");
+        fs::write(cluster.root().join("pay.csv"), text).unwrap();
+        let date = humantime::format_rfc3339(date);
+        cluster.run(&format!("import pay.csv --name {name} --created-at {date}"))
+    };
+    let date = SystemTime::now();
+    let mistyped = import("may", "1,2,1000\n1,22,7\n", date);
+    assert!(mistyped.stderr.contains("line 3: refused"), "{mistyped:?}");
+    forget(&cluster).await;
+
+    let corrected = "1,2,1000\n1,2,7\n";
+    let too_old = import("may", corrected, date);
+    import("may", corrected, SystemTime::now()).assert_fails(2, "line 3: it has run with the date");
+    too_old
+        .assert_fails(6, "do not change --created-at")
+        .assert_fails(6, "only those lines in a new file");
+    import("may-corrections", "1,2,7\n", SystemTime::now()).assert_ok();
+    assert_eq!(balance(&cluster, 2), 1007);
+}
+
+#[tokio::test]
+async fn a_refusal_in_the_window_does_not_hide_a_payment_before_it() {
+    let cluster = with_short_window().await;
+    let client = cluster.client();
+    let undated =
+        |amount| Transfer::new(AccountId(1), AccountId(2), amount).with_id(Uuid::new_v4());
+    let [paid, other, old, recent] = [60_000_000, 30_000_000, 7, 9].map(undated);
+    pay_all(&client, vec![paid.clone(), other.clone(), old.clone()]).await;
+    forget(&cluster).await;
+
+    // Account 1 cannot pay these amounts again.
+    let changed = Transfer {
+        amount: 30_000_001,
+        ..other
+    };
+    let late = vec![paid, changed];
+    let refused = client.submit(late.clone()).await.unwrap();
+    assert_eq!(refused.outcomes, [Outcome::InsufficientFunds; 2]);
+    let outcomes = async |transfers: &[Transfer]| {
+        let receipts = client.resubmit(transfers).await.unwrap();
+        receipts.iter().map(|it| it.outcome).collect::<Vec<_>>()
+    };
+    assert_eq!(
+        outcomes(&late).await,
+        [Outcome::Accepted, Outcome::DuplicateId]
+    );
+
+    client.pay(recent.clone()).await.unwrap();
+    assert_eq!(
+        outcomes(&[old.linked(), recent]).await,
+        [Outcome::DuplicateId; 2]
+    );
+}
+
+#[tokio::test]
+async fn a_repeated_payment_is_resolved_after_its_first_entry_has_left_the_window() {
+    let cluster = with_short_window().await;
+    let client = cluster.client();
+    let payment = Transfer::new(AccountId(1), AccountId(2), 700);
+    let position = client.pay(payment.clone()).await.unwrap();
+
+    // A signal is delivered some time after it is sent, and other threads run on meanwhile.
+    cluster.signal(0, Signal::STOP);
+    let replica = WaitId::Pid(Pid::from_raw(cluster.pid(0) as i32).unwrap());
+    waitid(replica, WaitIdOptions::STOPPED).unwrap();
+    let hasty = client.with_deadline(Duration::from_secs(2));
+    let unanswered = hasty.pay(payment.clone()).await;
+    cluster.signal(0, Signal::CONT);
+    let Err(Error::Unknown(write)) = unanswered else {
+        panic!("{unanswered:?}")
+    };
+    let resolve = async || {
+        client
+            .resolve(&write)
+            .await
+            .unwrap()
+            .all_accepted()
+            .unwrap()
+    };
+    assert_eq!(resolve().await, position);
+    forget(&cluster).await;
+    assert_eq!(resolve().await, position);
+
+    // A later entry now has the ID in the window, and is not the one that the request met.
+    assert!(matches!(client.pay(payment).await, Err(Error::TooOld(_))));
+    assert_eq!(resolve().await, position);
+}
+
+#[tokio::test]
+async fn the_benchmark_checks_transfers_that_have_left_the_window_by_their_positions() {
+    let cluster = with_short_window().await;
+    let line = "bench --rate 200 --duration 4s --accounts 4 --first-account 11 --json";
+    let mut command = cluster.command();
+    let running = command
+        .args(line.split(' '))
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let client = cluster.client();
+    eventually(
+        async || match client.statement(AccountId(11), None, 20).await {
+            Ok(page) if page.entries.len() == 20 => Ok(()),
+            page => Err(format!("{page:?}")),
+        },
+    )
+    .await;
+    signal(&running, Signal::STOP);
+    forget(&cluster).await;
+    signal(&running, Signal::CONT);
+
+    let (code, report) = crate::bench::finish(running);
+    assert!(code == Some(0) && report["checked"] == true, "{report}");
 }
 
 #[test]

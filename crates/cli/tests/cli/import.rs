@@ -2,10 +2,11 @@
 
 use std::fmt::Write;
 use std::fs;
+use std::time::{Duration, SystemTime};
 
-use mendlog_client::AccountId;
+use mendlog_client::{AccountId, Transfer};
 
-use crate::cluster::{Cluster, eventually};
+use crate::cluster::{Cluster, Ran, eventually};
 use crate::payments::{balance, json_of, with_accounts};
 
 fn write(cluster: &Cluster, name: &str, text: &str) {
@@ -107,9 +108,9 @@ async fn malformed_lines_stop_everything_and_refused_lines_only_themselves() {
     for _ in 0..2 {
         let ran = cluster
             .run("import pay.csv --name may")
-            .assert_fails(3, "2 of 4 lines were refused");
-        ran.assert_fails(3, "line 3: refused: insufficient funds")
-            .assert_fails(3, "line 4: refused: no such");
+            .assert_fails(7, "2 of 4 lines were refused");
+        ran.assert_fails(7, "line 3: refused: insufficient funds")
+            .assert_fails(7, "line 4: refused: no such");
         assert_eq!(
             [1, 2, 3].map(|account| balance(&cluster, account)),
             [-60, 50, 10]
@@ -127,4 +128,88 @@ async fn malformed_lines_stop_everything_and_refused_lines_only_themselves() {
         [1, 2, 3].map(|account| balance(&cluster, account)),
         [-95, 80, 15]
     );
+}
+
+fn import(cluster: &Cluster, flags: &str, text: &str) -> Ran {
+    write(cluster, "pay.csv", text);
+    cluster.run(&format!("import pay.csv {flags}"))
+}
+
+#[tokio::test]
+async fn a_line_never_takes_the_outcome_of_an_identical_line_that_was_changed() {
+    let cluster = with_accounts(1).await;
+    let may = |lines: &str| {
+        let text = format!("from,to,amount,reference\n{lines}");
+        import(&cluster, "--name may", &text)
+    };
+    let first = "2,3,500,Rent\n1,2,5000,Funding\n2,3,500,Rent\n";
+    for _ in 0..2 {
+        may(first).assert_fails(7, "line 2: refused");
+    }
+    may("2,3,500,Rent again\n1,2,5000,Funding\n2,3,500,Rent\n").assert_fails(
+        2,
+        "line 4: of the lines that said the same, 1 were accepted",
+    );
+    assert_eq!(balance(&cluster, 3), 500);
+    may("2,3,500,Rent again\n1,2,5000,Funding\n").assert_ok();
+    assert_eq!(balance(&cluster, 3), 1000);
+
+    // Account 2 has 4,000 left. A refused line is not called paid when the paid ones are taken out.
+    may(&"2,3,1000,Loan\n".repeat(5)).assert_fails(7, "line 6: refused");
+    may("2,3,1000,Loan\n").assert_fails(2, "4 were accepted and 1 refused");
+    may("2,3,1000,Tax\n").assert_fails(3, "1 of 1 lines were refused");
+
+    // Identical lines that all fared alike can be added and removed.
+    for (copies, paid) in [(3, 3), (1, 3), (4, 4)] {
+        may(&"1,3,1,Fee\n".repeat(copies)).assert_ok();
+        assert_eq!(balance(&cluster, 3), 5000 + paid);
+    }
+}
+
+#[tokio::test]
+async fn a_new_line_that_would_take_the_id_of_an_old_one_stops_the_import() {
+    let cluster = with_accounts(1).await;
+    let [morning, noon] = [4, 0].map(|hours| {
+        humantime::format_rfc3339_seconds(SystemTime::now() - Duration::from_secs(hours * 3600))
+    });
+    let sweeps = |dates: &[&humantime::Rfc3339Timestamp]| {
+        let lines: String = dates.iter().map(|it| format!("1,2,500,{it}\n")).collect();
+        let text = format!("from,to,amount,created_at\n{lines}");
+        import(&cluster, "--name sweeps", &text)
+    };
+    sweeps(&[&morning]).assert_ok();
+    sweeps(&[&noon]).assert_fails(2, "line 2: it has run with the date");
+    sweeps(&[&morning, &noon]).assert_ok();
+    sweeps(&[&morning, &morning]).assert_fails(2, "line 3: it has run with the date");
+    assert_eq!(balance(&cluster, 2), 1000);
+
+    let old = "1,2,100,Salary A,true\n1,3,5,Fee,\n";
+    let new = "1,2,200,Salary B,true\n1,3,5,Fee,\n";
+    let payroll = |lines: String| {
+        let text = format!("from,to,amount,reference,linked\n{lines}");
+        import(&cluster, "--name payroll", &text)
+    };
+    payroll(old.to_owned()).assert_ok();
+    payroll(format!("{new}{old}")).assert_fails(2, "line 2: its chain");
+    payroll(format!("{old}{new}")).assert_ok();
+    assert_eq!([2, 3].map(|it| balance(&cluster, it)), [1300, 10]);
+}
+
+#[tokio::test]
+async fn a_file_that_an_earlier_release_began_is_finished_and_not_paid_again() {
+    let cluster = with_accounts(1).await;
+    // The release before level 3 gave these IDs to the file's first two lines.
+    for id in [
+        "c3a961e6-e832-8357-8685-5deee80fa102",
+        "02251909-3b63-8b66-b7cc-0d32440b5426",
+    ] {
+        let line = Transfer::new(AccountId(1), AccountId(2), 5).with_reference("rent");
+        let line = line.with_id(id.parse().unwrap());
+        cluster.client().pay(line).await.unwrap();
+    }
+    let file = "from,to,amount,reference\n1,2,5,rent\n1,2,5,rent\n1,2,5,rent";
+    import(&cluster, "--name may", file).assert_fails(2, "no line ending");
+    let said = import(&cluster, "--name may", &format!("{file}\n")).assert_ok();
+    assert!(said.contains("1 accepted, 2 accepted earlier"), "{said}");
+    assert_eq!(balance(&cluster, 2), 15);
 }

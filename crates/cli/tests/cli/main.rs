@@ -1,5 +1,6 @@
 //! Tests of the `mendlog` binary, against real processes, sockets and files.
 
+mod after_restore;
 mod api;
 mod archive;
 mod attacks;

@@ -202,3 +202,23 @@ fn completions_know_the_commands_and_their_flags() {
     let script = Ran::of(mendlog().args(["completions", "bash"])).assert_ok();
     assert!(script.contains("statement") && script.contains("--overdraft-limit"));
 }
+
+#[tokio::test]
+async fn a_write_whose_result_cannot_be_printed_does_not_say_that_nothing_ran() {
+    let cluster = with_accounts(1).await;
+    std::fs::write(cluster.root().join("pay.csv"), "from,to,amount\n1,2,5\n").unwrap();
+    for (line, result) in [
+        ("pay --from 1 --to 2 --amount 700", "paid 700 from 1 to 2"),
+        ("import pay.csv --name may", "1 accepted"),
+        (
+            "account create 9 --bank 1 --currency GBP",
+            "opened account 9",
+        ),
+        ("account freeze 9", "set account 9 frozen"),
+        ("cycle close", "cycle 1, from position 1"),
+    ] {
+        let full = std::fs::File::create("/dev/full").unwrap();
+        Ran::of(cluster.command().args(line.split(' ')).stdout(full)).assert_fails(5, result);
+    }
+    assert_eq!(balance(&cluster, 2), 705);
+}

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Ran, eventually};
 
-fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Ran {
+pub fn run_as(cluster: &Cluster, holder: &str, line: &str) -> Ran {
     cluster.run(&format!(
         "{line} --tls-ca certs/ca.pem --tls-cert certs/{holder}.pem --tls-key certs/{holder}.key"
     ))

@@ -129,3 +129,53 @@ impl Cluster {
         )
     }
 }
+
+#[tokio::test]
+async fn a_tls_session_that_breaks_after_a_control_is_sent_leaves_its_outcome_unknown() {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    // A proxy for one connection. Once it is told to, it follows the client's bytes with a record
+    // that cannot be decrypted, and the replica then ends the session with an alert.
+    static IS_BREAKING: AtomicBool = AtomicBool::new(false);
+    const BAD_RECORD: [u8; 37] = *b"\x17\x03\x03\x00\x20................................";
+    let cluster = Cluster::secure(1).await;
+    let address = format!("{}:{}", crate::cluster::host(), crate::cluster::ports());
+    let listener = TcpListener::bind(&address).await.unwrap();
+    let replica = TcpStream::connect(cluster.address(0)).await.unwrap();
+    tokio::spawn(async move {
+        let (client, _) = listener.accept().await?;
+        drop(listener);
+        let (mut from_client, mut to_client) = client.into_split();
+        let (mut from_replica, mut to_replica) = replica.into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut from_replica, &mut to_client).await });
+        let mut buffer = vec![0; 65536];
+        while let length @ 1.. = from_client.read(&mut buffer).await? {
+            let mut bytes = buffer[..length].to_vec();
+            if IS_BREAKING.load(SeqCst) {
+                bytes.extend(BAD_RECORD);
+            }
+            to_replica.write_all(&bytes).await?;
+        }
+        std::io::Result::Ok(())
+    });
+    let options = mendlog_client::Options {
+        attempt_timeout: crate::cluster::TEST_TIMEOUT,
+        ..cluster.options.clone()
+    };
+    let client = mendlog_client::Client::new([address], options).unwrap();
+    client.limits(None).await.unwrap();
+
+    IS_BREAKING.store(true, SeqCst);
+    let freeze = mendlog_client::Control::FreezeAccount {
+        account: mendlog_client::AccountId(2),
+        debits: true,
+        credits: true,
+    };
+    let hasty = client.with_deadline(std::time::Duration::from_secs(5));
+    let answer = hasty.apply_controls(vec![freeze]).await;
+    let is_honest = matches!(answer, Ok(_) | Err(mendlog_client::Error::Unknown(_)));
+    assert!(is_honest, "{answer:?}");
+}

@@ -11,6 +11,7 @@ use mendlog_client::{
 
 use crate::cluster::{Cluster, Ran};
 use crate::load::pay_all;
+use crate::scheme::run_as;
 
 fn banks(cluster: &Cluster) -> [Client; 3] {
     [1, 2, 3].map(|bank| cluster.client_as(&format!("certs/bank-{bank}")))
@@ -269,5 +270,47 @@ async fn only_the_sender_and_the_operator_see_a_client_id_and_request_number() {
                 (sees_name, sees_name)
             );
         }
+    }
+}
+
+#[tokio::test]
+async fn an_intermediary_is_asked_whether_it_means_the_incoming_or_the_outgoing_transfer() {
+    let cluster = Cluster::secure(1).await;
+    let [payer, intermediary, _] = banks(&cluster);
+    let [held, paid] = [(); 2].map(|()| Uuid::new_v4());
+    let incoming = vec![hold(1, 2, 500).with_id(held), pay(1, 2, 50).with_id(paid)];
+    let outgoing = vec![hold(2, 3, 490).with_id(held), pay(2, 3, 49).with_id(paid)];
+    pay_all(&payer, incoming).await;
+    pay_all(&intermediary, outgoing).await;
+
+    let run = |line: &str| run_as(&cluster, "bank-2", line);
+    for line in [
+        format!("post {held}"),
+        format!("void {held}"),
+        format!("return {paid}"),
+    ] {
+        run(&line)
+            .assert_fails(2, "--sender 1 for")
+            .assert_fails(2, "--sender 2 for");
+    }
+    let said = run(&format!("post {held} --sender 1")).assert_ok();
+    assert!(said.contains("posted 500 from 1 to 2"), "{said}");
+    run(&format!("post {held}")).assert_fails(2, "--sender");
+    let said = run(&format!("post {held} --sender own")).assert_ok();
+    assert!(said.contains("posted 490 from 2 to 3"), "{said}");
+}
+
+#[tokio::test]
+async fn a_payee_that_uses_the_payers_id_as_its_own_can_run_the_command_again() {
+    let cluster = Cluster::secure(1).await;
+    let [payer, _, _] = banks(&cluster);
+    let sent = [hold(1, 2, 500), hold(1, 2, 500), pay(1, 2, 500)];
+    pay_all(&payer, sent.to_vec()).await;
+    for (verb, transfer) in ["post", "void", "return"].into_iter().zip(sent) {
+        let line = format!("{verb} {0} --id {0}", transfer.id);
+        run_as(&cluster, "bank-2", &line).assert_ok();
+        let said = run_as(&cluster, "bank-2", &line).assert_ok();
+        assert!(said.starts_with("already"), "{said}");
+        run_as(&cluster, "bank-2", &format!("{line} --sender 3")).assert_fails(6, "already used");
     }
 }

@@ -343,7 +343,9 @@ impl<'a> Driver<'a> {
         tally.maybe_sample(&transfers, receipts);
         for (transfer, receipt) in transfers.into_iter().zip(receipts.iter()) {
             self.shared.expected.record_logged(&transfer, receipt);
-            if receipt.outcome != Outcome::Accepted {
+            if receipt.outcome == Outcome::TooOld {
+                tally.too_old(&transfer);
+            } else if receipt.outcome != Outcome::Accepted {
                 tally.wrong(format!(
                     "{transfer:?} was refused at {}: {}",
                     receipt.position, receipt.outcome

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use mendlog_client::{
@@ -26,8 +26,8 @@ use crate::output;
 const REQUESTS_AT_ONCE: usize = 4;
 /// How many transfer IDs are looked up per request. Each costs the replica a disk read.
 const LOOK_UPS_AT_ONCE: usize = 500;
-/// How far this machine's clock may be ahead of the cluster's, for searches by time.
-const CLOCK_MARGIN: Duration = Duration::from_secs(60);
+/// How many entries are read from the log at once. Each may wait for the archive.
+const LOG_READS_AT_ONCE: usize = 16;
 
 /// The expected state of the benchmark's accounts.
 pub struct ExpectedBalances {
@@ -232,7 +232,7 @@ impl ExpectedBalances {
 
     /// Compares every account, and the sampled transfers, with what the cluster reports.
     /// Differences are recorded in `tally`.
-    pub async fn check(&self, client: &Client, tally: &mut Tally) -> Result {
+    pub async fn check(&self, client: &Client, incarnation: u64, tally: &mut Tally) -> Result {
         let bar = output::progress("checking balances", self.balances.len() as u64);
         let pages = stream::iter(self.pages()).map(|page| async {
             let ids: Vec<_> = page.map(AccountId).collect();
@@ -254,10 +254,9 @@ impl ExpectedBalances {
         }
 
         for page in tally.sample.clone().chunks(LOOK_UPS_AT_ONCE) {
-            let ids: Vec<_> = page.iter().map(|sent| sent.1.id).collect();
-            let entries = self.look_up(client, &ids).await?;
-            for (index, (position, transfer)) in page.iter().enumerate() {
-                let entry = entries.get(index);
+            let entries = look_up(client, page, incarnation).await?;
+            for ((position, transfer), entry) in page.iter().zip(&entries) {
+                let entry = entry.as_ref();
                 let found = entry.map(|entry| (entry.position, entry.transfer(), entry.outcome));
                 if found != Some((*position, Some(transfer), Some(Outcome::Accepted))) {
                     tally.wrong(format!(
@@ -266,20 +265,13 @@ impl ExpectedBalances {
                 }
             }
         }
-        Ok(())
-    }
 
-    /// Looks up transfers of this run, even if they have left the ID window since.
-    async fn look_up(&self, client: &Client, ids: &[Uuid]) -> Result<Vec<Entry>> {
-        let found = client.search_transfers(Search::default(), ids).await?;
-        if found.not_in_window.is_empty() {
-            return Ok(found.entries);
+        if let Some(date) = tally.latest_too_old {
+            let any_id = [Uuid::new_v4()];
+            let found = client.search_transfers(Search::default(), &any_id).await?;
+            tally.check_too_old(date, found.window_start);
         }
-        let whole_run = Search {
-            since: Some(SystemTime::now() - self.epoch.elapsed() - CLOCK_MARGIN),
-            ..Search::default()
-        };
-        Ok(client.search_transfers(whole_run, ids).await?.entries)
+        Ok(())
     }
 
     fn may_hold(&self, id: AccountId, held: u64, tally: &Tally) -> bool {
@@ -296,4 +288,25 @@ impl ExpectedBalances {
             .step_by(MAX_ITEMS)
             .map(move |start| start..end.min(start + MAX_ITEMS as u64))
     }
+}
+
+/// Finds each of the sampled transfers by its ID. One that has left the ID window is read from the
+/// log at its position, because a search of the archive for hundreds of IDs outlasts any deadline.
+async fn look_up(
+    client: &Client,
+    sample: &[(u64, Transfer)],
+    incarnation: u64,
+) -> Result<Vec<Option<Entry>>> {
+    let ids: Vec<_> = sample.iter().map(|sent| sent.1.id).collect();
+    let found = client.search_transfers(Search::default(), &ids).await?;
+    let entry_of = async |(position, transfer): &(u64, Transfer)| {
+        if !found.not_in_window.contains(&transfer.id) {
+            let has_id = |entry: &&Entry| entry.transfer().is_some_and(|it| it.id == transfer.id);
+            return Ok(found.entries.iter().find(has_id).cloned());
+        }
+        let feed = client.read_log(position - 1).in_incarnation(incarnation);
+        Ok(feed.limit(1).next().await?.and_then(|mut page| page.pop()))
+    };
+    let entries = stream::iter(sample).map(entry_of);
+    entries.buffered(LOG_READS_AT_ONCE).try_collect().await
 }

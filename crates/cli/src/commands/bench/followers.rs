@@ -163,6 +163,8 @@ impl Followers {
             feeds.settled += &seen.settled;
             tally.wrong += seen.tally.wrong;
             tally.first_wrong = tally.first_wrong.take().or(seen.tally.first_wrong.take());
+            tally.too_old += seen.tally.too_old;
+            tally.latest_too_old = tally.latest_too_old.max(seen.tally.latest_too_old);
             tally.unknown += seen.tally.unknown;
             tally.left_holding.extend(seen.tally.left_holding.drain());
         }
@@ -327,6 +329,7 @@ impl Follower {
                             self.expected.record_accepted(post);
                             record(&mut seen.settled, due.elapsed(), 1);
                         }
+                        (Outcome::TooOld, _) => seen.tally.too_old(post),
                         (outcome, _) => seen
                             .tally
                             .wrong(format!("the post of {hold:?} got: {outcome}")),

@@ -18,10 +18,10 @@ mod workload;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use clap::value_parser;
-use mendlog_client::{AccountId, Options};
+use mendlog_client::{AccountId, Client, Options, Period};
 use rand::seq::SliceRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -186,6 +186,7 @@ pub async fn run(args: Args) -> Result {
     )
     .ok();
     let client = args.cluster.client()?;
+    let first_incarnation = incarnation(&client).await?;
     let expected = Arc::new(ExpectedBalances::open(&client, &args).await?);
     let mut followers = None;
     if args.followers > 0 {
@@ -193,10 +194,7 @@ pub async fn run(args: Args) -> Result {
             .statement(AccountId(expected.first_account), None, 1)
             .await?
             .position;
-        let mut first_entry = client.read_log(0).limit(1);
-        first_entry.next_or_progress().await?;
-        followers =
-            Some(Followers::start(&args, &expected, (first_entry.incarnation(), log_end)).await?);
+        followers = Some(Followers::start(&args, &expected, (first_incarnation, log_end)).await?);
     }
     // Close this client, which would otherwise sit idle for the whole run. The load threads have
     // their own clients, and a new client is made afterwards for the checks.
@@ -208,12 +206,31 @@ pub async fn run(args: Args) -> Result {
         feeds = Some(followers.finish(&expected, stall_timeout, &mut tally).await);
     }
 
-    let checked = match tally.unknown {
-        0 => expected.check(&args.cluster.client()?, &mut tally).await,
+    let client = args.cluster.client()?;
+    let mut checked = match tally.unknown {
+        0 => expected.check(&client, first_incarnation, &mut tally).await,
         unknown => Err(Error::new(format!(
             "the outcome of {unknown} transfers could not be learned"
         ))),
     };
+    // A restore may give up acknowledged transfers and end the feeds, so nothing can be concluded.
+    if tally.wrong > 0
+        && incarnation(&client)
+            .await
+            .is_ok_and(|it| it != first_incarnation)
+    {
+        checked = Err(Error::new(format!(
+            "the ledger was restored during the run, which may explain {} unexpected answers; the first: {}",
+            std::mem::take(&mut tally.wrong),
+            tally.first_wrong.take().unwrap_or_default()
+        )));
+    }
+    if tally.too_old > 0 {
+        eprintln!(
+            "warning: {} transfers were refused as dated outside the ID window",
+            tally.too_old
+        );
+    }
     let report = Report::new(&args, &expected, &tally, feeds.as_ref(), checked.is_ok());
     args.format.print_one(&report, || report.to_string())?;
     if let Some(first) = tally.first_wrong {
@@ -226,4 +243,16 @@ pub async fn run(args: Args) -> Result {
             .help("so the balances were not checked")
             .exit(Exit::NoAnswer)
     })
+}
+
+/// The ledger's incarnation, from a feed of the newest entries, which needs no old history. Only
+/// a bank's feed has messages while the log is idle.
+async fn incarnation(client: &Client) -> Result<u64> {
+    let from_now = Period {
+        since: Some(SystemTime::now()),
+        until: None,
+    };
+    let mut feed = client.read_log(0).during(from_now).of_bank(1).follow();
+    feed.next_or_progress().await?;
+    Ok(feed.incarnation())
 }

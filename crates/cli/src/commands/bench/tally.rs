@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
-use mendlog_client::{AccountId, Receipts, Transfer};
+use mendlog_client::{AccountId, Outcome, Receipts, Transfer};
 
 /// The most transfers that each thread samples at random from the run, to look up afterwards.
 const SAMPLE: usize = 2_500;
@@ -70,6 +70,11 @@ pub struct Tally {
     pub wrong: u64,
     /// A description of the first wrong answer.
     pub first_wrong: Option<String>,
+    /// How many transfers got `TooOld`. That is correct if they were delayed for longer than the ID
+    /// window.
+    pub too_old: u64,
+    /// The latest date of any of those.
+    pub latest_too_old: Option<u64>,
     /// A sample of the acknowledged transfers, with their positions.
     pub sample: Vec<(u64, Transfer)>,
     offered_for_sample: usize,
@@ -93,6 +98,8 @@ impl Tally {
             overloads: 0,
             wrong: 0,
             first_wrong: None,
+            too_old: 0,
+            latest_too_old: None,
             sample: Vec::new(),
             offered_for_sample: 0,
             left_holding: HashSet::new(),
@@ -130,8 +137,31 @@ impl Tally {
         self.first_wrong.get_or_insert(what);
     }
 
+    /// Records that a transfer got `TooOld`.
+    pub fn too_old(&mut self, transfer: &Transfer) {
+        self.too_old += 1;
+        let date = transfer.created_at.unwrap_or(u64::MAX);
+        self.latest_too_old = self.latest_too_old.max(Some(date));
+        if transfer.kind.hold_id().is_some() {
+            self.left_holding.insert(transfer.debit);
+        }
+    }
+
+    /// Records a wrong answer if a transfer with this date got `TooOld` although the ID window,
+    /// which now begins at `window_start`, has not passed it.
+    pub fn check_too_old(&mut self, date: u64, window_start: u64) {
+        if date > window_start {
+            self.wrong(format!(
+                "a transfer dated {date} was called too old, but the ID window begins at {window_start}"
+            ));
+        }
+    }
+
     /// Offers one random transfer of an answered request to the sample (reservoir sampling).
     pub fn maybe_sample(&mut self, transfers: &[Transfer], receipts: &Receipts) {
+        if receipts.outcomes.contains(&Outcome::TooOld) {
+            return;
+        }
         self.offered_for_sample += 1;
         let pick = || {
             let index = rand::random_range(0..transfers.len());
@@ -204,6 +234,8 @@ impl Tally {
         self.overloads += other.overloads;
         self.wrong += other.wrong;
         self.first_wrong = self.first_wrong.or(other.first_wrong);
+        self.too_old += other.too_old;
+        self.latest_too_old = self.latest_too_old.max(other.latest_too_old);
         self.sample.extend(other.sample);
         self.left_holding.extend(other.left_holding);
         self
@@ -253,6 +285,18 @@ mod tests {
 
     fn ms(milliseconds: u64) -> Duration {
         Duration::from_millis(milliseconds)
+    }
+
+    #[test]
+    fn too_old_is_a_wrong_answer_only_for_a_date_in_the_id_window() {
+        let mut tally = Tally::new(ms(1000));
+        let transfer = Transfer::new(AccountId(1), AccountId(2), 1);
+        tally.too_old(&transfer);
+        let date = tally.latest_too_old.unwrap();
+        tally.check_too_old(date, date);
+        assert_eq!(tally.wrong, 0);
+        tally.check_too_old(date, date - 1);
+        assert_eq!(tally.wrong, 1);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! It keeps no progress file, which could be lost or stale. Each line has an ID that is the same on
 //! every run, and the ledger knows which IDs it has seen (see [`crate::once`]).
 
+mod earlier;
 mod sheet;
 
 use std::fs::File;
@@ -13,6 +14,7 @@ use std::time::SystemTime;
 use mendlog_client::{Client, Outcome};
 use serde::Serialize;
 
+use self::earlier::Comparison;
 use self::sheet::{Lines, Sheet};
 use crate::connect::Cluster;
 use crate::error::{Context, Error, Exit, Result};
@@ -34,6 +36,7 @@ The first line names the columns, in any order:
 
 The whole file is checked first, and if any line is malformed nothing runs. Then lines run in order, and one
 that is refused does not stop the rest. If an import is interrupted, run it again: no line runs twice.
+The last line must have a line ending, which shows that it was not cut short.
 
 Examples:
   mendlog import accounts.csv
@@ -86,8 +89,13 @@ pub async fn run(args: Args) -> Result {
         )?,
     };
     match sheet {
-        Sheet::Accounts(lines) => import(&args, lines).await,
-        Sheet::Transfers(mut lines) => {
+        Sheet::Accounts(lines) => import(&args, &lines, None).await,
+        Sheet::Transfers(mut lines, derived) => {
+            let has_own_date: Vec<bool> = lines
+                .items
+                .iter()
+                .map(|it| it.created_at.is_some())
+                .collect();
             if let Some(date) = args.created_at {
                 for transfer in lines
                     .items
@@ -97,12 +105,21 @@ pub async fn run(args: Args) -> Result {
                     *transfer = transfer.clone().with_id_and_date(transfer.id, date);
                 }
             }
-            import(&args, lines).await
+            let comparison = Comparison {
+                lines: &lines,
+                derived: &derived,
+                has_own_date: &has_own_date,
+            };
+            import(&args, &lines, Some(comparison)).await
         }
     }
 }
 
-async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
+async fn import<T: Item>(
+    args: &Args,
+    lines: &Lines<T>,
+    comparison: Option<Comparison<'_>>,
+) -> Result {
     let mut summary = Summary {
         lines: lines.items.len(),
         ..Summary::default()
@@ -113,8 +130,11 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
         });
     }
     let client = args.cluster.client()?;
+    if let Some(comparison) = comparison {
+        comparison.check(&client).await?;
+    }
     let ended = tokio::select! {
-        ended = send(&client, &lines, &mut summary, args.format) => ended,
+        ended = send(&client, lines, &mut summary, args.format) => ended,
         _ = tokio::signal::ctrl_c() => Err(Error::new("interrupted").exit(Exit::NoAnswer)),
     };
 
@@ -133,13 +153,21 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
         .filter(|refusal| refusal.result.outcome == Outcome::TooOld)
         .count();
     let refused = refused.len();
-    args.format.print_one(&summary, || {
+    let has_accepted = accepted + accepted_earlier > 0;
+    args.format.print_one_written(&summary, || {
         format!(
             "of {lines} lines: {accepted} accepted, {accepted_earlier} accepted earlier, {refused} refused"
         )
     })?;
-    ended
-        .map_err(|error| error.help("run the same command again to finish: no line runs twice"))?;
+    if let Err(error) = ended {
+        // The error's own exit code may say that nothing ran, which is true only of the last request.
+        let error = if has_accepted {
+            error.exit(Exit::NoAnswer)
+        } else {
+            error
+        };
+        return Err(error.help("run the same command again to finish: no line runs twice"));
+    }
     if T::MOVES_MONEY && conflicts > 0 {
         return Err(Error::new(format!(
             "{conflicts} of {lines} lines have IDs that belong to different transfers"
@@ -152,16 +180,20 @@ async fn import<T: Item>(args: &Args, lines: Lines<T>) -> Result {
         return Err(Error::new(format!(
             "{too_old} of {lines} lines are dated outside the ID window"
         ))
-        .help("those lines did not run; check their dates and this machine's clock")
-        .help("before you give a line a new ID, see `mendlog lookup ID --since TIME`")
+        .help("do not change --created-at or the dates in this file: its other lines would be paid again")
+        .help("those lines did not run now; `mendlog lookup ID --since TIME` shows whether they ran before their dates")
+        .help("to pay them, put only those lines in a new file, with today's date, and a new --name or new IDs")
         .exit(Exit::IdConflict));
     }
     if refused > 0 {
         return Err(Error::new(format!("{refused} of {lines} lines were refused"))
             .help(
-                "a refusal is final for its ID: to try those lines again, and only those, give them new IDs",
+                "a refusal is final for its ID: to try those lines again, put only them in a new file, with a new --name or new IDs",
             )
-            .exit(Exit::Refused));
+            .exit(match T::MOVES_MONEY && has_accepted {
+                true => Exit::PartlyRefused,
+                false => Exit::Refused,
+            }));
     }
     Ok(())
 }

@@ -29,16 +29,17 @@ const TRANSFER_COLUMNS: Columns = Columns {
     ],
 };
 const MOST_FAULTS_SHOWN: usize = 50;
+const OPEN_QUOTE: &str = "it opens a quote and does not close it";
 
 /// A description of what is wrong with one line.
-type Fault = String;
+pub type Fault = String;
 
 /// The parsed contents of a CSV file.
 pub enum Sheet {
     /// Accounts to open.
     Accounts(Lines<Account>),
-    /// Transfers to make.
-    Transfers(Lines<Transfer>),
+    /// Transfers to make, and for each one how its ID was derived, unless its line gives the ID.
+    Transfers(Lines<Transfer>, Vec<Option<DerivedId>>),
 }
 
 /// The items of a file, in order.
@@ -76,15 +77,37 @@ impl Sheet {
             name,
             seen: HashMap::new(),
         });
-        Lines::read(&bytes, &header, |row| transfer(row, ids.as_mut())).map(Self::Transfers)
+        let mut derived = Vec::new();
+        let lines = Lines::read(&bytes, &header, |row| {
+            let (transfer, id) = transfer(row, ids.as_mut())?;
+            derived.push(id);
+            Ok(transfer)
+        })?;
+        Ok(Self::Transfers(lines, derived))
     }
 }
 
 fn reader(bytes: &[u8]) -> csv::Reader<&[u8]> {
     csv::ReaderBuilder::new()
-        .trim(csv::Trim::All)
+        .trim(csv::Trim::Headers)
         .flexible(true)
         .from_reader(bytes)
+}
+
+/// Whether a quote is still open at the end of `last_record`, which ends with a line ending. The
+/// CSV reader accepts that, and takes all the lines that follow the quote for one field.
+fn leaves_quote_open(last_record: &[u8]) -> bool {
+    let reader = csv::ReaderBuilder::new()
+        .has_headers(false)
+        .flexible(true)
+        .from_reader(last_record.chain(&b"one more line\n"[..]));
+    reader.into_byte_records().count() == 1
+}
+
+/// Whether a field seems to run from a stray quote on one line to another on a later line. It then
+/// has a line break, and the commas of a whole line.
+fn swallows_a_line(field: &str, columns: usize) -> bool {
+    field.contains(['\r', '\n']) && field.matches(',').count() >= columns - 1
 }
 
 fn malformed(message: impl std::fmt::Display) -> Error {
@@ -130,6 +153,12 @@ impl<T: Item> Lines<T> {
         header: &StringRecord,
         mut parse: impl FnMut(Row) -> Result<T, Fault>,
     ) -> Result<Self> {
+        if bytes.last().is_some_and(|byte| !b"\r\n".contains(byte)) {
+            return Err(malformed(
+                "nothing was imported, because the last line has no line ending, so the file may have been cut short",
+            )
+            .help("if the file is whole, add a line ending to it, which changes no line's ID"));
+        }
         let mut lines = Self {
             items: Vec::new(),
             numbers: Vec::new(),
@@ -150,10 +179,17 @@ impl<T: Item> Lines<T> {
             );
             let item = match StringRecord::from_byte_record(record) {
                 Err(_) => Err("it is not UTF-8".to_owned()),
-                Ok(record) if record.len() == header.len() => parse(Row {
-                    header,
-                    record: &record,
-                }),
+                Ok(record) if record.iter().any(|it| swallows_a_line(it, header.len())) => {
+                    Err(OPEN_QUOTE.to_owned())
+                }
+                Ok(record) if record.len() == header.len() => {
+                    // Trim as the reader would have: ASCII white space only.
+                    let record = record.iter().map(str::trim_ascii).collect();
+                    parse(Row {
+                        header,
+                        record: &record,
+                    })
+                }
                 Ok(record) => Err(format!(
                     "it has {} fields, not {}",
                     record.len(),
@@ -169,13 +205,16 @@ impl<T: Item> Lines<T> {
                 Err(fault) => faults.push((number, fault)),
             }
         }
+        if faults.is_empty() && leaves_quote_open(&bytes[counter.offset..]) {
+            faults.push((counter.line, OPEN_QUOTE.to_owned()));
+        }
         if faults.is_empty() {
             faults.extend(lines.broken_chain());
         }
         if faults.is_empty() {
             Ok(lines)
         } else {
-            Err(report(&faults))
+            Err(report(&faults).help("correct them, and run the same command again"))
         }
     }
 
@@ -195,7 +234,8 @@ impl<T: Item> Lines<T> {
     }
 }
 
-fn report(faults: &[(u64, Fault)]) -> Error {
+/// The error that names the faulty lines.
+pub fn report(faults: &[(u64, Fault)]) -> Error {
     let mut text = "nothing was imported, because of these lines:".to_owned();
     for (number, fault) in faults.iter().take(MOST_FAULTS_SHOWN) {
         text += &format!("\n  line {number}: {fault}");
@@ -203,7 +243,7 @@ fn report(faults: &[(u64, Fault)]) -> Error {
     if faults.len() > MOST_FAULTS_SHOWN {
         text += &format!("\n  and {} more", faults.len() - MOST_FAULTS_SHOWN);
     }
-    malformed(text).help("correct them, and run the same command again")
+    malformed(text)
 }
 
 /// Computes line numbers. The CSV reader reports a record as starting where the previous one ended,
@@ -278,7 +318,7 @@ fn account(row: Row) -> Result<Account, Fault> {
     Ok(account)
 }
 
-fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
+fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<(Transfer, Option<DerivedId>), Fault> {
     let timeout = row.optional("timeout_seconds", NUMBER)?;
     let hold = row.optional("hold_id", UUID)?;
     let kind = match (row.word("kind")?.as_str(), timeout, hold) {
@@ -303,9 +343,10 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
         reason: String::new(),
         created_at: None,
     };
+    let mut derived = None;
     transfer.id = match (row.optional("id", UUID)?, ids) {
         (Some(id), _) => id,
-        (None, Some(ids)) => ids.next(&transfer),
+        (None, Some(ids)) => derived.insert(ids.next(&transfer)).id(),
         (None, None) => Err("it has no id, and the import has no --name to make one from")?,
     };
     if let Some(text) = row.optional::<String>("created_at", "text")? {
@@ -314,7 +355,27 @@ fn transfer(row: Row, ids: Option<&mut Ids>) -> Result<Transfer, Fault> {
         transfer = transfer.clone().with_id_and_date(transfer.id, date);
     }
     transfer.check().map_err(|error| error.to_string())?;
-    Ok(transfer)
+    Ok((transfer, derived))
+}
+
+/// What a derived ID is made from.
+#[derive(Clone, Copy)]
+pub struct DerivedId {
+    /// The hash of the import's name and the line's contents. Identical lines share it.
+    pub contents: blake3::Hash,
+    /// Which of the identical lines this is, from 1.
+    pub repeat: u64,
+}
+
+impl DerivedId {
+    /// The transfer ID.
+    pub fn id(self) -> Uuid {
+        let hash = blake3::keyed_hash(self.contents.as_bytes(), &self.repeat.to_le_bytes());
+        uuid::Builder::from_custom_bytes(
+            *hash.as_bytes().first_chunk().expect("a hash is 32 bytes"),
+        )
+        .into_uuid()
+    }
 }
 
 /// Derives a transfer's ID from the import's name, the line's contents, and the number of identical
@@ -329,7 +390,7 @@ struct Ids<'a> {
 }
 
 impl Ids<'_> {
-    fn next(&mut self, transfer: &Transfer) -> Uuid {
+    fn next(&mut self, transfer: &Transfer) -> DerivedId {
         let (kind, detail) = match transfer.kind {
             TransferKind::Immediate => (0, 0),
             TransferKind::Hold { timeout_seconds } => (1, timeout_seconds.into()),
@@ -354,11 +415,10 @@ impl Ids<'_> {
         );
         let repeats = self.seen.entry(contents).or_default();
         *repeats += 1;
-        let hash = blake3::keyed_hash(contents.as_bytes(), &repeats.to_le_bytes());
-        uuid::Builder::from_custom_bytes(
-            *hash.as_bytes().first_chunk().expect("a hash is 32 bytes"),
-        )
-        .into_uuid()
+        DerivedId {
+            contents,
+            repeat: *repeats,
+        }
     }
 }
 
@@ -367,7 +427,7 @@ mod tests {
     use super::*;
 
     fn ids(text: &str, name: &str) -> Vec<Uuid> {
-        let Ok(Sheet::Transfers(lines)) = Sheet::read(text.as_bytes(), Some(name)) else {
+        let Ok(Sheet::Transfers(lines, _)) = Sheet::read(text.as_bytes(), Some(name)) else {
             panic!("{text}")
         };
         lines.items.iter().map(|transfer| transfer.id).collect()
@@ -400,6 +460,42 @@ mod tests {
             ids("from,to,amount,reference\n1,2,5,rent\n", "may")[0].to_string(),
             "c3a961e6-e832-8357-8685-5deee80fa102"
         );
+    }
+
+    /// The IDs are those that the release before level 3 gave to these lines.
+    #[test]
+    fn repeated_padded_quoted_linked_and_dated_lines_keep_the_ids_of_earlier_versions() {
+        let text = "from,to,amount,reference,linked,created_at\r\n\
+                    1,2,5,rent,,\r\n 1 , 2 ,5,\" rent \",true,2027-01-02\r\n\
+                    1,2,5,\"a,\"\"b\"\"\nc\",,\r\n1,2,5,\u{a0}rent\u{a0},,\r\n";
+        let ids: Vec<_> = ids(text, "may").iter().map(Uuid::to_string).collect();
+        assert_eq!(
+            ids,
+            [
+                "c3a961e6-e832-8357-8685-5deee80fa102",
+                "02251909-3b63-8b66-b7cc-0d32440b5426",
+                "300f7ab7-519c-8e1d-8f37-3c0884279091",
+                "ccf67598-d65b-8cfb-9a95-342ec0b3f495"
+            ]
+        );
+    }
+
+    #[test]
+    fn a_file_that_is_cut_short_or_has_a_stray_quote_is_refused() {
+        let header = "from,to,amount,reference\n";
+        for (lines, fault) in [
+            ("1,2,5,Rent\n1,2,250000,", "no line ending"),
+            ("1,2,5,\"Rent\n1,2,700,Gas\n", "line 2: it opens a quote"),
+            ("1,2,5,\"Rent\n1,2,7,\"Gas\n", "line 2: it opens a quote"),
+            ("1,2,5,\"\n1,2,7,\"\n", "line 2: it opens a quote"),
+            ("1,2,5,Gas\n1,2,5,\"Rent for\n", "line 3: it opens a quote"),
+        ] {
+            let error = error_of(&format!("{header}{lines}"), Some("may"));
+            assert!(error.contains(fault), "{lines:?}: {error}");
+        }
+        assert!(error_of("id,bank,currency,overdraft_limit\n1,1,GBP,10", None).contains("ending"));
+        assert_eq!(ids(header, "may"), [] as [Uuid; 0]);
+        assert_eq!(ids(&format!("{header}1,2,5,6\" pipe\n\n"), "may").len(), 1);
     }
 
     #[test]

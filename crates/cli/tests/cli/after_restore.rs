@@ -1,0 +1,213 @@
+//! Tests of what the commands tell a bank around a restore, and of the recipe that banks follow.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
+
+use mendlog_client::{AccountId, Outcome, Transfer, Uuid};
+use rustix::process::Signal;
+
+use crate::bench;
+use crate::cluster::{Cluster, eventually, signal};
+use crate::payments::{balance, json_of};
+
+/// One replica with an archive. Accounts 1 and 3 may be overdrawn, and account 2 may not.
+async fn archiving() -> Cluster {
+    let cluster = without_accounts().await;
+    for flags in ["1 3 --overdraft-limit 1000000", "2"] {
+        let line = format!("account create {flags} --bank 1 --currency GBP");
+        cluster.run(&line).assert_ok();
+    }
+    cluster
+}
+
+async fn without_accounts() -> Cluster {
+    let mut cluster = Cluster::formatted(1);
+    fs::create_dir(cluster.root().join("archive")).unwrap();
+    cluster.add_flags([archive_flag(&cluster)]);
+    cluster.start([0]).settle().await;
+    cluster
+}
+
+fn archive_flag(cluster: &Cluster) -> String {
+    format!("--archive=file://{}/archive", cluster.root().display())
+}
+
+/// Waits until the archive has the whole log, loses the disk, restores to `target`, and opens.
+async fn restore(cluster: &mut Cluster, target: &str) {
+    eventually(async || {
+        let status = cluster.replica(0).status().await.unwrap();
+        match status.archive.stores[0].uploaded_position >= status.commit_position {
+            true => Ok(()),
+            false => Err(format!("{status:?}")),
+        }
+    })
+    .await;
+    cluster.kill([0]);
+    fs::remove_dir_all(cluster.data(0)).unwrap();
+    let archive = archive_flag(cluster);
+    let line = format!("restore {archive} {target} --yes --data 0");
+    cluster.run(&line).assert_ok();
+    cluster.start([0]).run("open").assert_ok();
+}
+
+fn pay(debit: u64, credit: u64, amount: u64) -> Transfer {
+    Transfer::new(AccountId(debit), AccountId(credit), amount)
+}
+
+#[tokio::test]
+async fn the_time_that_the_log_prints_for_an_entry_names_that_entry() {
+    let mut cluster = archiving().await;
+    let client = cluster.client();
+    let good = pay(1, 2, 200);
+    let position = client.pay(good.clone()).await.unwrap();
+    client.pay(pay(1, 2, 999)).await.unwrap();
+    let log = cluster.run("log").assert_ok();
+    let line = log.lines().find(|it| it.contains(&good.id.to_string()));
+    let time = line.unwrap().split_whitespace().nth(1).unwrap();
+
+    let found = json_of(&cluster, &format!("position-at {time}"))["position"].take();
+    assert!(
+        found.as_u64() >= Some(position),
+        "{found} is before {position}"
+    );
+    let page = json_of(&cluster, &format!("statement 2 --until {time} --limit 1"));
+    assert_eq!(page["balances"][0], 200);
+    restore(&mut cluster, &format!("--to-time {time}")).await;
+    assert_eq!(balance(&cluster, 2), 200);
+}
+
+#[tokio::test]
+async fn a_position_alone_names_no_payment_to_return_after_a_restore() {
+    let mut cluster = archiving().await;
+    let client = cluster.client();
+    let kept = client.pay(pay(1, 2, 10)).await.unwrap();
+    let kept_return = format!(
+        "return --position {kept} --amount 1 --id {}",
+        Uuid::new_v4()
+    );
+    let kept = json_of(&cluster, &kept_return)["position"].take();
+    let lost = pay(3, 2, 25);
+    client.pay(lost.clone()).await.unwrap();
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+
+    let other = pay(1, 2, 7000);
+    let reused = client.pay(other.clone()).await.unwrap();
+    let by_position = format!("--position {reused} --id {}", Uuid::new_v4());
+    cluster
+        .run(&format!("return {by_position}"))
+        .assert_fails(2, "give the payment's ID too");
+    cluster
+        .run(&format!("return {} {by_position}", lost.id))
+        .assert_fails(4, &format!("is {}", other.id));
+    assert!(cluster.run(&kept_return).assert_ok().starts_with("already"));
+    assert_eq!(balance(&cluster, 2), 7009);
+    cluster
+        .run(&format!("return {} {by_position}", other.id))
+        .assert_ok();
+}
+
+#[tokio::test]
+async fn a_follower_is_not_told_to_go_on_from_a_position_that_was_given_up() {
+    let mut cluster = archiving().await;
+    let client = cluster.client();
+    let kept = client.pay(pay(1, 2, 1)).await.unwrap();
+    let lost = pay(1, 2, 2);
+    client.pay(lost.clone()).await.unwrap();
+    let errors = cluster.root().join("errors");
+    let mut command = cluster.command();
+    command.args(["log", "--follow"]).stdout(Stdio::piped());
+    let mut follower = command
+        .stderr(File::create(&errors).unwrap())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains(&lost.id.to_string())));
+
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    let exit = eventually(async || follower.try_wait().unwrap().ok_or("it runs".into())).await;
+    let said = fs::read_to_string(errors).unwrap();
+    assert_eq!(exit.code(), Some(1));
+    assert!(said.contains(&format!("after position {kept}")), "{said}");
+    assert!(!said.contains("go on with"), "{said}");
+    follower.wait().unwrap();
+}
+
+#[tokio::test]
+async fn the_benchmark_does_not_call_the_effects_of_a_restore_a_bug() {
+    let mut cluster = without_accounts().await;
+    let line = "bench --rate 200 --duration 8s --accounts 4 --first-account 1 --json";
+    let running = bench::started(&cluster, line).await;
+    // Wait for many transfers, so that the benchmark has been told of some that are then given up.
+    let client = cluster.client();
+    let kept = eventually(async || {
+        let page = client.statement(AccountId(1), None, 100).await.unwrap();
+        let oldest = page.entries.get(99).ok_or("too few transfers")?;
+        Ok(oldest.position)
+    })
+    .await;
+    signal(&running, Signal::STOP);
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    signal(&running, Signal::CONT);
+
+    let (code, report) = bench::finish(running);
+    assert!(code == Some(5) && report["checked"] == false, "{report}");
+}
+
+/// What the recipe in docs/clients.md says to do with each kind of record. The test reads the
+/// recipe's table, so that it follows the advice that banks are given.
+fn is_sent_again(record: &str) -> bool {
+    let page = include_str!("../../../../docs/clients.md");
+    let row = page
+        .lines()
+        .find_map(|line| line.strip_prefix(&format!("| {record} | ")));
+    let advice = row.unwrap_or_else(|| panic!("the recipe has no row for {record:?}"));
+    advice.starts_with("Send it again")
+}
+
+#[tokio::test]
+async fn a_bank_that_follows_the_recipe_after_a_restore_pays_each_invoice_once() {
+    const KEPT: &str = "Accepted, at a position that still stands";
+    const LOST: &str = "Accepted, at a later position";
+    const REFUSED: &str = "Refused";
+    const RELEASED: &str = "A hold that was given up, and had been voided or had expired";
+    const UNKNOWN: &str = "No answer";
+    let mut cluster = archiving().await;
+    let client = cluster.client();
+    let mut outbox = Vec::new();
+    let mut send = async |record, transfer: Transfer| {
+        let receipts = client.submit(vec![transfer.clone()]).await.unwrap();
+        assert_eq!(receipts.outcomes == [Outcome::Accepted], record != REFUSED);
+        outbox.push((record, transfer));
+        receipts.first_position
+    };
+    send(UNKNOWN, pay(1, 2, 400)).await;
+    let kept = send(KEPT, pay(1, 2, 600)).await;
+
+    // Account 2 is short for a moment, so an invoice of 300 is refused, and then paid under a new ID.
+    let hour = Duration::from_secs(3600);
+    let hold = Transfer::hold(AccountId(2), AccountId(1), 900, hour);
+    send(RELEASED, hold.clone()).await;
+    send(REFUSED, pay(2, 3, 300)).await;
+    client.pay(hold.void()).await.unwrap();
+    send(LOST, pay(2, 3, 300)).await;
+    let hold = Transfer::hold(AccountId(2), AccountId(3), 50, hour);
+    send(LOST, hold.clone()).await;
+    send(LOST, hold.post(50)).await;
+    send(
+        UNKNOWN,
+        pay(2, 3, 7).with_id_and_date(Uuid::new_v4(), SystemTime::now()),
+    )
+    .await;
+    let ids = [1, 2, 3].map(AccountId);
+    let before = client.accounts(&ids).await.unwrap();
+
+    restore(&mut cluster, &format!("--to-position {kept}")).await;
+    for (record, transfer) in outbox {
+        if is_sent_again(record) {
+            client.pay(transfer).await.unwrap();
+        }
+    }
+    assert_eq!(client.accounts(&ids).await.unwrap(), before);
+}
