@@ -586,8 +586,16 @@ impl Archive {
         from: u64,
     ) -> impl Iterator<Item = Result<Object, Outage>> {
         let after = prefix.directory(self.geometry, Address::Log(from));
+        // Ignore a key that is not in the directory of its blocks, where no reader would look.
+        let geometry = self.geometry;
+        let is_in_place = move |object: &Object| {
+            let directory = |index| prefix.directory(geometry, Address::Log(index));
+            let mut ends = [object.blocks.start, object.blocks.end - 1].into_iter();
+            ends.all(|index| object.key.starts_with(&directory(index)))
+        };
+        let parse = move |key| Object::parse(key).filter(is_in_place);
         list_keys(self.bucket(), prefix.log(), after)
-            .filter_map(|key| key.map(Object::parse).transpose())
+            .filter_map(move |key| key.map(parse).transpose())
     }
 
     /// Writes an epoch marker. The caller must have uploaded the checkpoint and all the history

@@ -177,6 +177,9 @@ pub fn explain(error: RestoreError) -> Error {
         RestoreError::HasRun => failure
             .help("to add a replica to it, start that on an empty directory, and it rebuilds from its peers")
             .help("to restore again, give only empty directories, and no --confirm"),
+        RestoreError::StalePlan(_) => failure
+            .help("nothing was changed; to go on with that plan, give the flags that it was made with")
+            .help("if the old cluster has run since, give empty directories and no --confirm, to make a new plan"),
         RestoreError::UnknownEntry(_) | RestoreError::NewerLevel(_) => failure.help("run the version of mendlog that the replicas run"),
         RestoreError::Diverged(_) => {
             failure.help("if this is the version that the replicas ran, that is a bug in mendlog: please report it")

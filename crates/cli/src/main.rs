@@ -26,6 +26,7 @@ mod tuning;
 use std::process::ExitCode;
 
 use clap::Parser;
+use rustix::process::{Resource, getrlimit, setrlimit};
 
 /// The package's version and the commit that it was built from, as `build.rs` finds them.
 const VERSION: &str = env!("MENDLOG_VERSION");
@@ -41,11 +42,20 @@ struct Cli {
 fn main() -> ExitCode {
     abort_on_panic();
     allocator::configure();
+    raise_open_file_limit();
     let cli = settings::parse::<Cli>();
     match cli.and_then(|cli| cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }
+}
+
+/// Raises the soft limit on open files to the hard limit. The usual 1,024 is too few for a command
+/// that opens several directories. If this fails, whatever needs more descriptors reports it.
+fn raise_open_file_limit() {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    _ = setrlimit(Resource::Nofile, limit);
 }
 
 /// Makes a panic on any thread abort the process. A replica is designed to survive a crash, but not

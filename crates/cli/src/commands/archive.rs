@@ -168,7 +168,7 @@ impl Verify {
         for epoch in &check.epochs()[self.first_epoch(&check)..] {
             let checked = check.check_epoch(epoch, &progress).map_err(explain)?;
             progress.clear();
-            is_intact &= checked.missing.is_empty();
+            is_intact &= checked.is_intact();
             self.print_checked(store, Some(epoch.number), epoch.start, epoch.end, &checked)?;
         }
         let (checked, end) = check.check_newest(&progress).map_err(explain)?;
@@ -178,7 +178,7 @@ impl Verify {
             .last()
             .map_or(Head::GENESIS, |epoch| epoch.end);
         self.print_checked(store, None, start, end, &checked)?;
-        Ok(is_intact && checked.missing.is_empty())
+        Ok(is_intact && checked.is_intact())
     }
 
     fn first_epoch(&self, check: &ArchiveCheck) -> usize {
@@ -201,7 +201,10 @@ impl Verify {
             .missing
             .iter()
             .map(|it| format!("{} blocks from {}", it.count, it.first));
-        let missing: Vec<String> = missing.collect();
+        let markers = checked.unreadable_markers.iter();
+        let markers = markers.map(|segments| format!("the epoch marker for {segments} segments"));
+        let missing: Vec<String> = missing.chain(markers).collect();
+        let later: Vec<u64> = checked.later_logs.iter().map(|it| it.incarnation).collect();
         let time = output::time(end.time.0);
         let line = json!({
             "store": store,
@@ -211,6 +214,7 @@ impl Verify {
             "through_time": time,
             "intact_blocks": checked.intact_blocks,
             "missing": missing,
+            "incarnations_with_later_entries": later,
         });
         self.format.print_one(&line, || {
             let what = epoch.map_or("newest checkpoint and log".to_owned(), |number| {
@@ -230,6 +234,12 @@ impl Verify {
             }
             if missing.len() > MAX_LISTED {
                 text += &format!("\n    and of {} more stretches", missing.len() - MAX_LISTED);
+            }
+            for other in &later {
+                text += &format!(
+                    "\n    incarnation {other} has later entries, which this one lacks; \
+                     check it with --incarnation {other}"
+                );
             }
             text
         })

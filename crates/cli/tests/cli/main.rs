@@ -31,6 +31,7 @@ mod receipt_commands;
 mod receipt_keys;
 mod recover;
 mod reference;
+mod restore;
 mod s3;
 mod scheme;
 mod simulate;

@@ -45,6 +45,8 @@ pub(super) struct Target {
     probed_lineage: Option<u64>,
     /// Whether a probe has found that nothing may be written until the lineage is known.
     is_undecided: bool,
+    /// Whether a probe has been able to record that a restored cluster has started.
+    has_announced_start: bool,
     relist_at: Instant,
     probes: Streak,
     /// The consecutive failures of log uploads and of the steps of passes.
@@ -135,6 +137,7 @@ impl Target {
             lineage: None,
             probed_lineage: None,
             is_undecided: false,
+            has_announced_start: false,
             relist_at: cx.now,
             probes: Streak::default(),
             writes: Streak::default(),
@@ -335,7 +338,12 @@ impl Target {
         let awaits_lineage = self.is_undecided && self.lineage.is_none();
         let may_write = replica.is_trusted && knows_epochs && !awaits_lineage;
         let has_new_lineage = self.lineage.is_some() && !self.knows_standing();
+        let is_restored = cx
+            .founding
+            .is_some_and(|it| it.incarnation != 0 && self.lineage == Some(it.incarnation));
+        let announces_start = is_restored && may_write && !self.has_announced_start;
         let has_reason = self.probe.has_news
+            || announces_start
             || has_new_lineage
             || may_write && self.id.is_none()
             || cx.now >= self.probe.due_at;
@@ -343,6 +351,7 @@ impl Target {
             return;
         }
         self.probe.started_at = Some(cx.now);
+        self.has_announced_start |= announces_start;
         self.probe.lineage = self.lineage.or(cx.founding.map(|it| it.incarnation));
         self.probe.is_for_news = std::mem::take(&mut self.probe.has_news);
         let relist = (may_write && self.id.is_some() && cx.now >= self.relist_at).then(|| {

@@ -147,6 +147,13 @@ impl Chain {
         }
     }
 
+    /// Appends a chain that starts at this one's end.
+    pub fn append(&mut self, more: Self) {
+        assert_eq!(more.start, self.end());
+        self.waypoints.extend(more.waypoints);
+        self.raises.extend(more.raises);
+    }
+
     /// The chain's blocks from index `from` on, with one [`Run`] for each archive part.
     pub fn runs(&self, from: u64) -> Vec<Run> {
         let starts = std::iter::once(&self.start).chain(&self.waypoints);
@@ -179,9 +186,11 @@ impl Chain {
             }
         }
         let part_blocks = source.part_blocks();
-        let all: Vec<Range<u64>> = parts(start.blocks..listed_end, part_blocks).collect();
+        // Take the parts a wave at a time, since one stray key can put `listed_end` anywhere.
+        let mut all = parts(start.blocks..listed_end, part_blocks).peekable();
         let mut chain = Self::at(start);
-        for wave in all.chunks(PARTS_AT_ONCE) {
+        while all.peek().is_some() {
+            let wave: &[Range<u64>] = &all.by_ref().take(PARTS_AT_ONCE).collect::<Vec<_>>();
             let read_first_store = |part: &Range<u64>| {
                 let mut successors = Successors::default();
                 successors.add_part(&source.archives()[0], part.start / part_blocks)?;

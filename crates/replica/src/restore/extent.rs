@@ -82,7 +82,8 @@ impl Extent {
 pub(super) fn parts(indexes: Range<u64>, part_blocks: u64) -> impl Iterator<Item = Range<u64>> {
     let numbers = indexes.start / part_blocks..indexes.end.div_ceil(part_blocks);
     let part = move |number: u64| {
-        (number * part_blocks).max(indexes.start)..((number + 1) * part_blocks).min(indexes.end)
+        (number * part_blocks).max(indexes.start)
+            ..(number + 1).saturating_mul(part_blocks).min(indexes.end)
     };
     numbers.map(part).filter(|part| !part.is_empty())
 }

@@ -111,8 +111,10 @@ enum Progress {
     /// The disk is empty, apart perhaps from a partly written or damaged marker file.
     Empty,
     Begun,
-    /// The restore has finished on this disk, or a replica has already run on it.
+    /// The restore has finished on this disk.
     Finished,
+    /// A replica has installed a view on this disk, so the restored cluster has run.
+    Used,
 }
 
 impl Plan {
@@ -136,15 +138,23 @@ impl Plan {
         destinations: &[Destination],
     ) -> Result<(), RestoreError> {
         let mut unclaimed = Vec::new();
+        let mut is_any_used = false;
+        let mut is_any_begun = false;
         for destination in destinations {
-            if self.progress_on(destination)? == Progress::Empty {
-                unclaimed.push(destination);
+            match self.progress_on(destination)? {
+                Progress::Empty => unclaimed.push(destination),
+                Progress::Begun => is_any_begun = true,
+                Progress::Finished => {}
+                Progress::Used => is_any_used = true,
             }
         }
         // Once the restored cluster has run, refuse to restore another disk for it. That replica
         // may since have acknowledged entries on a disk that was then lost. A freshly restored disk
         // would not show them, so it would be as dangerous as an old copy of a disk.
-        if !unclaimed.is_empty() && self.has_run(sources)? {
+        // The same goes for a disk that was claimed and not finished: its replica may have been
+        // started on another directory meanwhile.
+        let makes_disks = !unclaimed.is_empty() || is_any_begun;
+        if makes_disks && (is_any_used || self.has_run(sources)?) {
             return Err(RestoreError::HasRun);
         }
         for &Destination {
@@ -183,7 +193,7 @@ impl Plan {
                     return Err(io::Error::other("the directory has been emptied").into());
                 }
                 Progress::Begun => unfinished.push(destination),
-                Progress::Finished => installed.already.push(destination.replica),
+                Progress::Finished | Progress::Used => installed.already.push(destination.replica),
             }
         }
         if unfinished.is_empty() {
@@ -269,6 +279,8 @@ impl Plan {
             == self.first_state(PruneFloor::default()).critical.hard_state;
         Ok(if is_unused && !is_marked_finished {
             Progress::Begun
+        } else if state.critical.hard_state.log_view > self.founding.first_view() {
+            Progress::Used
         } else {
             Progress::Finished
         })

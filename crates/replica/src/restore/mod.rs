@@ -19,12 +19,16 @@
 mod chain;
 mod extent;
 mod install;
+mod losses;
 mod plan;
 mod publish;
 mod replay;
+mod roll_call;
 mod salvage;
+mod search;
 mod source;
 mod verify;
+mod watched_disk;
 
 use std::io;
 
@@ -34,10 +38,13 @@ use mendlog_store::Address;
 
 pub use chain::Target;
 pub use install::{Destination, Installed};
+pub use losses::{Assessment, Lost, Warning};
 use parking_lot::Mutex;
 pub use plan::{Plan, Settings};
 pub use replay::{Replay, Replayed};
+pub use roll_call::RollCall;
 pub use salvage::SalvageReport;
+pub use search::OtherLog;
 pub use source::Sources;
 pub use verify::{ArchiveCheck, Checked, MissingBlocks};
 
@@ -133,10 +140,16 @@ pub enum RestoreError {
     /// A directory is neither empty nor part of this restore.
     #[error("it holds something other than this restore for replica {0}")]
     NotEmpty(ReplicaId),
-    /// The restored cluster has already logged new entries, so a directory restored now would be
-    /// out of date.
-    #[error("the restored cluster has already logged new entries")]
+    /// The restored cluster has been started, so a directory restored now could be out of date.
+    #[error("the restored cluster has been started, and may have already logged new entries")]
     HasRun,
+    /// A plan that was begun and never published is not the plan that would be made now, which
+    /// would keep the log up to this position.
+    #[error(
+        "an unfinished restore was begun with a plan that no longer fits the stores and disks \
+         that were given, whose log ends at position {0}"
+    )]
+    StalePlan(Position),
     /// The log has an entry, at this position, that only a newer version of mendlog can apply.
     #[error("the entry at position {0} is of a kind that this version of mendlog does not know")]
     UnknownEntry(Position),

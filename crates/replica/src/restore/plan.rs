@@ -1,18 +1,20 @@
 //! Decides what a restored cluster will hold. A plan is made once and then carried out on any
 //! number of machines, so that the machines agree even if the archive changes meanwhile.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Level};
 use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId, Restored};
 use mendlog_state::{Checkpoint, Manifest};
-use mendlog_store::{Batch, LogBlock};
+use mendlog_store::{Batch, Geometry, LogBlock};
 
 use super::chain::{Chain, Run, Target};
 use super::extent::{Extent, Needed};
-use super::salvage::{self, SalvageReport};
-use super::source::{Contents, Source, Sources, expect_no_later_log};
+use super::salvage::{self, SalvageReport, Surveyed};
+use super::search::{Findings, Found, Search, other_logs};
+use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
 use super::{History, Host, RestoreError, Stage, map_in_waves};
-use crate::recovery::Report;
 use crate::{Cluster, Founding};
 
 /// The high 64 bits of the client ID under which a `Restored` entry is logged. The low 64 bits are
@@ -73,6 +75,9 @@ pub struct Plan {
     /// The batches that the restore creates after `chain`. If the target is inside a batch, the
     /// first holds that batch's requests up to the target. The last holds the `Restored` entry.
     new_batches: Vec<Batch>,
+    /// `None` if the plan was read back from a disk or a bucket.
+    #[borsh(skip)]
+    pub(super) findings: Option<Findings>,
 }
 
 /// The ledger and incarnation that a plan starts from.
@@ -81,7 +86,11 @@ struct Parent {
     cluster: Cluster,
     /// The generation (count of recoveries and restores) that the new incarnation gets.
     next_generation: u64,
-    disks: Option<Report>,
+    disks: Option<Surveyed>,
+    /// See [`Contents::rivals`].
+    rivals: Vec<Founding>,
+    /// See [`Contents::predecessors`].
+    predecessors: Vec<Founding>,
 }
 
 impl Plan {
@@ -108,9 +117,13 @@ impl Plan {
         let source = Source::new(sources, ledger, geometry, &[incarnation])?;
         let target = settings.target;
 
+        let epochs = match has_archive {
+            true => source.epochs()?,
+            false => Epochs::default(),
+        };
         let checkpoints = match &parent.disks {
-            Some(report) if !has_archive => salvage::checkpoints(&source, report)?,
-            _ => source.epochs()?.iter().map(|epoch| epoch.base).collect(),
+            Some(disks) if !has_archive => salvage::checkpoints(&source, &disks.report)?,
+            _ => epochs.readable.iter().map(|epoch| epoch.base).collect(),
         };
         let (earlier, later) =
             checkpoints.split_at(checkpoints.partition_point(|it| target.keeps(it.head)));
@@ -132,18 +145,30 @@ impl Plan {
 
         let start = base.map_or(Head::GENESIS, |base| base.head);
         let limit = later.first().map_or(u64::MAX, |next| next.head.blocks);
-        let (mut chain, listed_end) = Chain::follow(&source, host, start, target, limit)?;
-        let archived = chain.end();
-        let salvage = match &parent.disks {
-            Some(report) if target.keeps(archived) => {
-                Some(salvage::extend(&mut chain, &source, host, report)?)
-            }
-            _ => None,
+        // A restored incarnation gave up whatever its predecessors have beyond its fork.
+        let is_restored = Self::read(sources, parent.founding, geometry)?.is_some();
+        let predecessors = parent.predecessors.iter().filter(|_| !is_restored);
+        let open = |it: &Founding| Source::new(sources, ledger, geometry, &[it.incarnation]);
+        let search = Search {
+            source: &source,
+            host,
+            target,
+            limit,
+            disks: parent.disks.as_ref(),
+            earlier: predecessors.map(open).collect::<Result<_, _>>()?,
         };
+        let Found {
+            chain,
+            archived,
+            committed,
+            listed_end,
+            mut salvage,
+        } = search.run(start)?;
         let end = chain.end();
         let stranded_blocks = if target.keeps(end) {
             let on_disks = salvage.map_or(0, |it| it.stranded_blocks);
-            listed_end.saturating_sub(end.blocks).max(on_disks)
+            let known_end = listed_end.max(epochs.marked_end());
+            known_end.saturating_sub(end.blocks).max(on_disks)
         } else {
             0
         };
@@ -157,6 +182,30 @@ impl Plan {
         let parent_hash = last_block_of(kept)?;
 
         let level = level_at_end(&source, base, &cut)?;
+        let reaches_target = !target.keeps(end) || target == Target::Position(end.position);
+        let wanted = if reaches_target { &cut } else { &chain };
+        let added = |other| Self::blocks_added_by(sources, other, geometry);
+        let others = other_logs(
+            sources,
+            &source,
+            wanted,
+            reaches_target,
+            parent.rivals,
+            added,
+        )?;
+        let is_end_proven = salvage.is_some_and(|it| it.is_complete);
+        // Only this flag is stored with the plan, so it must not be set if there is any doubt.
+        if let Some(salvage) = &mut salvage {
+            salvage.is_complete &= others.is_empty() && stranded_blocks == 0;
+        }
+        let findings = Findings {
+            reaches_target,
+            is_end_proven,
+            committed,
+            has_unreadable_marker: !epochs.unreadable_markers.is_empty(),
+            other_logs: others.iter().map(|it| it.incarnation).collect(),
+        };
+        source.expect_all_opened()?;
         let cluster = Cluster {
             name: settings.name.clone().unwrap_or(parent.cluster.name),
             replicas: settings.replicas.unwrap_or(parent.cluster.replicas),
@@ -189,7 +238,46 @@ impl Plan {
                 .into_iter()
                 .chain([seal_restored(founding, kept, restored)])
                 .collect(),
+            findings: Some(findings),
         })
+    }
+
+    /// Makes a stored plan again from the sources as they are now, unless it has been published.
+    /// Until then nothing has stopped the old cluster, which may have taken more payments. Returns
+    /// the new plan, which is the same one or else an error.
+    ///
+    /// `from` is the incarnation that the operator names now, if any.
+    pub fn renew(
+        &self,
+        sources: &Sources,
+        from: Option<u64>,
+        host: &dyn Host,
+    ) -> Result<Option<Self>, RestoreError> {
+        if self.is_rehearsal || self.is_published(sources)? {
+            return Ok(None);
+        }
+        let settings = Settings {
+            target: self.target,
+            from,
+            name: Some(self.cluster.name.clone()),
+            replicas: Some(self.cluster.replicas),
+            is_rehearsal: false,
+        };
+        let now = Self::new(sources, &settings, host)?;
+        if now.founding != self.founding {
+            return Err(RestoreError::StalePlan(now.kept.position));
+        }
+        Ok(Some(now))
+    }
+
+    /// The log blocks that the restore which made an incarnation created, if a restore made it.
+    pub(super) fn blocks_added_by(
+        sources: &Sources,
+        founding: Founding,
+        geometry: Geometry,
+    ) -> Result<Option<Range<u64>>, RestoreError> {
+        let plan = Self::read(sources, founding, geometry)?;
+        Ok(plan.map(|it| it.chain.end().blocks..it.head().blocks))
     }
 
     /// The end of the restored log, whose last entry is the `Restored` one.
@@ -229,6 +317,17 @@ impl Parent {
             return Ok(Self::of_disks(salvage::survey(&sources.disks, None)?));
         }
         let contents = Contents::read(&sources.buckets)?;
+        let mut parent = Self::choose(sources, &contents, wanted)?;
+        parent.rivals = contents.rivals(parent.founding);
+        parent.predecessors = contents.predecessors(parent.founding);
+        Ok(parent)
+    }
+
+    fn choose(
+        sources: &Sources,
+        contents: &Contents,
+        wanted: Option<u64>,
+    ) -> Result<Self, RestoreError> {
         let founding = contents.choose(wanted)?;
         let identity = &contents.identity;
         let first_cluster = Cluster {
@@ -256,14 +355,16 @@ impl Parent {
             cluster,
             next_generation,
             disks: None,
+            rivals: Vec::new(),
+            predecessors: Vec::new(),
         };
         if sources.disks.is_empty() {
             return Ok(archived);
         }
 
-        let report = salvage::survey(&sources.disks, Some(archived.cluster.clone()))?;
-        let had_superblock = report.previous.is_some();
-        let disks = Self::of_disks(report);
+        let surveyed = salvage::survey(&sources.disks, Some(archived.cluster.clone()))?;
+        let had_superblock = surveyed.report.previous.is_some();
+        let disks = Self::of_disks(surveyed);
         if disks.founding.ledger != founding.ledger {
             return Err(RestoreError::MixedLedgers);
         }
@@ -290,7 +391,8 @@ impl Parent {
         }
     }
 
-    fn of_disks(report: Report) -> Self {
+    fn of_disks(surveyed: Surveyed) -> Self {
+        let report = &surveyed.report;
         Self {
             founding: report.previous.unwrap_or(Founding {
                 incarnation: 0,
@@ -298,7 +400,9 @@ impl Parent {
             }),
             cluster: report.cluster.clone(),
             next_generation: report.founding.generation(),
-            disks: Some(report),
+            disks: Some(surveyed),
+            rivals: Vec::new(),
+            predecessors: Vec::new(),
         }
     }
 }

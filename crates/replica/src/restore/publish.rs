@@ -55,12 +55,24 @@ impl Plan {
         Ok(None)
     }
 
-    /// Whether the archive shows that the restored cluster has logged any block after the
-    /// `Restored` entry.
+    /// Whether some bucket has the new incarnation's origin, which is written last.
+    pub(super) fn is_published(&self, sources: &Sources) -> Result<bool, RestoreError> {
+        for archive in self.archives(sources, self.founding.incarnation) {
+            match archive.origin() {
+                Ok(_) | Err(MetadataError::Damaged) => return Ok(true),
+                Err(MetadataError::Absent) => {}
+                Err(other) => return Err(other.into()),
+            }
+        }
+        self.has_run(sources)
+    }
+
+    /// Whether the archive shows that the restored cluster has formed a view, or has logged any
+    /// block after the `Restored` entry.
     pub fn has_run(&self, sources: &Sources) -> Result<bool, RestoreError> {
         let end = self.head().blocks;
         for archive in self.archives(sources, self.founding.incarnation) {
-            if archive.last_listed(end..end + 1)? > end {
+            if archive.has_started()? || archive.last_listed(end..end + 1)? > end {
                 return Ok(true);
             }
         }
@@ -154,7 +166,7 @@ impl Plan {
             .try_for_each(|archive| archive.put_plan(self))?)
     }
 
-    fn archives(&self, sources: &Sources, incarnation: u64) -> Vec<Archive> {
+    pub(super) fn archives(&self, sources: &Sources, incarnation: u64) -> Vec<Archive> {
         let ledger = self.founding.ledger;
         let geometry = self.cluster.geometry;
         let buckets = sources.buckets.iter().cloned();

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head, ReplicaId};
+use mendlog_base::{Hash, Head, Position, ReplicaId};
 use mendlog_state::Checkpoint;
-use mendlog_store::{Address, Disk, LogBlock, Store};
+use mendlog_store::{Address, Disk, LogBlock};
 
 use super::chain::Chain;
 use super::extent::parts;
@@ -39,12 +39,19 @@ pub struct SalvageReport {
     pub(super) stranded_blocks: u64,
 }
 
+/// What the surviving disks hold.
+pub(super) struct Surveyed {
+    pub report: Report,
+    /// The commit point of each disk, in the order in which the disks were given.
+    commits: Vec<Position>,
+}
+
 /// Surveys the disks, and chooses the log to keep. A disk that has lost its superblock is assumed
 /// to belong to the same cluster as the other disks, or to `cluster` if no disk has a superblock.
 pub(super) fn survey(
     disks: &[Arc<dyn Disk>],
     cluster: Option<Cluster>,
-) -> Result<Report, RestoreError> {
+) -> Result<Surveyed, RestoreError> {
     let blame = |nth| move |error| RestoreError::Salvage(Some(nth), error);
     let mut surveys = Vec::new();
     let mut unassigned = Vec::new();
@@ -77,11 +84,16 @@ pub(super) fn survey(
     }
     let (places, surveys): (Vec<usize>, Vec<Survey>) = surveys.into_iter().unzip();
     let plan = recovery::Plan::new(&surveys).map_err(|error| RestoreError::Salvage(None, error))?;
+    let mut commits = vec![Position(0); disks.len()];
     for (nth, survey) in places.into_iter().zip(&surveys) {
+        let mut reports = plan.report().disks.iter();
+        let own = reports.find(|it| it.replica == survey.replica());
+        commits[nth] = own.map_or(Position(0), |it| it.committed);
         plan.compare_commits(disks[nth].clone(), survey.replica())
             .map_err(blame(nth))?;
     }
-    Ok(plan.report().clone())
+    let report = plan.report().clone();
+    Ok(Surveyed { report, commits })
 }
 
 /// The checkpoints on the disks, oldest first, leaving out any beyond the end of the log that
@@ -100,18 +112,20 @@ pub(super) fn checkpoints(
     Ok(found)
 }
 
-/// Extends the chain to the end of the disks' log, if that log continues the chain. If some block
-/// has no intact copy, the chain is extended only up to that block.
+/// Extends the chain to `end`, a point in the disks' log, if that log continues the chain. If some
+/// block has no intact copy, the chain is extended only up to that block.
 pub(super) fn extend(
     chain: &mut Chain,
     source: &Source,
     host: &dyn Host,
-    report: &Report,
+    disks: &Surveyed,
+    end: Head,
 ) -> Result<SalvageReport, RestoreError> {
-    let (continues, stranded_blocks) = match extend_to_end(chain, source, host, report) {
+    let report = &disks.report;
+    let (continues, stranded_blocks) = match extend_to_end(chain, source, host, report, end) {
         Err(RestoreError::Missing(Address::Log(lost))) => {
-            extend_to_hole(chain, source, lost);
-            (false, report.kept.blocks - chain.end().blocks)
+            extend_to_hole(chain, source, disks, lost);
+            (false, end.blocks - chain.end().blocks)
         }
         result => (result?, 0),
     };
@@ -123,7 +137,7 @@ pub(super) fn extend(
     })
 }
 
-/// Reads the disks' log backward from its end to the end of the chain. If that log continues the
+/// Reads the disks' log backward from `last` to the end of the chain. If that log continues the
 /// chain, this extends the chain and returns true. If it does not, this returns false, or fails if
 /// the disks had committed at least as many blocks as the chain has, since the two logs have then
 /// forked.
@@ -132,15 +146,16 @@ fn extend_to_end(
     source: &Source,
     host: &dyn Host,
     report: &Report,
+    last: Head,
 ) -> Result<bool, RestoreError> {
     let start = chain.end();
     let mut waypoints = Vec::new();
-    let mut end = report.kept;
+    let mut end = last;
     let all: Vec<_> = parts(start.blocks..end.blocks, source.part_blocks()).collect();
     for part in all.into_iter().rev() {
         let blocks = source.log_run(part.start, end)?;
-        let last = blocks.last().cloned().and_then(LogBlock::parse);
-        waypoints.extend(last.map(|block| block.head()));
+        let waypoint = blocks.last().cloned().and_then(LogBlock::parse);
+        waypoints.extend(waypoint.map(|block| block.head()));
         end = Head {
             blocks: part.start,
             hash: blocks[0].parent(),
@@ -148,8 +163,8 @@ fn extend_to_end(
         };
         host.progress(
             Stage::Salvaging,
-            report.kept.blocks - end.blocks,
-            report.kept.blocks - start.blocks,
+            last.blocks - end.blocks,
+            last.blocks - start.blocks,
         );
     }
     let continues = (end.blocks, end.hash) == (start.blocks, start.hash);
@@ -167,17 +182,26 @@ fn extend_to_end(
 /// Extends the chain forward toward block `lost`, stopping early if the disks have no next block or
 /// have two different ones. The blocks are followed forward because they cannot be verified
 /// backward from the end of the log: the lost block holds the hash of the block before it.
-fn extend_to_hole(chain: &mut Chain, source: &Source, lost: u64) {
+///
+/// An intact block may be a deposed primary's, in a place where another was committed. So a block
+/// is taken only if its own disk knows it to be committed, or if it is from the latest view.
+fn extend_to_hole(chain: &mut Chain, source: &Source, disks: &Surveyed, lost: u64) {
+    let latest = disks.report.disks.iter().map(|it| it.log_view).max();
+    let latest = latest.filter(|_| disks.report.verdict != Verdict::NotProven);
     for part in parts(chain.end().blocks..lost, source.part_blocks()) {
-        let read =
-            |disk: &Store| disk.survey(Address::Log(part.start), (part.end - part.start) as usize);
-        let copies = source.disks().iter().flat_map(read).flatten();
         let mut successors = BTreeMap::<Hash, Vec<Head>>::new();
-        for block in copies.filter_map(LogBlock::parse) {
-            successors
-                .entry(block.block().parent())
-                .or_default()
-                .push(block.head());
+        for (disk, &committed) in source.disks().iter().zip(&disks.commits) {
+            let copies = disk.survey(Address::Log(part.start), (part.end - part.start) as usize);
+            let is_kept = |block: &LogBlock| {
+                block.last() <= committed || latest.is_some_and(|it| block.stamp().view >= it)
+            };
+            let blocks = copies.into_iter().flatten().filter_map(LogBlock::parse);
+            for block in blocks.filter(is_kept) {
+                successors
+                    .entry(block.block().parent())
+                    .or_default()
+                    .push(block.head());
+            }
         }
         let mut head = chain.end();
         while let Some(next) = successors.get(&head.hash)

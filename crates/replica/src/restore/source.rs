@@ -18,6 +18,7 @@ use mendlog_store::{
 use parking_lot::Mutex;
 
 use super::RestoreError;
+use super::watched_disk::WatchedDisk;
 use crate::Founding;
 
 /// How many times a bucket is asked for an object or listing before the object counts as absent,
@@ -131,6 +132,32 @@ impl Contents {
             .map(move |it| (founding(it), it.is_superseded))
     }
 
+    /// The incarnations besides `chosen` whose entries no confirmed restore has given up. A
+    /// rehearsal is never compared with a real incarnation.
+    pub fn rivals(&self, chosen: Founding) -> Vec<Founding> {
+        let is_rival = |&(other, is_superseded): &(Founding, bool)| {
+            other != chosen && !is_superseded && !other.is_rehearsal() && !chosen.is_rehearsal()
+        };
+        self.foundings().filter(is_rival).map(|it| it.0).collect()
+    }
+
+    /// The incarnations that `chosen` may have been recovered from, newest first.
+    pub fn predecessors(&self, chosen: Founding) -> Vec<Founding> {
+        let was_replaced = self.foundings().any(|it| it == (chosen, true));
+        let may_precede = |&(other, is_superseded): &(Founding, bool)| {
+            other.generation() < chosen.generation()
+                && other.is_rehearsal() == chosen.is_rehearsal()
+                && (was_replaced || !is_superseded)
+        };
+        let mut found: Vec<_> = self
+            .foundings()
+            .filter(may_precede)
+            .map(|it| it.0)
+            .collect();
+        found.reverse();
+        found
+    }
+
     /// The incarnation that was asked for, or else the newest. A rehearsal ranks below every real
     /// incarnation, so a drill that wrote to the real archive by mistake is never chosen in place
     /// of the ledger.
@@ -232,11 +259,31 @@ pub(super) struct Source {
     store: Store,
 }
 
+/// What an incarnation's epoch markers show.
+#[derive(Default)]
+pub(super) struct Epochs {
+    /// All the epochs that the newest readable base checkpoint lists.
+    pub readable: Vec<Epoch>,
+    /// The later base checkpoints, whose manifests have no intact copy.
+    pub lost: Vec<(Checkpoint, Address)>,
+    /// The segment counts of the later epoch markers that cannot be read themselves.
+    pub unreadable_markers: Vec<u32>,
+}
+
+impl Epochs {
+    /// How many blocks the log has had at least, by the markers that were passed over.
+    pub fn marked_end(&self) -> u64 {
+        let ends = self.lost.iter().map(|(base, _)| base.head.blocks);
+        ends.max().unwrap_or(0)
+    }
+}
+
 /// For each requested block, either the block or the reason why it could not be fetched.
 type Fetched = Vec<Result<Block, Flaw>>;
 
 struct Fetcher {
     disks: Vec<Store>,
+    watched: Vec<Arc<WatchedDisk>>,
     reader: Reader,
     /// The last failure of a bucket. A `Store` reports only that a block was unreachable, so the
     /// details are kept here for the error message.
@@ -254,7 +301,9 @@ impl Source {
     ) -> Result<Self, RestoreError> {
         RestoreError::expect_level(ledger.founding_level())?;
         let mut disks = Vec::new();
-        for disk in &sources.disks {
+        let watch = |disk: &Arc<dyn Disk>| Arc::new(WatchedDisk::new(disk.clone()));
+        let watched: Vec<_> = sources.disks.iter().map(watch).collect();
+        for disk in &watched {
             disks.push(Store::new(
                 RepairOverlay::over(disk.clone(), ledger, geometry)?,
                 ledger,
@@ -272,6 +321,7 @@ impl Source {
         let reader = Reader::new(archives.collect());
         let fetcher = Arc::new(Fetcher {
             disks,
+            watched,
             reader,
             last_outage: Mutex::default(),
         });
@@ -315,14 +365,26 @@ impl Source {
         if let Flaw::NewerLevel(level) = damage.flaw {
             return RestoreError::NewerLevel(level);
         }
+        if let Err(error) = self.expect_all_opened() {
+            return error;
+        }
         match self.fetcher.last_outage.lock().clone() {
             Some(outage) if damage.flaw == Flaw::Unreachable => outage.into(),
             _ => RestoreError::Missing(damage.block.address),
         }
     }
 
-    /// All the epochs that the newest readable base checkpoint in the archive lists.
-    pub fn epochs(&self) -> Result<Vec<Epoch>, RestoreError> {
+    /// Fails if a file on one of the disks could not be opened. Its blocks may be intact, so
+    /// nothing may be concluded from their absence.
+    pub fn expect_all_opened(&self) -> Result<(), RestoreError> {
+        let mut disks = self.fetcher.watched.iter();
+        Ok(disks.try_for_each(|disk| disk.expect_all_opened())?)
+    }
+
+    /// Finds the newest readable base checkpoint in the archive, and what had to be passed over.
+    pub fn epochs(&self) -> Result<Epochs, RestoreError> {
+        let mut epochs = Epochs::default();
+        let mut read = Vec::new();
         let mut epoch_markers = Vec::new();
         for archive in self.archives() {
             epoch_markers.extend(
@@ -340,14 +402,23 @@ impl Source {
                     manifest: marker.manifest,
                 },
                 Err(MetadataError::Unavailable(outage)) => return Err(outage.into()),
-                Err(_) => continue,
+                Err(_) => {
+                    epochs.unreadable_markers.push(listed.segments);
+                    continue;
+                }
             };
+            read.push(listed.segments);
             match Manifest::read_listing(&self.store, checkpoint).map_err(|it| self.explain(it)) {
-                Err(RestoreError::Missing(_)) => {}
-                result => return result.map(|manifest| manifest.epochs),
+                Err(RestoreError::Missing(address)) => epochs.lost.push((checkpoint, address)),
+                result => {
+                    epochs.readable = result?.epochs;
+                    break;
+                }
             }
         }
-        Ok(Vec::new())
+        // Another store may have had an intact copy of the same marker.
+        epochs.unreadable_markers.retain(|it| !read.contains(it));
+        Ok(epochs)
     }
 
     /// Reads the log from block `first` to `end`, which must lie in one part. The hash in `end`
@@ -365,7 +436,16 @@ impl Source {
             .archives()
             .iter()
             .map(|it| it.log_part(first / self.part_blocks()));
-        let mut guesses = from_disks.chain(from_archives);
+        // The run may also be under an incarnation that the log was recovered from.
+        let from_others = self.archives().iter().flat_map(|archive| {
+            let listed = incarnations(archive.bucket()).unwrap_or_default();
+            let others = listed.into_iter().rev();
+            others.map(|it| {
+                let other = archive.for_incarnation(it.incarnation);
+                other.log_part(first / self.part_blocks())
+            })
+        });
+        let mut guesses = from_disks.chain(from_archives).chain(from_others);
 
         let mut candidates = BTreeMap::<BlockRef, Block>::new();
         let mut blocks = Vec::with_capacity(count);

@@ -13,15 +13,19 @@ use mendlog_store::Address;
 
 use super::chain::{Chain, Target};
 use super::extent::Extent;
-use super::source::{Contents, Source, Sources};
-use super::{Host, RestoreError, Stage, map_in_waves};
+use super::search::{OtherLog, other_logs};
+use super::source::{Contents, Epochs, Source, Sources};
+use super::{Host, Plan, RestoreError, Stage, map_in_waves};
 use crate::Founding;
 
 /// One incarnation's history in some buckets, ready to be checked.
 pub struct ArchiveCheck {
     pub(super) source: Source,
     founding: Founding,
-    epochs: Vec<Epoch>,
+    epochs: Epochs,
+    sources: Sources,
+    /// The other incarnations that could be the ledger, if the operator has named none.
+    rivals: Vec<Founding>,
 }
 
 /// The result of checking one epoch in the archive, or the newest base checkpoint and the log after
@@ -32,6 +36,10 @@ pub struct Checked {
     pub intact_blocks: u64,
     /// The ranges of blocks that are absent or damaged.
     pub missing: Vec<MissingBlocks>,
+    /// The segment counts of the newest epoch markers, if those cannot be read.
+    pub unreadable_markers: Vec<u32>,
+    /// The incarnations, not superseded, that have later entries than the one that was checked.
+    pub later_logs: Vec<OtherLog>,
 }
 
 /// Consecutive blocks of which the buckets have no intact copy.
@@ -44,6 +52,11 @@ pub struct MissingBlocks {
 }
 
 impl Checked {
+    /// Whether nothing wrong was found.
+    pub fn is_intact(&self) -> bool {
+        self.missing.is_empty() && self.unreadable_markers.is_empty() && self.later_logs.is_empty()
+    }
+
     fn add_missing(&mut self, missing: MissingBlocks) {
         match self.missing.last_mut() {
             Some(last) if last.first.at(last.first.index() + last.count) == missing.first => {
@@ -83,6 +96,8 @@ impl ArchiveCheck {
             epochs: source.epochs()?,
             source,
             founding,
+            sources,
+            rivals: incarnation.map_or_else(|| contents.rivals(founding), |_| Vec::new()),
         })
     }
 
@@ -93,7 +108,7 @@ impl ArchiveCheck {
 
     /// The epochs up to the newest base checkpoint.
     pub fn epochs(&self) -> &[Epoch] {
-        &self.epochs
+        &self.epochs.readable
     }
 
     /// Reads and verifies an epoch's log, its segment indexes (which hold the outcomes) and its
@@ -116,8 +131,14 @@ impl ArchiveCheck {
     /// log would use. Also returns where that log ends.
     pub fn check_newest(&self, host: &dyn Host) -> Result<(Checked, Head), RestoreError> {
         let source = &self.source;
-        let mut checked = Checked::default();
-        if let Some(epoch) = self.epochs.last() {
+        let mut checked = Checked {
+            unreadable_markers: self.epochs.unreadable_markers.clone(),
+            ..Checked::default()
+        };
+        for &(_, first) in self.epochs.lost.iter().rev() {
+            checked.add_missing(MissingBlocks { first, count: 1 });
+        }
+        if let Some(epoch) = self.epochs().last() {
             let manifest =
                 Manifest::read_listing(source.store(), epoch.base).map_err(|it| source.explain(it));
             let manifest = checked.note(manifest)?;
@@ -128,6 +149,12 @@ impl ArchiveCheck {
         RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
         let end = chain.end();
         checked.intact_blocks += end.blocks - chain.start().blocks;
+        let geometry = source.store().geometry();
+        let added = |other| Plan::blocks_added_by(&self.sources, other, geometry);
+        let rivals = self.rivals.clone();
+        checked.later_logs = other_logs(&self.sources, source, &chain, false, rivals, added)?;
+        (checked.later_logs).retain(|it| it.end.is_some_and(|theirs| theirs.time > end.time));
+        let listed_end = listed_end.max(self.epochs.marked_end());
         if listed_end > end.blocks {
             let first = Address::Log(end.blocks);
             checked.add_missing(MissingBlocks {
@@ -141,7 +168,10 @@ impl ArchiveCheck {
     /// Follows the log after the newest base checkpoint. Returns the same pair as
     /// [`Chain::follow`].
     pub(super) fn follow_tail(&self, host: &dyn Host) -> Result<(Chain, u64), RestoreError> {
-        let start = self.epochs.last().map_or(Head::GENESIS, |epoch| epoch.end);
+        let start = self
+            .epochs()
+            .last()
+            .map_or(Head::GENESIS, |epoch| epoch.end);
         Chain::follow(&self.source, host, start, Target::End, u64::MAX)
     }
 

@@ -43,6 +43,8 @@ pub struct FileDisk {
     access: Access,
     /// The cache of open files, each with the time of its last use.
     handles: Mutex<BTreeMap<FileName, (Arc<OpenFile>, Instant)>>,
+    /// How many files the cache holds before it closes one.
+    max_handles: usize,
     unflushed: Unflushed,
     recycled: RecycledFiles,
     ballast: Ballast,
@@ -99,10 +101,17 @@ impl FileDisk {
             directory,
             access,
             handles: Mutex::default(),
+            max_handles: MAX_OPEN_DATA_FILES,
             unflushed: Unflushed::default(),
             recycled: RecycledFiles::default(),
             ballast: Ballast::default(),
         }
+    }
+
+    /// Keeps at most this many idle files open, for a process that opens many directories.
+    pub fn keeping_open(mut self, files: usize) -> Self {
+        self.max_handles = files;
+        self
     }
 
     /// Whether the directory holds recycled table files. [`list`](Disk::list) omits them, but they
@@ -184,7 +193,7 @@ impl FileDisk {
             .min_by_key(|(_, (_, used))| *used)
             .map(|(&name, _)| name);
         let evicted = oldest
-            .filter(|_| handles.len() >= MAX_OPEN_DATA_FILES)
+            .filter(|_| handles.len() >= self.max_handles)
             .and_then(|name| handles.remove(&name));
         handles
             .entry(name)

@@ -32,6 +32,7 @@ mod recovery;
 mod relays;
 mod repair;
 mod restore;
+mod restore_losses;
 mod restored_files;
 mod retries;
 mod rules;

@@ -9,11 +9,13 @@ mod report;
 use std::io::{ErrorKind, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use mendlog_base::{Position, ReplicaId, Timestamp};
+use mendlog_replica::ROLL_CALL_WAIT;
 use mendlog_replica::restore::{
-    Destination, History, Plan, RestoreError, Settings, Sources, Target,
+    Assessment, Destination, History, Plan, RestoreError, RollCall, Settings, Sources, Target,
+    Warning,
 };
 use mendlog_server::{DirectoryError, FileDisk};
 use mendlog_store::Disk;
@@ -23,18 +25,19 @@ use crate::data;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::Format;
 
-/// If the last entry of a plan is younger than this, the old cluster may still be running.
-const RECENT_ENTRY: Duration = Duration::from_secs(60);
+/// How often the archive is checked for an answer to the roll call.
+const ROLL_CALL_POLL: Duration = Duration::from_millis(500);
 
-/// How long to watch the archive for new entries if the old cluster may still be running. A running
-/// cluster uploads several times in this period.
-const WATCH_ARCHIVE: Duration = Duration::from_secs(3);
+/// How many files of each directory are kept open. Twelve directories then fit in the usual limit
+/// of 1,024 descriptors.
+const OPEN_FILES_PER_DIRECTORY: usize = 24;
 
 /// Make a new cluster from the archive, and from any disks that survive
 ///
-/// It shows a plan, and changes nothing until you confirm that. It then tells the old cluster to
-/// stop, and fills the directories of --data, which must be empty or absent. If it is interrupted,
-/// run it again. The new cluster is closed to writes until you run `mendlog open`.
+/// It shows a plan, and changes nothing until you confirm that. It then checks that the old cluster
+/// is not running, tells it never to run again, and fills the directories of --data, which must be
+/// empty or absent. If it is interrupted, run it again. The new cluster is closed to writes until
+/// you run `mendlog open`.
 ///
 /// With a machine for each replica, confirm the plan on one, and give the others the same
 /// --confirm. A majority of the replicas need a directory; the rest can start empty.
@@ -102,6 +105,14 @@ pub struct Args {
     /// Carry out the plan without a prompt, unless the plan has warnings
     #[arg(long, conflicts_with = "confirm")]
     yes: bool,
+    /// Go on although the old cluster is running. It stops within seconds, and the payments that
+    /// it acknowledges until then are lost
+    #[arg(long, conflicts_with_all = ["yes", "rehearsal"])]
+    stop_old_cluster: bool,
+    /// State that the restored cluster has never been started. Without an archive nothing else can
+    /// show that, so it is needed to fill only some of the cluster's directories
+    #[arg(long)]
+    never_started: bool,
     #[command(flatten)]
     format: Format,
 }
@@ -112,17 +123,6 @@ enum HistoryFlag {
     Recent,
     /// Everything, so that the cluster can run without the archive
     All,
-}
-
-/// Whether, and how, the operator has confirmed a plan.
-#[derive(PartialEq)]
-enum Confirmation {
-    Withheld,
-    /// The plan was confirmed by `--confirm` or `--yes`, or this run resumes an interrupted restore
-    /// that was already confirmed.
-    ByFlag,
-    /// The operator typed the new incarnation at the prompt, possibly long after the plan was made.
-    AtPrompt,
 }
 
 fn parse_time(text: &str) -> Result<Timestamp, String> {
@@ -161,36 +161,47 @@ pub fn run(args: Args) -> Result {
     let existing = begun
         .map_or_else(published, |plan| Ok(Some(plan)))
         .map_err(explain)?;
-    let is_new = existing.is_none();
-    let plan = match existing {
-        Some(plan) => args.check_matches(&plan).map(|()| plan)?,
-        None => Plan::new(&sources, &args.settings(), &progress).map_err(explain)?,
+    // `is_new` is false only for a plan that has been published, or that publishes nothing because
+    // it is a rehearsal. Any other stored plan is made again, and must be confirmed again.
+    let (plan, is_new) = match existing {
+        Some(plan) => {
+            args.check_matches(&plan)?;
+            let renewed = plan.renew(&sources, args.from_incarnation, &progress);
+            (renewed.map_err(explain)?).map_or((plan, false), |renewed| (renewed, true))
+        }
+        None => {
+            let plan = Plan::new(&sources, &args.settings(), &progress);
+            (plan.map_err(explain)?, true)
+        }
     };
     progress.clear();
     args.check_confirms(&plan)?;
     let replicas = args.replica_numbers(&plan)?;
-    let mut concerns = report::concerns(&plan, &sources).map_err(explain)?;
+    let assessment = plan.assess(&sources).map_err(explain)?;
+    let mut concerns: Vec<_> = assessment.warnings.iter().map(Warning::to_string).collect();
     concerns.extend(args.drill_concern(&plan));
+    let lost = assessment.lost;
     args.format
-        .print_one(&report::to_json(&plan, &concerns), || {
-            report::describe(&plan, &concerns)
+        .print_one(&report::to_json(&plan, lost, &concerns), || {
+            report::describe(&plan, lost, &concerns)
         })?;
-    let confirmation = args.confirmation(&plan, is_resumed, &concerns)?;
-    if confirmation == Confirmation::Withheld {
+    let is_outdated = |it: &Warning| matches!(it, Warning::DisksAhead(_));
+    let is_confirmed = is_resumed && !is_new && !assessment.warnings.iter().any(is_outdated);
+    if !is_confirmed && !args.confirms(&plan, &concerns)? {
         return Ok(());
     }
-    // If the old cluster may have archived more entries since the plan was made, plan again and
-    // compare. A rehearsal skips this check, because it is expected to lag the real cluster and
-    // does not stop that cluster.
-    if is_new && plan.has_archive && !plan.is_rehearsal {
-        let may_be_running = ends_recently(&plan);
-        if may_be_running {
-            std::thread::sleep(WATCH_ARCHIVE);
-        }
-        if may_be_running || confirmation == Confirmation::AtPrompt {
-            let now = Plan::new(&sources, &args.settings(), &progress).map_err(explain)?;
-            progress.clear();
-            check_unchanged(&plan, &now)?;
+    args.check_never_started(&plan)?;
+    // A rehearsal is expected to lag the real cluster, and does not stop it.
+    if is_new && plan.has_archive && !plan.is_rehearsal && !args.stop_old_cluster {
+        let is_running = is_old_cluster_running(&plan, &sources).map_err(explain)?;
+        let now = plan.renew(&sources, args.from_incarnation, &progress);
+        progress.clear();
+        check_unchanged(now, &assessment, &sources).map_err(|error| match error {
+            RestoreError::StalePlan(end) => archive_changed(end),
+            other => explain(other),
+        })?;
+        if is_running {
+            return Err(still_running());
         }
     }
 
@@ -198,7 +209,7 @@ pub fn run(args: Args) -> Result {
     for (path, &replica) in args.data.iter().zip(&replicas) {
         let disk = FileDisk::open(path).map_err(|error| data::unusable(path, error))?;
         destinations.push(Destination {
-            disk: Arc::new(disk),
+            disk: Arc::new(disk.keeping_open(OPEN_FILES_PER_DIRECTORY)),
             replica,
             seed: rand::random(),
         });
@@ -225,28 +236,51 @@ pub fn run(args: Args) -> Result {
     )
 }
 
-/// Whether the last entry that `plan` keeps was logged less than [`RECENT_ENTRY`] ago by this
-/// machine's clock. An entry whose time is in the future also counts as recent.
-fn ends_recently(plan: &Plan) -> bool {
-    UNIX_EPOCH + Duration::from_nanos(plan.kept.time.0) + RECENT_ENTRY > SystemTime::now()
+/// Asks through the archive whether any replica of the ledger is running, and waits for an answer.
+fn is_old_cluster_running(plan: &Plan, sources: &Sources) -> Result<bool, RestoreError> {
+    let call = RollCall::begin(plan, sources, rand::random())?;
+    let deadline = Instant::now() + ROLL_CALL_WAIT;
+    loop {
+        let is_last = Instant::now() >= deadline;
+        let is_answered = call.is_answered()?;
+        if is_answered || is_last {
+            return Ok(is_answered);
+        }
+        std::thread::sleep(ROLL_CALL_POLL);
+    }
 }
 
-/// Fails if the plan that was `shown` differs from the plan as it would be made `now`. Carrying out
-/// the older plan would drop the entries that were archived in between.
-fn check_unchanged(shown: &Plan, now: &Plan) -> Result {
-    if shown.founding == now.founding {
-        return Ok(());
+/// Fails if the plan, as it has been made again `now`, differs from the one that was `shown`.
+/// Carrying out the older plan would drop the entries that were archived in between.
+fn check_unchanged(
+    now: Result<Option<Plan>, RestoreError>,
+    shown: &Assessment,
+    sources: &Sources,
+) -> Result<(), RestoreError> {
+    match now? {
+        Some(now) if now.assess(sources)? != *shown => {
+            Err(RestoreError::StalePlan(now.kept.position))
+        }
+        _ => Ok(()),
     }
-    Err(Error::new(format!(
-        "the archive has changed since this plan was made, and now ends at position {}, so nothing was changed",
-        now.kept.position
+}
+
+fn archive_changed(end: Position) -> Error {
+    Error::new(format!(
+        "the archive has changed since this plan was made, and now ends at position {end}, so nothing was changed"
     ))
-    .help("the old cluster is probably still running: stop it, or add --rehearsal if this is a drill"))
+    .help("the old cluster is probably still running: stop it, or add --rehearsal if this is a drill")
+}
+
+fn still_running() -> Error {
+    Error::new("a replica of the old cluster is still running, so nothing was changed")
+        .help("stop every old replica, or add --rehearsal if this is a drill")
+        .help("only if you cannot reach them, give --confirm and --stop-old-cluster")
 }
 
 fn open_salvage(path: &Path) -> Result<Arc<dyn Disk>> {
     match FileDisk::open_stopped(path).and_then(|disk| disk.refuse_foreign().map(|()| disk)) {
-        Ok(disk) => Ok(Arc::new(disk)),
+        Ok(disk) => Ok(Arc::new(disk.keeping_open(OPEN_FILES_PER_DIRECTORY))),
         Err(error) => {
             let help = match error {
                 DirectoryError::InUse => "stop every replica of the old cluster first",
@@ -420,17 +454,27 @@ impl Args {
         })
     }
 
+    /// Fails if this run could make old disks, and nothing but the operator's word can rule it out.
+    /// A directory that is filled after the restored cluster has run lacks what its replica has
+    /// acknowledged, and yet counts in quorums.
+    fn check_never_started(&self, plan: &Plan) -> Result {
+        let is_partial = (1..plan.cluster.replicas.into()).contains(&self.data.len());
+        if plan.has_archive || plan.is_rehearsal || !is_partial || self.never_started {
+            return Ok(());
+        }
+        Err(Error::new(
+            "without an archive, nothing shows whether the restored cluster has run, so nothing was changed",
+        )
+        .help("if none of its replicas has ever been started, add --never-started")
+        .help("if one has, start this replica on an empty directory: a restored one could make the cluster lose payments"))
+    }
+
     /// Gets confirmation of the plan, from the flags or at a prompt. If confirmation is withheld,
     /// this function has printed what to do next.
-    fn confirmation(
-        &self,
-        plan: &Plan,
-        is_resumed: bool,
-        concerns: &[String],
-    ) -> Result<Confirmation> {
+    fn confirms(&self, plan: &Plan, concerns: &[String]) -> Result<bool> {
         let incarnation = plan.founding.incarnation;
-        if is_resumed || self.confirm.is_some() || self.yes && concerns.is_empty() {
-            return Ok(Confirmation::ByFlag);
+        if self.confirm.is_some() || self.yes && concerns.is_empty() {
+            return Ok(true);
         }
         let again = format!("run this command again with --confirm {incarnation}");
         if self.yes {
@@ -441,7 +485,7 @@ impl Args {
         }
         if self.format.json || self.data.is_empty() || !std::io::stdin().is_terminal() {
             eprintln!("\nNothing was changed. To carry out the plan, {again}");
-            return Ok(Confirmation::Withheld);
+            return Ok(false);
         }
         eprint!(
             "\nTo carry out this plan, type its new incarnation. Anything else changes nothing: "
@@ -451,7 +495,7 @@ impl Args {
             .read_line(&mut answer)
             .context("cannot read the answer")?;
         if answer.trim() == incarnation.to_string() {
-            Ok(Confirmation::AtPrompt)
+            Ok(true)
         } else {
             Err(Error::new(
                 "that is not the incarnation, so nothing was changed",

@@ -3,45 +3,15 @@
 use std::path::Path;
 
 use mendlog_base::ReplicaId;
-use mendlog_replica::restore::{Installed, Plan, RestoreError, Sources, Target};
+use mendlog_replica::restore::{Installed, Lost, Plan};
 use mendlog_store::Geometry;
 use serde_json::{Value, json};
 
 use crate::data::GeometryName;
 use crate::output;
 
-/// Warnings that a person must read before the plan is carried out.
-pub fn concerns(plan: &Plan, sources: &Sources) -> Result<Vec<String>, RestoreError> {
-    let mut concerns = Vec::new();
-    if plan.stranded_blocks > 0 {
-        concerns.push(format!(
-            "the log has a hole after position {}, and up to {} blocks after it cannot be restored; give \
-             the other store, or more disks with --salvage, if you have them",
-            plan.kept.position, plan.stranded_blocks
-        ));
-    }
-    if sources.without_unused_stores()?.buckets.len() < sources.buckets.len() {
-        concerns.push("one of the stores is empty; if it should not be, check its URL, and that it is mounted".to_owned());
-    }
-    // Warn if the incarnation to restore was itself created by a restore and has not been used.
-    // Without the warning, an operator who ran the same command on six machines would make six
-    // successive restores.
-    if let Some(earlier) = Plan::published(sources, plan.parent)?
-        && (plan.target, plan.is_rehearsal) == (Target::End, false)
-        && earlier.head() == plan.kept
-        && earlier.cluster == plan.cluster
-    {
-        concerns.push(format!(
-            "incarnation {0} is itself a restore, and has logged nothing since; to go on with that one and not \
-             replace it, run this command with --confirm {0}",
-            plan.parent
-        ));
-    }
-    Ok(concerns)
-}
-
 /// The plan as text.
-pub fn describe(plan: &Plan, concerns: &[String]) -> String {
+pub fn describe(plan: &Plan, lost: Lost, concerns: &[String]) -> String {
     let kept = match plan.kept.position.0 {
         0 => "none".to_owned(),
         last => format!(
@@ -70,7 +40,7 @@ pub fn describe(plan: &Plan, concerns: &[String]) -> String {
             plan.cluster.name, plan.cluster.replicas
         ),
         format!("  Entries kept     {kept}"),
-        format!("  Entries lost     {}", losses(plan)),
+        format!("  Entries lost     {}", losses(lost)),
         format!("  Replayed from    {base}"),
         format!("  The old cluster  {old_cluster}"),
     ];
@@ -78,26 +48,23 @@ pub fn describe(plan: &Plan, concerns: &[String]) -> String {
     lines.join("\n")
 }
 
-fn losses(plan: &Plan) -> String {
-    match (plan.target, plan.salvage) {
-        (Target::Position(_) | Target::Time(_), _) => "all after those, as you asked".to_owned(),
-        (Target::End, None) => {
+fn losses(lost: Lost) -> String {
+    match lost {
+        Lost::Nothing(witnesses) => format!(
+            "none that was acknowledged, as {witnesses} disks show, provided that they are not old copies"
+        ),
+        Lost::AfterTarget => "all after those, as you asked".to_owned(),
+        Lost::Unarchived => {
             "any that had not reached the archive; surviving disks can supply them, with --salvage"
                 .to_owned()
         }
-        (Target::End, Some(salvage)) if salvage.is_complete => format!(
-            "none that was acknowledged, as {} disks show, provided that they are not old copies",
-            salvage.witnesses
-        ),
-        (Target::End, Some(salvage)) => format!(
-            "perhaps some: it takes {} sound and current disks to rule that out, and these do not",
-            salvage.witnesses_needed
-        ),
+        Lost::Unknown => "perhaps some that were acknowledged: see the warnings".to_owned(),
+        Lost::AsConfirmed => "any after those, as was shown when the plan was confirmed".to_owned(),
     }
 }
 
 /// The plan as JSON.
-pub fn to_json(plan: &Plan, concerns: &[String]) -> Value {
+pub fn to_json(plan: &Plan, lost: Lost, concerns: &[String]) -> Value {
     json!({
         "ledger": plan.founding.ledger.to_string(),
         "parent_incarnation": plan.parent,
@@ -108,7 +75,7 @@ pub fn to_json(plan: &Plan, concerns: &[String]) -> Value {
         "kept_position": plan.kept.position.0,
         "kept_time": output::time(plan.kept.time.0),
         "checkpoint_position": plan.base.map_or(0, |base| base.head.position.0),
-        "nothing_acknowledged_is_lost": plan.target == Target::End && plan.salvage.is_some_and(|it| it.is_complete),
+        "nothing_acknowledged_is_lost": matches!(lost, Lost::Nothing(_)),
         "warnings": concerns,
     })
 }

@@ -1,0 +1,129 @@
+//! Tests of the checks that `mendlog restore` makes before it changes anything.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::cluster::{Cluster, Ran, eventually};
+use crate::load::{open_accounts, pay_all};
+use mendlog_client::{AccountId, Transfer};
+
+async fn pay(cluster: &Cluster, count: usize) {
+    let payment = || Transfer::new(AccountId(1), AccountId(2), 1);
+    pay_all(
+        &cluster.client(),
+        std::iter::repeat_with(payment).take(count).collect(),
+    )
+    .await;
+}
+
+/// A running cluster of one, with accounts.
+async fn running(flags: &[String]) -> Cluster {
+    let mut cluster = Cluster::formatted_with(1, &["--geometry=tiny"]);
+    cluster.add_flags(flags.to_vec());
+    cluster.start([0]).settle().await;
+    open_accounts(&cluster.client()).await;
+    cluster
+}
+
+fn incarnation(cluster: &Cluster, restore: &str) -> Value {
+    let plan = cluster.run(&format!("{restore} --json")).assert_ok();
+    serde_json::from_str::<Value>(&plan).unwrap()["incarnation"].clone()
+}
+
+#[tokio::test]
+async fn a_restore_does_not_stop_an_idle_cluster_unless_it_is_told_to() {
+    let archive = tempfile::tempdir().unwrap();
+    let flag = format!("--archive=file://{}", archive.path().display());
+    let mut cluster = running(std::slice::from_ref(&flag)).await;
+    pay(&cluster, 1).await;
+    let restore = format!("restore {flag} --to-position 12 --data new");
+    eventually(async || match cluster.run(&restore) {
+        ran if ran.stdout.contains("as you asked") => Ok(()),
+        ran => Err(format!("{ran:?}")),
+    })
+    .await;
+
+    // Show that the replica answers, without racing it against the restore's wait.
+    let mut asking = cluster.command();
+    asking.args(format!("{restore} --yes").split_whitespace());
+    asking
+        .stdout(std::process::Stdio::piped())
+        .stderr(std::process::Stdio::piped());
+    let asking = asking.spawn().unwrap();
+    let has_key = async |part: &str| {
+        let names = archive.path().join("incarnations").read_dir().unwrap();
+        let mut names = names.map(|it| it.unwrap().file_name().into_string().unwrap());
+        (names.any(|it| it.contains(part)).then_some(())).ok_or(format!("no {part}"))
+    };
+    eventually(async || has_key("-call-").await).await;
+    crate::cluster::signal(&asking, rustix::process::Signal::STOP);
+    eventually(async || has_key("-answered").await).await;
+    crate::cluster::signal(&asking, rustix::process::Signal::CONT);
+    let refusal = asking.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&refusal.stderr);
+    assert!(said.contains("is still running"), "{said}");
+    assert!(!cluster.root().join("new").exists());
+    pay(&cluster, 1).await;
+
+    let number = incarnation(&cluster, &restore);
+    let forced = format!("{restore} --confirm {number} --stop-old-cluster");
+    cluster.run(&forced).assert_ok();
+    cluster.wait_for_exit(0).await;
+    Ran::of(&mut cluster.start_command(0)).assert_fails(2, "restored elsewhere");
+}
+
+#[tokio::test]
+async fn a_restore_that_was_cut_short_is_not_finished_unasked_or_after_more_payments() {
+    let mut cluster = running(&[]).await;
+    cluster.stop([0]);
+    let restore = "restore --salvage 0 --data new";
+    cluster.run(&format!("{restore} --yes")).assert_ok();
+    // Leave only the marker, without the flag that says that the restore has finished.
+    for entry in cluster.root().join("new").read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        if path.to_string_lossy().contains("recovery-") {
+            let mut marker = std::fs::read(&path).unwrap();
+            marker[..mendlog_store::BLOCK_SIZE].fill(0);
+            std::fs::write(path, marker).unwrap();
+        } else {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    assert!(!cluster.run(restore).assert_ok().contains("Restored"));
+
+    cluster.start([0]).settle().await;
+    pay(&cluster, 1).await;
+    cluster.stop([0]);
+    let again = cluster.run(&format!("{restore} --yes"));
+    again.assert_fails(1, "no longer fits");
+}
+
+#[tokio::test]
+async fn without_an_archive_only_the_operators_word_fills_some_of_the_directories() {
+    let mut cluster = running(&[]).await;
+    cluster.stop([0]);
+    let restore = "restore --salvage 0 --replicas 3 --data new --replica 1 --yes";
+
+    cluster.run(restore).assert_fails(1, "--never-started");
+    assert!(!cluster.root().join("new").exists());
+    cluster
+        .run(&format!("{restore} --never-started"))
+        .assert_ok();
+}
+
+#[tokio::test]
+async fn a_restore_of_many_files_to_six_directories_needs_few_descriptors() {
+    let mut cluster = running(&[]).await;
+    while cluster.data(0).read_dir().unwrap().count() < 50 {
+        pay(&cluster, 5_000).await;
+    }
+    cluster.stop([0]);
+
+    let mut limited = Command::new("sh");
+    limited.current_dir(cluster.root());
+    limited.args(["-c", "ulimit -n 256 && exec \"$@\"", "sh"]);
+    limited.arg(cluster.command().get_program());
+    limited.args("restore --salvage 0 --replicas 6 --yes --data a b c d e f".split(' '));
+    Ran::of(&mut limited).assert_ok();
+}

@@ -1,0 +1,241 @@
+//! Finds the longest log that the archive and the surviving disks hold between them.
+//!
+//! No one source need have it all. A disk may fill a hole in the archive, after which the archive
+//! goes on. And a cluster that `mendlog recover` made uploads the end of its log again, so for a
+//! while only the earlier incarnation has that part.
+
+use std::ops::Range;
+
+use mendlog_archive::{Archive, MetadataError};
+use mendlog_base::{Hash, Head};
+use mendlog_store::LogBlock;
+
+use super::chain::{Chain, Target};
+use super::salvage::{self, SalvageReport, Surveyed};
+use super::source::{ATTEMPTS, Source, Sources};
+use super::{Host, RestoreError};
+use crate::Founding;
+
+/// What to search, and how far.
+pub(super) struct Search<'a> {
+    pub source: &'a Source,
+    pub host: &'a dyn Host,
+    pub target: Target,
+    /// The search of the archive goes no further than the part that holds this block.
+    pub limit: u64,
+    pub disks: Option<&'a Surveyed>,
+    /// The earlier incarnations that the log may have been recovered from.
+    pub earlier: Vec<Source>,
+}
+
+/// The log that a search found.
+pub(super) struct Found {
+    pub chain: Chain,
+    /// How far the incarnation's own archive goes without a hole.
+    pub archived: Head,
+    /// How far the chain is known to be committed.
+    pub committed: Head,
+    /// The end of the incarnation's last listed log object.
+    pub listed_end: u64,
+    pub salvage: Option<SalvageReport>,
+}
+
+/// What the search for the log found, besides the log. It is not stored with the plan.
+#[derive(Clone, Debug)]
+pub(super) struct Findings {
+    /// Whether the log was followed as far as the target.
+    pub reaches_target: bool,
+    /// Whether the disks prove that the incarnation acknowledged nothing beyond the log.
+    pub is_end_proven: bool,
+    /// How far the log that was found is known to be committed.
+    pub committed: Head,
+    pub has_unreadable_marker: bool,
+    /// The other incarnations that have entries which the log lacks.
+    pub other_logs: Vec<u64>,
+}
+
+impl Search<'_> {
+    /// Follows the log from `start`, until no source adds anything or the target is passed.
+    pub fn run(&self, start: Head) -> Result<Found, RestoreError> {
+        let (chain, listed_end) =
+            Chain::follow(self.source, self.host, start, self.target, self.limit)?;
+        let mut found = Found {
+            archived: chain.end(),
+            committed: chain.end(),
+            chain,
+            listed_end,
+            salvage: None,
+        };
+        loop {
+            if let Some(disks) = self.disks {
+                self.salvage(&mut found, disks)?;
+            }
+            let is_proven = found.salvage.is_some_and(|it| it.is_complete);
+            if !self.follow_own(&mut found)? && (is_proven || !self.follow_earlier(&mut found)?) {
+                return Ok(found);
+            }
+        }
+    }
+
+    fn salvage(&self, found: &mut Found, disks: &Surveyed) -> Result<(), RestoreError> {
+        let (source, host) = (self.source, self.host);
+        let committed = disks.report.committed;
+        // Fill a hole in the archive with committed blocks first. The rest of the disks' log may be
+        // a deposed primary's, and must not take the place of what the archive has there.
+        while self.is_open(found) && found.listed_end > found.chain.end().blocks {
+            salvage::extend(&mut found.chain, source, host, disks, committed)?;
+            found.committed = found.committed.max(committed.min(found.chain.end()));
+            if !self.follow_own(found)? {
+                break;
+            }
+        }
+        if self.is_open(found) {
+            let kept = disks.report.kept;
+            found.salvage = Some(salvage::extend(
+                &mut found.chain,
+                source,
+                host,
+                disks,
+                kept,
+            )?);
+            found.committed = found.committed.max(committed.min(found.chain.end()));
+        }
+        Ok(())
+    }
+
+    /// Whether the chain has yet to pass the target.
+    fn is_open(&self, found: &Found) -> bool {
+        self.target.keeps(found.chain.end())
+    }
+
+    /// Follows the incarnation's own archive beyond a hole. Returns whether the chain grew.
+    fn follow_own(&self, found: &mut Found) -> Result<bool, RestoreError> {
+        let end = found.chain.end();
+        if !self.is_open(found) || end == found.archived || found.listed_end <= end.blocks {
+            return Ok(false);
+        }
+        let (more, _) = Chain::follow(self.source, self.host, end, self.target, self.limit)?;
+        Ok(found.append(more))
+    }
+
+    /// Follows an earlier incarnation's archive. Returns whether the chain grew.
+    fn follow_earlier(&self, found: &mut Found) -> Result<bool, RestoreError> {
+        let end = found.chain.end();
+        for earlier in self.earlier.iter().filter(|_| self.target.keeps(end)) {
+            let (more, _) = Chain::follow(earlier, self.host, end, self.target, self.limit)?;
+            if more.end() == end {
+                continue;
+            }
+            // If the incarnation has blocks of its own beyond a hole, or its disks have, they must
+            // show that it did not give up the earlier incarnation's entries there.
+            let own = found.listed_end.min(more.end().blocks);
+            let agrees = own <= end.blocks || has_same_block(self.source, earlier, own - 1)?;
+            let has_stranded = found.salvage.is_some_and(|it| it.stranded_blocks > 0);
+            if agrees && !has_stranded {
+                return Ok(found.append(more));
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Found {
+    /// Appends a chain of archived blocks, and returns whether there were any.
+    fn append(&mut self, more: Chain) -> bool {
+        let has_blocks = more.end() != more.start();
+        if has_blocks {
+            self.committed = more.end();
+            self.chain.append(more);
+        }
+        has_blocks
+    }
+}
+
+/// Another incarnation that has archived entries which a log lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OtherLog {
+    /// The other incarnation's number.
+    pub incarnation: u64,
+    /// The end of its log, unless the last block is damaged.
+    pub end: Option<Head>,
+}
+
+/// Those of `others` whose archived logs are not part of the log that ends with `chain`. If
+/// `is_cut`, what they have beyond the chain's end is not wanted. `added` gives the blocks that the
+/// restore which made an incarnation added itself, if a restore made it.
+pub(super) fn other_logs(
+    sources: &Sources,
+    source: &Source,
+    chain: &Chain,
+    is_cut: bool,
+    others: impl IntoIterator<Item = Founding>,
+    added: impl Fn(Founding) -> Result<Option<Range<u64>>, RestoreError>,
+) -> Result<Vec<OtherLog>, RestoreError> {
+    let geometry = source.store().geometry();
+    let mut found = Vec::new();
+    for other in others {
+        let theirs = Source::new(sources, other.ledger, geometry, &[other.incarnation])?;
+        let mut end = listed_end(theirs.archives())?;
+        // The entries that a restore adds itself were acknowledged to nobody.
+        if let Some(added) = added(other)?
+            && end <= added.end
+        {
+            end = end.min(added.start);
+        }
+        let ours = chain.end().blocks;
+        let Some(last) = (if is_cut { end.min(ours) } else { end }).checked_sub(1) else {
+            continue;
+        };
+        let their_blocks = blocks_at(&theirs, last)?;
+        let our_hashes: Vec<Hash> = match chain.runs(last).first() {
+            None if last >= ours => Vec::new(),
+            Some(run) if run.first == last => vec![run.read(source)?[0].hash()],
+            _ => (blocks_at(source, last)?.iter().map(|it| it.hash)).collect(),
+        };
+        if !their_blocks.iter().any(|it| our_hashes.contains(&it.hash)) {
+            found.push(OtherLog {
+                incarnation: other.incarnation,
+                end: their_blocks.first().copied(),
+            });
+        }
+    }
+    Ok(found)
+}
+
+/// How many log blocks these handles on one incarnation show that it has had.
+pub(super) fn listed_end(archives: &[Archive]) -> Result<u64, RestoreError> {
+    let mut end = 0;
+    for archive in archives {
+        if let Some(newest) = archive.epoch_markers(0)?.last() {
+            let marker = MetadataError::allow_lost(archive.read_epoch_marker(newest))?;
+            end = end.max(marker.map_or(0, |it| it.head.blocks));
+        }
+        for _ in 0..ATTEMPTS {
+            end = archive.last_listed(end..u64::MAX)?;
+        }
+    }
+    Ok(end)
+}
+
+fn has_same_block(first: &Source, second: &Source, index: u64) -> Result<bool, RestoreError> {
+    let theirs = blocks_at(second, index)?;
+    Ok(blocks_at(first, index)?
+        .iter()
+        .any(|it| theirs.contains(it)))
+}
+
+/// The head of the log at each intact block that a source's archives have at `index`.
+fn blocks_at(source: &Source, index: u64) -> Result<Vec<Head>, RestoreError> {
+    let mut heads = Vec::new();
+    for _ in 0..ATTEMPTS {
+        for archive in source.archives() {
+            let part = archive.log_part(index / source.part_blocks())?;
+            let blocks = part.into_iter().filter_map(LogBlock::parse);
+            heads.extend(blocks.filter(|it| it.index() == index).map(|it| it.head()));
+        }
+        if !heads.is_empty() {
+            break;
+        }
+    }
+    Ok(heads)
+}

@@ -1,0 +1,422 @@
+//! Tests that a restore keeps all that its sources hold, or else warns.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use mendlog_archive::{Bucket, OutageCause, PutMode};
+use mendlog_base::{Position, Timestamp};
+use mendlog_replica::ROLL_CALL_WAIT;
+use mendlog_replica::restore::{
+    ArchiveCheck, Assessment, Destination, History, Lost, Plan, RestoreError, RollCall, Sequential,
+    Settings, Sources, Target, Warning,
+};
+use mendlog_sim::{Cluster, Image, Paid, Setup, millis, seconds, transfer};
+use mendlog_store::{Disk, FileName, MemoryDisk};
+
+use crate::fixtures::*;
+
+fn with_bucket() -> Cluster {
+    let setup = Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    };
+    Cluster::led_by(A, setup)
+}
+
+fn with_epochs(keep: u64) -> Cluster {
+    let setup = Setup {
+        buckets: 1,
+        keep: seconds(keep),
+        ..Setup::of(6).tiny()
+    };
+    Cluster::led_by(A, setup)
+}
+
+fn pay(cluster: &mut Cluster, count: u64) -> Vec<Paid> {
+    (1..=count)
+        .map(|amount| cluster.commit(transfer(1, 2, amount)))
+        .collect()
+}
+
+fn assess(cluster: &Cluster, target: Target, salvaged: &[Image]) -> (Plan, Assessment) {
+    let sources = cluster.restore_sources(salvaged);
+    let settings = Settings {
+        target,
+        ..Settings::default()
+    };
+    let plan = Plan::new(&sources, &settings, &Sequential).unwrap();
+    let assessment = plan.assess(&sources).unwrap();
+    (plan, assessment)
+}
+
+fn is_intact(cluster: &Cluster) -> bool {
+    let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
+    check.check_newest(&Sequential).unwrap().0.is_intact()
+}
+
+/// Makes one payment, waits for it to be archived, and returns the keys of its log objects.
+fn pay_into_own_object(cluster: &mut Cluster) -> Vec<String> {
+    let before = cluster.assert_archived().bucket(0).keys("/log/");
+    pay(cluster, 1);
+    let mut keys = cluster.assert_archived().bucket(0).keys("/log/");
+    keys.retain(|key| !before.contains(key));
+    keys
+}
+
+#[test]
+fn a_running_cluster_answers_a_roll_call_even_if_it_is_idle() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().run_for(seconds(10));
+    let (plan, _) = assess(&cluster, Target::Position(Position(1)), &[]);
+    let sources = cluster.restore_sources([]);
+
+    for (number, is_running) in [(1, true), (2, true), (3, false)] {
+        if !is_running {
+            cluster.crash(ALL);
+        }
+        let call = RollCall::begin(&plan, &sources, number).unwrap();
+        cluster.run_for(ROLL_CALL_WAIT);
+        assert_eq!(call.is_answered().unwrap(), is_running);
+    }
+}
+
+#[test]
+fn a_plan_that_was_begun_and_not_published_goes_stale_if_the_old_cluster_runs() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().stop(ALL);
+    let (plan, _) = assess(&cluster, Target::End, &[]);
+    let sources = cluster.restore_sources([]);
+    let destination = Destination {
+        disk: Arc::new(MemoryDisk::default()),
+        replica: mendlog_base::ReplicaId(0),
+        seed: 1,
+    };
+    plan.claim(&sources, std::slice::from_ref(&destination))
+        .unwrap();
+    let begun = Plan::on_disk(&*destination.disk).unwrap().unwrap();
+    assert!(begun.renew(&sources, None, &Sequential).unwrap().is_some());
+
+    let last = pay(cluster.start(ALL), 3)[2];
+    cluster.assert_archived().stop(ALL);
+    let renewed = begun.renew(&sources, None, &Sequential);
+    assert!(matches!(renewed, Err(RestoreError::StalePlan(end)) if end == last.position));
+}
+
+#[test]
+fn a_published_plan_does_not_claim_to_lose_nothing_once_the_old_disks_have_gone_on() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().assert_converges().stop(ALL);
+    let images = |cluster: &Cluster| ALL.map(|it| cluster.disk_image(it));
+    let (plan, assessment) = assess(&cluster, Target::End, &images(&cluster));
+    assert_eq!(assessment.lost, Lost::Nothing(6));
+    let sources = cluster.restore_sources(&images(&cluster));
+    cluster
+        .carry_out_restore(&plan, &sources, [], History::Recent)
+        .unwrap();
+
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    let last = pay(cluster.start(ALL), 1)[0];
+    cluster.stop(ALL).bucket(0).heal();
+    let sources = cluster.restore_sources(&images(&cluster));
+    let stored = Plan::published(&sources, plan.founding.incarnation).unwrap();
+    let assessment = stored.unwrap().assess(&sources).unwrap();
+    assert_eq!(assessment.lost, Lost::Unknown);
+    assert_eq!(assessment.warnings, [Warning::DisksAhead(last.position)]);
+}
+
+#[test]
+fn epochs_that_were_passed_over_are_damage_and_a_warning() {
+    let mut cluster = with_epochs(0);
+    pay(&mut cluster, 30);
+    cluster.assert_archived().destroy_all_disks();
+    assert!(is_intact(&cluster));
+    let (whole, _) = assess(&cluster, Target::End, &[]);
+
+    // With no tables the log can still be replayed from its start, and nothing is lost.
+    cluster.bucket(0).remove("/tables/");
+    assert!(!is_intact(&cluster));
+    let (plan, assessment) = assess(&cluster, Target::End, &[]);
+    assert_eq!((plan.kept, assessment.warnings), (whole.kept, vec![]));
+
+    // A copy that went in the order of the keys, and was cut short.
+    let keys = cluster.bucket(0).keys("/log/");
+    for key in keys.iter().filter(|key| !key.contains("/000/")) {
+        cluster.bucket(0).remove(key);
+    }
+    let (_, assessment) = assess(&cluster, Target::End, &[]);
+    assert!(matches!(assessment.warnings[..], [Warning::Hole { .. }]));
+
+    cluster.bucket(0).corrupt("/epochs/");
+    assert!(!is_intact(&cluster));
+    let (_, assessment) = assess(&cluster, Target::End, &[]);
+    assert_eq!(assessment.warnings, [Warning::UnreadableMarker]);
+}
+
+#[test]
+fn a_time_beyond_the_end_of_the_archive_is_a_warning_unless_disks_prove_the_end() {
+    let mut cluster = with_bucket();
+    let archived = pay(&mut cluster, 2);
+    cluster.assert_archived().bucket(0).service().outage = Some(OutageCause::Full);
+    let last = pay(cluster.run_for(seconds(1)), 2)[1];
+    let log = cluster.read_log();
+    let time_of = |paid: Paid| Target::Time(log[paid.position.0 as usize - 1].time);
+    let old = cluster.destroy_all_disks();
+    cluster.bucket(0).heal();
+
+    let (_, assessment) = assess(&cluster, time_of(last), &[]);
+    let warnings = vec![Warning::TimeNotReached(archived[1].position)];
+    assert_eq!(
+        (assessment.lost, assessment.warnings),
+        (Lost::Unknown, warnings)
+    );
+    for (target, salvaged, kept) in [
+        (time_of(archived[0]), &old[..0], archived[0]),
+        (Target::Time(Timestamp(u64::MAX)), &old[..], last),
+    ] {
+        let (plan, assessment) = assess(&cluster, target, salvaged);
+        assert_eq!(plan.kept.position, kept.position);
+        assert_eq!(
+            (assessment.lost, assessment.warnings),
+            (Lost::AfterTarget, vec![])
+        );
+    }
+}
+
+#[test]
+fn too_few_disks_for_a_proof_are_a_warning() {
+    let mut cluster = with_bucket();
+    let old = cluster.assert_archived().destroy_all_disks();
+
+    let (_, assessment) = assess(&cluster, Target::End, &old[..2]);
+    assert_eq!(assessment.warnings, [Warning::Unproven(3)]);
+}
+
+/// A disk whose log files can be opened only so many times.
+struct RunsOutOfDescriptors(Arc<dyn Disk>, std::sync::atomic::AtomicI64);
+
+impl Disk for RunsOutOfDescriptors {
+    fn read(&self, file: FileName, first: u64, blocks: usize) -> std::io::Result<Bytes> {
+        let take = || self.1.fetch_sub(1, std::sync::atomic::Ordering::Relaxed);
+        if matches!(file, FileName::LogFile(_)) && take() <= 0 {
+            return Err(std::io::Error::other("too many open files"));
+        }
+        self.0.read(file, first, blocks)
+    }
+
+    fn write(&self, _: FileName, _: u64, _: &[Bytes]) -> std::io::Result<()> {
+        unreachable!()
+    }
+
+    fn flush(&self, _: FileName) -> std::io::Result<()> {
+        unreachable!()
+    }
+
+    fn remove(&self, _: FileName) -> std::io::Result<()> {
+        unreachable!()
+    }
+
+    fn list(&self) -> std::io::Result<Vec<FileName>> {
+        self.0.list()
+    }
+
+    fn free_bytes(&self) -> std::io::Result<u64> {
+        self.0.free_bytes()
+    }
+}
+
+#[test]
+fn a_file_that_cannot_be_opened_is_not_taken_for_lost_entries() {
+    let mut cluster = Cluster::with(Setup::of(1));
+    let last = pay(&mut cluster, 5)[4];
+    let old = cluster.run_for(seconds(2)).destroy_all_disks();
+
+    for opens in 0.. {
+        let disk = cluster.restore_sources(&old).disks.remove(0);
+        let sources = Sources {
+            buckets: Vec::new(),
+            disks: vec![Arc::new(RunsOutOfDescriptors(disk, opens.into()))],
+        };
+        match Plan::new(&sources, &Settings::default(), &Sequential) {
+            Ok(plan) => return assert_eq!(plan.kept.position, last.position),
+            Err(RestoreError::Io(_) | RestoreError::Salvage(Some(0), _)) => {}
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+/// Recovers the stopped cluster, runs it until its origin is in the archive, and stops it.
+fn recover_and_run(cluster: &mut Cluster, payments: u64) -> u64 {
+    let incarnation = cluster.recover(ALL).founding.incarnation;
+    pay(cluster.start(ALL), payments);
+    cluster.assert_archived().stop(ALL);
+    incarnation
+}
+
+#[test]
+fn a_restore_soon_after_a_recovery_keeps_what_the_earlier_incarnation_archived() {
+    let mut cluster = with_epochs(0);
+    let last = pay(&mut cluster, 21)[20];
+    cluster.assert_archived().stop(ALL);
+    let recovered = recover_and_run(&mut cluster, 0);
+    let not_yet_uploaded = cluster.bucket(0).remove(&format!("{recovered:016x}/log/"));
+    assert!(!not_yet_uploaded.is_empty());
+    cluster.destroy_all_disks();
+
+    assert_eq!(assess(&cluster, Target::End, &[]).1.warnings, []);
+    let plan = cluster.restore(&Settings::default(), &[]);
+    assert!(plan.parent == recovered && plan.kept.position >= last.position);
+    cluster.start(ALL).open(&plan).assert_holds(last);
+    assert_eq!(cluster.assert_archived().verify_archive(0), []);
+}
+
+#[test]
+fn a_restore_does_not_take_an_abandoned_recovery_for_the_ledger() {
+    for payments in [0, 1] {
+        // The two clusters share a seed, so they are the same until one of them is recovered.
+        let [mut real, mut hasty] = [(); 2].map(|()| with_bucket());
+        for cluster in [&mut real, &mut hasty] {
+            cluster.assert_archived();
+        }
+        recover_and_run(hasty.stop(ALL), payments);
+        let last = pay(real.run_for(seconds(60)), 5)[4];
+        real.assert_archived().destroy_all_disks();
+        let abandoned = hasty.bucket(0).objects.with_objects(|it| it.clone());
+        (real.bucket(0).objects).with_objects(|objects| objects.extend(abandoned));
+
+        assert!(!is_intact(&real));
+        let (plan, assessment) = assess(&real, Target::End, &[]);
+        match payments {
+            0 => assert_eq!(
+                (plan.kept.position, assessment.warnings),
+                (last.position, vec![])
+            ),
+            _ => assert_eq!(assessment.warnings, [Warning::OtherLog(0)]),
+        }
+    }
+}
+
+#[test]
+fn a_restore_goes_back_to_the_archive_once_a_disk_has_filled_a_hole() {
+    let mut cluster = with_bucket();
+    let lost = pay_into_own_object(&mut cluster);
+    cluster.run_for(seconds(2)).stop([F]);
+    let last = pay(&mut cluster, 5)[4];
+    let old = cluster.assert_archived().destroy_all_disks();
+    lost.iter()
+        .for_each(|key| _ = cluster.bucket(0).remove(key));
+
+    let plan = cluster.restore(&Settings::default(), &old[5..]);
+    assert_eq!(
+        (plan.kept.position, plan.stranded_blocks),
+        (last.position, 0)
+    );
+    cluster.start(ALL).open(&plan).assert_holds(last);
+    assert_eq!(cluster.assert_archived().verify_archive(0), []);
+}
+
+/// Leaves an uncommitted payment on the stopped primary A, and has the others commit other
+/// payments in its place. Returns those.
+fn depose_primary(cluster: &mut Cluster) -> Vec<Paid> {
+    cluster
+        .assert_converges()
+        .run_for(seconds(2))
+        .partition([A]);
+    let phantom = cluster.request(transfer(1, 2, 1_000_000));
+    cluster.call(A, mendlog_replica::Call::Write(phantom));
+    cluster.run_for(millis(20)).crash([A]).heal();
+    let paid = pay(cluster, 4);
+    cluster.run_for(seconds(2));
+    paid
+}
+
+#[test]
+fn a_salvage_does_not_put_a_deposed_primarys_entry_in_a_lost_ones_place() {
+    let mut cluster = Cluster::led_by(A, Setup::of(6));
+    let paid = depose_primary(&mut cluster);
+    cluster.stop([B, C, D, E, F]);
+    cluster
+        .damage([B], paid[0].position)
+        .damage([B], paid[1].position);
+    let old = cluster.destroy_all_disks();
+
+    let (plan, _) = assess(&cluster, Target::End, &old[..2]);
+    assert_eq!(plan.kept.position + 1, paid[0].position);
+}
+
+#[test]
+fn a_deposed_primarys_entry_does_not_hide_the_archive_beyond_a_hole() {
+    let mut cluster = with_bucket();
+    let lost = pay_into_own_object(&mut cluster);
+    let paid = depose_primary(&mut cluster);
+    let old = cluster.destroy_all_disks();
+    lost.iter()
+        .for_each(|key| _ = cluster.bucket(0).remove(key));
+
+    let (plan, _) = assess(&cluster, Target::End, &old[..1]);
+    assert_eq!(plan.kept.position, paid[3].position);
+}
+
+#[test]
+fn a_plan_fills_no_more_disks_once_its_cluster_has_started_even_if_no_log_is_archived() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    let before = cluster.bucket(0).keys("/log/");
+    pay(cluster.start(ALL).open(&plan), 1);
+    cluster.assert_archived().wipe([A]);
+    for key in cluster.bucket(0).keys("/log/") {
+        if !before.contains(&key) {
+            cluster.bucket(0).remove(&key);
+        }
+    }
+
+    let sources = cluster.restore_sources([]);
+    let again = cluster.carry_out_restore(&plan, &sources, [A], History::Recent);
+    assert!(matches!(again, Err(RestoreError::HasRun)));
+}
+
+#[test]
+#[should_panic(expected = "the restore made an old disk")]
+fn known_bug_b12_a_plan_fills_no_more_disks_after_its_cluster_ran_cut_off_from_the_archive() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let plan = cluster.restore(&Settings::default(), &[]);
+    cluster.bucket(0).service().outage = Some(OutageCause::Unreachable);
+    pay(cluster.start(ALL).open(&plan), 1);
+    cluster.crash(ALL).wipe([A]).bucket(0).heal();
+
+    let sources = cluster.restore_sources([]);
+    let again = cluster.carry_out_restore(&plan, &sources, [A], History::Recent);
+    assert!(again.is_err(), "the restore made an old disk");
+}
+
+#[test]
+fn a_stray_key_far_beyond_the_log_costs_a_restore_nothing() {
+    let mut cluster = with_bucket();
+    cluster.assert_archived().destroy_all_disks();
+    let (whole, _) = assess(&cluster, Target::End, &[]);
+    let key = cluster.bucket(0).keys("/log/").remove(0);
+    let (directory, _) = key.rsplit_once('/').unwrap();
+    let (log, _) = key.split_once("/log/").unwrap();
+    let part_blocks = mendlog_archive::part_blocks(cluster.world.setup.geometry);
+    let put = |cluster: &Cluster, directory: &str, first: u64| {
+        let key = format!("{directory}/{first:013}-{:013}-{:032}", first + 1, 0);
+        let objects = &cluster.bucket(0).objects;
+        objects.put(&key, Bytes::new(), PutMode::Create).unwrap();
+    };
+
+    // No reader would look for this block in this directory.
+    put(&cluster, directory, 1 << 62);
+    let (plan, assessment) = assess(&cluster, Target::End, &[]);
+    assert_eq!((plan.kept, assessment.warnings), (whole.kept, vec![]));
+    assert!(is_intact(&cluster));
+
+    // This key is in the right place, so it may be all that is left of a longer log.
+    let part = (1u64 << 62) / part_blocks;
+    let distant = format!("{log}/log/{:010}/{:03}", part / 1000, part % 1000);
+    put(&cluster, &distant, 1 << 62);
+    let (plan, assessment) = assess(&cluster, Target::End, &[]);
+    assert_eq!(plan.kept, whole.kept);
+    assert!(matches!(assessment.warnings[..], [Warning::Hole { .. }]));
+    assert!(!is_intact(&cluster));
+}
