@@ -406,6 +406,7 @@ cases:
   - name: a bank opens its own accounts, up to a quota
     steps:
       - apply_controls: [{kind: set_limit, bank: 1, limit: own_accounts, value: 1}]
+      - apply_controls: [{kind: set_account_range, bank: 1, first: 10, last: 19}]
       - as: bank-1
         create_accounts:
           - {id: 10, bank: 2, currency: GBP}
@@ -414,6 +415,21 @@ cases:
           - {id: 13, bank: 1, currency: GBP}
         expect: [not_permitted, not_permitted, accepted, too_many_accounts]
       - {positions: {bank: 1}, expect: {banks: [{own_accounts: 1}]}}
+
+  - name: a bank opens only the numbers that are set aside for it
+    steps:
+      - {as: bank-1, create_accounts: [{id: 10, bank: 1, currency: GBP}], expect: [not_permitted]}
+      - apply_controls:
+          - {kind: set_account_range, bank: 1, first: 10, last: 19}
+          - {kind: set_account_range, bank: 2, first: 19, last: 29}
+          - {kind: set_account_range, bank: 2, first: 20, last: 29}
+        expect: [accepted, not_permitted, accepted]
+      - as: bank-1
+        create_accounts: [{id: 19, bank: 1, currency: GBP}, {id: 20, bank: 1, currency: GBP}]
+        expect: [accepted, not_permitted]
+      - {as: bank-1, positions: {}, expect: {banks: [{first_account: 10, last_account: 19}]}}
+      - apply_controls: [{kind: set_account_range, bank: 1, first: 0, last: 0}]
+      - {as: bank-1, create_accounts: [{id: 10, bank: 1, currency: GBP}], expect: [not_permitted]}
 
   - name: a cap limits a position, and a cycle's totals sum to zero
     steps:

@@ -180,12 +180,13 @@ func (r *Replay) positions(only uint32) *api.GetPositionsResponse {
 	for _, number := range numbers {
 		bank := scheme.bank(number)
 		state := &api.BankState{Bank: number, Status: bank.status, OwnAccounts: r.model.limits.ownAccounts[number]}
+		state.FirstAccount, state.LastAccount = bank.firstAccount, bank.lastAccount
 		for _, currency := range slices.Sorted(maps.Keys(bank.positions)) {
 			if p := bank.positions[currency]; p.hasAccount || p.cap != nil {
 				state.Positions = append(state.Positions, &api.BankPosition{Totals: p.totals(number, currency), Held: p.held.String(), NetDebitCap: p.cap})
 			}
 		}
-		if number == only || len(state.Positions) > 0 || bank.status != active {
+		if number == only || len(state.Positions) > 0 || bank.status != active || bank.firstAccount != 0 {
 			want.Banks = append(want.Banks, state)
 		}
 	}

@@ -13,6 +13,18 @@ import (
 
 const receiptsLevel = 2
 
+const safeguardsLevel = 3
+
+// foundingLevel returns the level at which the ledger was founded. The first byte of its ID is one less.
+func (h *History) foundingLevel() uint32 {
+	for _, s := range h.statuses {
+		if serves(s.GetStatusResponse) && len(s.Founding) >= 2 {
+			return 1 + uint32(hexDigit(s.Founding[0])<<4|hexDigit(s.Founding[1]))
+		}
+	}
+	return 1
+}
+
 // levelAt returns the ledger's level once a position has been applied.
 func (r *Replay) levelAt(position uint64, founded uint32) uint32 {
 	level := founded

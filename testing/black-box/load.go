@@ -38,6 +38,7 @@ type Load struct {
 	sent             Sample[string]
 	operators, banks Samples
 	closedCycles     atomic.Uint64
+	hasRanges        atomic.Bool // whether a status has shown that the ledger takes ranges of account numbers
 	trees            SeenTrees
 }
 
@@ -112,7 +113,10 @@ func (l *Load) Run(cluster *Cluster) error {
 		for caller := range uint32(1 + len(l.members)) {
 			watchers.Go(func() {
 				for ; !written.Load(); time.Sleep(probeGap) {
-					l.Ask(Call{Method: GetStatus, Replica: replica, Caller: caller}, callLimit, &api.GetStatusRequest{}, new(api.GetStatusResponse))
+					status := new(api.GetStatusResponse)
+					if l.Ask(Call{Method: GetStatus, Replica: replica, Caller: caller}, callLimit, &api.GetStatusRequest{}, status) && serves(status) {
+						l.hasRanges.Store(status.Level >= safeguardsLevel)
+					}
 				}
 			})
 		}

@@ -105,6 +105,7 @@ func (a *Account) Owner() uint32 { return a.State().GetAccount().GetBank() }
 
 // A Model is the ledger's expected state after some prefix of the log.
 type Model struct {
+	level    uint32
 	position uint64 // of the last entry that was applied
 	accounts map[uint64]*Account
 	opened   []*Account              // the same, in the order of opening
@@ -119,8 +120,9 @@ type Model struct {
 	total    uint64   // what the chain in progress has moved or held, if a bank sent it
 }
 
-func NewModel(entries uint64) *Model {
+func NewModel(entries uint64, level uint32) *Model {
 	return &Model{
+		level:    level,
 		accounts: map[uint64]*Account{}, index: NewIndex(entries),
 		holds: map[HoldName]*api.Entry{}, ownHolds: map[SentID]bool{}, limits: NewLimits(),
 		later: map[SentID][]uint64{}, window: NewWindow(), scheme: NewScheme(entries),
@@ -248,7 +250,7 @@ func (m *Model) transfer(entry *api.Entry) api.Outcome {
 	if holds && m.holds[holdName(t)] != nil {
 		return api.Outcome_OUTCOME_HOLD_ID_IN_USE
 	}
-	if closed == nil && exceedsCap(from, to, t.Amount) {
+	if closed == nil && exceedsCap(from, to, t.Amount) || holds && m.level >= safeguardsLevel && holdsExceedCap(from, to, t.Amount) {
 		return api.Outcome_OUTCOME_NET_DEBIT_CAP_EXCEEDED
 	}
 	if returns && m.scheme.returned[t.Original.Position] == 0 && m.limits.refusesReturn(sender) {

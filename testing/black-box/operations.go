@@ -46,6 +46,16 @@ func (b *Writer) openSpareAccount() {
 	b.sendUntilAnswered(Call{Method: CreateAccounts, Name: name}, request)
 }
 
+// accountRange draws a control that gives a bank some of the spare numbers that are in use. It may overlap another's range.
+func (b *Writer) accountRange() *api.Control {
+	first := b.spareAccount()
+	change := &api.SetAccountRange{Bank: 1 + rand.Uint32N(memberBanks), First: first, Last: first + rand.Uint64N(5)}
+	if oneIn(5) {
+		change.First, change.Last = 0, 0
+	}
+	return &api.Control{Kind: &api.Control_SetAccountRange{SetAccountRange: change}}
+}
+
 // applyControls sends controls until shortly before the load ends, and sends old ones again.
 func (b *Writer) applyControls() {
 	var sent []*api.ApplyControlsRequest
@@ -54,6 +64,9 @@ func (b *Writer) applyControls() {
 		request := &api.ApplyControlsRequest{ClientId: name.Client, RequestNumber: name.Number}
 		for range 1 + rand.IntN(3) {
 			request.Controls = append(request.Controls, b.control()...)
+		}
+		if b.hasRanges.Load() && oneIn(2) {
+			request.Controls = append(request.Controls, b.accountRange())
 		}
 		sent = append(sent, request)
 		answer := b.sendUntilAnswered(Call{Method: ApplyControls, Name: name}, request)

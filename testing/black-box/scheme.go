@@ -36,6 +36,8 @@ type Bank struct {
 	positions map[string]*Position  // by currency
 	accounts  []*Account            // in the order of opening
 	holds     map[uint64]*api.Entry // the open holds that debit its accounts, by position
+
+	firstAccount, lastAccount uint64 // the numbers that it may open, or zeros
 }
 
 // A Payment is an accepted immediate transfer or post, which may be returned.
@@ -103,6 +105,17 @@ func (m *Model) control(entry *api.Entry) api.Outcome {
 		m.scheme.bank(number).status = status
 	case *api.Control_SetNetDebitCap:
 		m.scheme.position(control.SetNetDebitCap.Bank, control.SetNetDebitCap.Currency).cap = control.SetNetDebitCap.Cap
+	case *api.Control_SetAccountRange:
+		change := control.SetAccountRange
+		for number, other := range m.scheme.banks {
+			if number != change.Bank && change.First != 0 && other.firstAccount <= change.Last && change.First <= other.lastAccount {
+				return api.Outcome_OUTCOME_NOT_PERMITTED
+			}
+		}
+		bank := m.scheme.bank(change.Bank)
+		bank.firstAccount, bank.lastAccount = change.First, change.Last
+	case *api.Control_RaiseLevel:
+		m.level = max(m.level, control.RaiseLevel.Level)
 	case *api.Control_CloseCycle:
 		if asked := control.CloseCycle.Cycle; asked != 0 && asked != m.scheme.OpenCycle().Cycle {
 			return api.Outcome_OUTCOME_NOT_PERMITTED
@@ -167,6 +180,12 @@ func exceedsCap(from, to *Account, amount uint64) bool {
 	debit := new(big.Int).SetUint64(amount)
 	debit.Add(debit, &p.sent).Sub(debit, &p.received).Add(debit, &p.held)
 	return debit.Cmp(new(big.Int).SetUint64(*p.cap)) > 0
+}
+
+// holdsExceedCap reports whether a new hold would take the open holds of the payer's bank, alone, above its cap.
+func holdsExceedCap(from, to *Account, amount uint64) bool {
+	p, held := from.position, new(big.Int).SetUint64(amount)
+	return from.bank != to.bank && p.cap != nil && held.Add(held, &p.held).Cmp(new(big.Int).SetUint64(*p.cap)) > 0
 }
 
 // countPayment adds a payment to both banks' positions, or with a sign of -1 takes it away again.
@@ -254,7 +273,9 @@ func (m *Model) open(entry *api.Entry) api.Outcome {
 		return duplicate
 	}
 	if sender != operator {
-		switch {
+		switch bank := m.scheme.bank(sender); {
+		case m.level >= safeguardsLevel && (account.Id < bank.firstAccount || account.Id > bank.lastAccount):
+			return api.Outcome_OUTCOME_NOT_PERMITTED
 		case account.Bank != sender || account.OverdraftLimit != 0 || !m.scheme.position(sender, account.Currency).hasAccount:
 			return api.Outcome_OUTCOME_NOT_PERMITTED
 		case m.scheme.bank(sender).status != active:

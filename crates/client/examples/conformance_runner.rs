@@ -276,6 +276,11 @@ fn control(with: &Value) -> Control {
             currency: text(&with["currency"]).to_owned(),
             cap: with["cap"].as_u64(),
         },
+        "set_account_range" => Control::SetAccountRange {
+            bank: bank.unwrap(),
+            first: number(&with["first"]),
+            last: number(&with["last"]),
+        },
         "close_cycle" => Control::CloseCycle {
             cycle: with["cycle"].as_u64(),
         },

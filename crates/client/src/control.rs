@@ -112,6 +112,17 @@ pub enum Control {
         /// open holds, in minor units. `None` removes the cap.
         cap: Option<u64>,
     },
+    /// Sets aside the account numbers with which a bank may open accounts itself, in place of its
+    /// earlier range. The outcome is `NotPermitted` if they overlap another bank's. The request
+    /// fails unless the ledger is at level 3 or above.
+    SetAccountRange {
+        /// The bank's number.
+        bank: u32,
+        /// The lowest number. If this and `last` are 0, the bank is left with no range.
+        first: u64,
+        /// The highest number.
+        last: u64,
+    },
     /// Ends the open settlement cycle at this entry, and begins the next.
     CloseCycle {
         /// The number of the cycle to close, or `None` for whichever is open. If the given cycle is
@@ -268,6 +279,13 @@ impl Control {
                 ..Default::default()
             }
             .into(),
+            Self::SetAccountRange { bank, first, last } => api::SetAccountRange {
+                bank,
+                first,
+                last,
+                ..Default::default()
+            }
+            .into(),
             Self::RaiseLevel { level } => api::RaiseLevel {
                 level,
                 ..Default::default()
@@ -339,6 +357,11 @@ impl Control {
                 bank: change.bank,
                 currency: change.currency.to_owned(),
                 cap: change.cap,
+            },
+            api::control::KindView::SetAccountRange(change) => Self::SetAccountRange {
+                bank: change.bank,
+                first: change.first,
+                last: change.last,
             },
             api::control::KindView::RaiseLevel(raise) => Self::RaiseLevel { level: raise.level },
             api::control::KindView::CloseCycle(close) => Self::CloseCycle {

@@ -36,7 +36,8 @@ pub struct BankPosition {
     /// units.
     pub held: u128,
     /// The bank's net debit cap, if the operator has set one. A payment or hold is refused if it
-    /// would raise `held - totals.net` above the cap.
+    /// would raise `held - totals.net` above the cap. From level 3, a hold is also refused if it
+    /// would raise `held` alone above the cap.
     pub net_debit_cap: Option<u64>,
 }
 
@@ -49,6 +50,10 @@ pub struct BankState {
     pub status: BankStatus,
     /// How many accounts the bank has opened for itself.
     pub own_accounts: u64,
+    /// The lowest number with which the bank may open an account, or 0 if it has no range.
+    pub first_account: u64,
+    /// The highest such number, or 0.
+    pub last_account: u64,
     /// The bank's position in each currency in which it has an account or a net debit cap.
     pub positions: Vec<BankPosition>,
 }
@@ -172,7 +177,8 @@ impl Returnable {
 }
 
 impl BankPosition {
-    /// How much more the bank may pay to, or hold for, other banks. `None` if it has no cap.
+    /// How much more the bank may pay to other banks. `None` if it has no cap. A hold must fit in
+    /// this too, and also in the cap less `held`.
     pub fn headroom(&self) -> Option<i128> {
         let cap = i128::from(self.net_debit_cap?);
         Some((cap + self.totals.net - self.held.cast_signed()).max(0))
@@ -208,6 +214,8 @@ impl BankState {
             bank: wire.bank,
             status: BankStatus::from_wire(wire.status.as_known()?)?,
             own_accounts: wire.own_accounts,
+            first_account: wire.first_account,
+            last_account: wire.last_account,
             positions: positions.collect::<Option<_>>()?,
         })
     }

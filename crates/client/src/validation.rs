@@ -54,10 +54,15 @@ impl Control {
         match self {
             Self::SetLimit { bank: Some(0), .. }
             | Self::SetBankStatus { bank: 0, .. }
+            | Self::SetAccountRange { bank: 0, .. }
             | Self::SetNetDebitCap { bank: 0, .. } => require(false, "a bank's number cannot be 0"),
             Self::SetLimit { bank, limit, .. } => require(
                 bank.is_none() || *limit != Limit::TotalOpenHolds,
                 "the limit on all banks' holds together cannot be set for one bank",
+            ),
+            &Self::SetAccountRange { first, last, .. } => require(
+                first <= last && (first != 0 || last == 0),
+                "a range of account numbers must begin at 1 or above, and not after its end",
             ),
             Self::SetNetDebitCap { currency, .. } => check_currency(currency),
             Self::SetOverdraftLimit {

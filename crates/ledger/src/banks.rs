@@ -16,7 +16,7 @@ use mendlog_base::hash_table::{Hasher, Index, Pages, Slot};
 use mendlog_base::{Position, Timestamp, varint};
 
 use crate::codec::{take_array, take_u32};
-use crate::{BankId, BankStatus, Currency};
+use crate::{AccountRange, BankId, BankStatus, Currency};
 
 /// An upper bound on any sum of amounts, since a log has fewer than 2^47 entries and each amount is
 /// less than 2^63. Decoding rejects larger sums, so that later arithmetic cannot overflow.
@@ -108,7 +108,8 @@ pub struct BankPosition {
     /// The total amount of the open holds from this bank's accounts to other banks' accounts.
     pub held: u128,
     /// The bank's net debit cap, if it has one. A payment or hold is refused if it would make
-    /// `totals.sent - totals.received + held` exceed the cap.
+    /// `totals.sent - totals.received + held` exceed the cap. From level 3, a hold is also refused
+    /// if it would make `held` alone exceed the cap.
     pub cap: Option<u64>,
 }
 
@@ -120,6 +121,14 @@ impl BankPosition {
             let net_debit = self.held.cast_signed() - self.totals.net();
             net_debit + i128::from(amount) > i128::from(cap)
         })
+    }
+
+    /// Whether a further hold of `amount` would make the bank exceed its net debit cap in the next
+    /// cycle, which begins with the bank's open holds and with nothing received.
+    #[inline]
+    pub(crate) fn would_pass_next_cap(&self, amount: u64) -> bool {
+        self.cap
+            .is_some_and(|cap| self.held + u128::from(amount) > u128::from(cap))
     }
 }
 
@@ -133,6 +142,8 @@ pub struct BankState {
     /// How many accounts the bank has opened itself. Accounts that the operator opened for the bank
     /// are not counted.
     pub own_accounts: u64,
+    /// The numbers with which the bank may open accounts itself, from level 3.
+    pub account_range: Option<AccountRange>,
     /// One settlement position for each currency in which the bank has an account or a net debit
     /// cap, sorted by currency.
     pub positions: Vec<BankPosition>,
@@ -211,12 +222,13 @@ impl Cycle {
     }
 }
 
-/// The part of a bank's state that does not depend on the currency: its status, and how many
-/// accounts it has opened itself.
+/// The part of a bank's state that does not depend on the currency: its status, how many accounts
+/// it has opened itself, and the numbers that it may give them.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct Standing {
     pub status: BankStatus,
     pub own_accounts: u64,
+    pub account_range: Option<AccountRange>,
 }
 
 /// A bank's settlement position in one currency, with the other facts about the bank that a payment
@@ -246,8 +258,8 @@ pub(crate) struct Banks {
     index: Index,
     hasher: Hasher<1>,
     ordered: BTreeMap<(BankId, Currency), Slot>,
-    /// Each bank's [`Standing`]. A bank that is active and has opened no accounts itself is
-    /// omitted.
+    /// Each bank's [`Standing`]. A bank that is active, has opened no accounts itself and has no
+    /// range of account numbers is omitted.
     pub standings: BTreeMap<BankId, Standing>,
     pub cycle: CycleStart,
     /// Closed settlement cycles that the state machine has not yet collected for storage.
@@ -350,11 +362,13 @@ impl Banks {
             bank,
             status: standing.status,
             own_accounts: standing.own_accounts,
+            account_range: standing.account_range,
             positions: positions.collect(),
         }
     }
 
-    /// Returns the state of every bank that has an account or a cap, or is not active.
+    /// Returns the state of every bank that has an account, a cap or a range of account numbers, or
+    /// is not active.
     pub fn states(&self) -> Vec<BankState> {
         let with_rows = self.ordered.keys().map(|&(bank, _)| bank);
         let mut banks: Vec<_> = with_rows.chain(self.standings.keys().copied()).collect();
@@ -362,7 +376,11 @@ impl Banks {
         banks.dedup();
         let states = banks.into_iter().map(|bank| self.state(bank));
         states
-            .filter(|state| !state.positions.is_empty() || state.status != BankStatus::Active)
+            .filter(|state| {
+                !state.positions.is_empty()
+                    || state.account_range.is_some()
+                    || state.status != BankStatus::Active
+            })
             .collect()
     }
 

@@ -8,8 +8,9 @@
 use mendlog_base::{Hash, Level, Position, Timestamp, varint};
 
 use crate::{
-    Account, AccountId, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit, Operation,
-    Original, Reason, Reference, Restored, SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountRange, BankId, BankStatus, Control, Currency, Horizon, IdWindow,
+    Limit, Operation, Original, Reason, Reference, Restored, SetLimit, Transfer, TransferId,
+    TransferKind,
 };
 
 const IMMEDIATE: u8 = 0;
@@ -47,6 +48,7 @@ const SET_BANK_STATUS: u8 = 13;
 const SET_NET_DEBIT_CAP: u8 = 14;
 const CLOSE_CYCLE: u8 = 15;
 const RAISE_LEVEL: u8 = 16;
+const SET_ACCOUNT_RANGE: u8 = 17;
 
 /// The size in bytes of the longest encoding of an [`Original`].
 const MAX_ORIGINAL_SIZE: usize = 16 + 8 + 8 + 9 + 8;
@@ -131,6 +133,11 @@ impl Operation {
                 out.extend_from_slice(&[CONTROL, CLOSE_CYCLE]);
                 varint::put(out, *cycle);
             }
+            Self::Control(Control::SetAccountRange { bank, range }) => {
+                out.extend_from_slice(&[CONTROL, SET_ACCOUNT_RANGE]);
+                varint::put(out, bank.0.into());
+                put_account_range(out, *range);
+            }
             Self::Control(Control::RaiseLevel(level)) => {
                 out.extend_from_slice(&[CONTROL, RAISE_LEVEL, level.0]);
             }
@@ -163,6 +170,7 @@ impl Operation {
             [CONTROL, SET_ID_WINDOW | MOVE_HORIZON, ..] => false,
             [CONTROL, SET_BANK_STATUS, status, ..] => BankStatus::from_number(status).is_none(),
             [CONTROL, FREEZE_ACCOUNT..=CLOSE_CYCLE, ..] => false,
+            [CONTROL, SET_ACCOUNT_RANGE, ..] => false,
             [CONTROL, RAISE_LEVEL, level] => Level(level) > Level::NEWEST,
             [CONTROL, RAISE_LEVEL, ..] => false,
             [flags, ..] => !matches!(flags & !TRANSFER_FLAGS, IMMEDIATE..=EXPIRE | RETURN),
@@ -211,6 +219,10 @@ impl Control {
             }),
             CLOSE_CYCLE => Some(Self::CloseCycle {
                 cycle: varint::take(bytes)?,
+            }),
+            SET_ACCOUNT_RANGE => Some(Self::SetAccountRange {
+                bank: BankId(take_u32(bytes)?),
+                range: AccountRange::from_ends(varint::take(bytes)?, varint::take(bytes)?),
             }),
             RAISE_LEVEL => Some(Self::RaiseLevel(Level(*bytes.split_off_first()?))),
             _ => None,
@@ -448,6 +460,13 @@ pub(crate) fn take_optional(bytes: &mut &[u8]) -> Option<Option<u64>> {
         varint::take(bytes).map(Some)
     } else {
         Some(None)
+    }
+}
+
+/// Appends the two ends of a range of account numbers, or two zeros if there is none.
+pub(crate) fn put_account_range(out: &mut Vec<u8>, range: Option<AccountRange>) {
+    for end in AccountRange::ends(range) {
+        varint::put(out, end);
     }
 }
 

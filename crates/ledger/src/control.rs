@@ -89,9 +89,25 @@ pub enum Control {
     /// effect if the ledger is already at that level or above. This control must be the only item
     /// of its request, and the primary logs it only if every replica offers the level.
     RaiseLevel(Level),
+    /// Replaces the range of numbers in which a bank may open accounts for itself. It is refused if
+    /// the range overlaps another bank's.
+    SetAccountRange {
+        /// The bank.
+        bank: BankId,
+        /// The bank's new range. With `None`, the bank may open no accounts.
+        range: Option<AccountRange>,
+    },
 }
 
 impl Control {
+    /// The lowest level at which this control may be logged.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::SetAccountRange { .. } => Level::SAFEGUARDS,
+            _ => Level::FIRST,
+        }
+    }
+
     /// The account that this control changes, if any.
     pub fn account(&self) -> Option<AccountId> {
         match *self {
@@ -109,6 +125,42 @@ impl Control {
             self,
             Self::Archived { .. } | Self::SetIdWindow(_) | Self::MoveHorizon(_)
         )
+    }
+}
+
+/// The account numbers that the operator has set aside for one bank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccountRange {
+    /// The lowest number. Never 0.
+    pub first: AccountId,
+    /// The highest number. Never below `first`.
+    pub last: AccountId,
+}
+
+impl AccountRange {
+    /// Converts the form that the API and the log use, in which two zeros mean no range.
+    pub fn from_ends(first: u64, last: u64) -> Option<Self> {
+        ((first, last) != (0, 0)).then_some(Self {
+            first: AccountId(first),
+            last: AccountId(last),
+        })
+    }
+
+    /// The reverse of [`Self::from_ends`].
+    pub fn ends(range: Option<Self>) -> [u64; 2] {
+        range.map_or([0, 0], |range| [range.first.0, range.last.0])
+    }
+
+    pub(crate) fn is_well_formed(self) -> bool {
+        self.first.0 != 0 && self.first <= self.last
+    }
+
+    pub(crate) fn contains(self, id: AccountId) -> bool {
+        (self.first..=self.last).contains(&id)
+    }
+
+    pub(crate) fn overlaps(self, other: Self) -> bool {
+        self.first <= other.last && other.first <= self.last
     }
 }
 

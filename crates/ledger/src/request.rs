@@ -110,6 +110,15 @@ impl Request {
         self.operations().next()?.raises_level()
     }
 
+    /// The lowest level at which the request may be logged.
+    pub fn level(&self) -> Level {
+        let controls = self.operations().map_while(|operation| match operation {
+            Operation::Control(control) => Some(control.level()),
+            _ => None,
+        });
+        controls.fold(Level::FIRST, Level::max)
+    }
+
     fn has_controls(&self) -> bool {
         matches!(self.operations().next(), Some(Operation::Control(_)))
     }

@@ -43,6 +43,12 @@ impl Operation {
             Self::Control(Control::RaiseLevel(level)) => {
                 (level.0 == 0).then_some("raise_level.level must not be 0")
             }
+            Self::Control(Control::SetAccountRange {
+                bank: BankId(0), ..
+            }) => Some("set_account_range.bank must not be 0"),
+            Self::Control(Control::SetAccountRange { range, .. }) => range
+                .is_some_and(|range| !range.is_well_formed())
+                .then_some("set_account_range.first must be from 1 to last, unless both are 0"),
             Self::Control(Control::SetOverdraftLimit { limit, .. }) => (*limit > MAX_AMOUNT)
                 .then_some("set_overdraft_limit.overdraft_limit must be at most 2^63 - 1"),
             Self::Control(Control::SetBankStatus { bank, .. }) => {

@@ -137,6 +137,12 @@ pub enum Rejection {
         "replicas {0:?} are out of reach or do not offer that level; start every replica with a release that offers it, and try again"
     )]
     LevelNotOffered(ReplicaSet),
+    /// The request has a control that needs a higher level than the ledger's. Clients get
+    /// `FAILED_PRECONDITION`. No replica sends this to another.
+    #[error(
+        "this control needs level {0}, and nothing ran; once every replica runs a release that offers it, run `mendlog level raise`"
+    )]
+    LevelTooLow(Level),
 }
 
 /// Which queue or quota had no room for a call.
@@ -199,7 +205,7 @@ pub enum Unavailability {
 impl Rejection {
     /// Every possible rejection, so that each one's counter can be exported as zero before it first
     /// occurs.
-    pub const ALL: [Self; 21] = [
+    pub const ALL: [Self; 22] = [
         Self::NumberUsed,
         Self::Overloaded(Overload::Admission),
         Self::Overloaded(Overload::Sequencer),
@@ -221,6 +227,7 @@ impl Rejection {
         Self::NewClientLimit,
         Self::LogFull,
         Self::LevelNotOffered(ReplicaSet::NONE),
+        Self::LevelTooLow(Level::SAFEGUARDS),
     ];
 
     /// The value of the `reason` label in metrics and log lines.
@@ -247,6 +254,7 @@ impl Rejection {
             Self::NewClientLimit => "new_client_limit",
             Self::LogFull => "log_full",
             Self::LevelNotOffered(_) => "level_not_offered",
+            Self::LevelTooLow(_) => "level_too_low",
         }
     }
 }

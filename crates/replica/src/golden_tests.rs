@@ -13,9 +13,9 @@ use bytes::Bytes;
 use mendlog_archive::{BucketId, EpochMarker, Fork, Identity, Origin};
 use mendlog_base::{Hash, Head, Level, Position, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{
-    Account, AccountId, BankId, BankStatus, Caller, CertificateSerial, ClientId, Control, Currency,
-    Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome, Reason, Reference, Request,
-    RequestId, Restored, SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
+    Control, Currency, Horizon, IdWindow, KeySeed, Limit, Operation, Original, Outcome, Reason,
+    Reference, Request, RequestId, Restored, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::{Checkpoint, Receipt, seal_control, seal_with_seed};
 use mendlog_store::{
@@ -470,6 +470,13 @@ fn operations() -> Vec<(&'static str, Operation)> {
         ),
         ("close-cycle", Control::CloseCycle { cycle: 1 }),
         ("raise-level", Control::RaiseLevel(Level(2))),
+        (
+            "set-account-range",
+            Control::SetAccountRange {
+                bank,
+                range: AccountRange::from_ends(4, 500),
+            },
+        ),
     ];
     let opened = Account {
         id: account,

@@ -411,6 +411,7 @@ impl Mark {
             Rejection::TransferRateLimit => Self::RefusedTransferRate,
             Rejection::NewClientLimit => Self::RefusedNewClient,
             Rejection::LevelNotOffered(_) => Self::RefusedRaise,
+            Rejection::LevelTooLow(_) => Self::RefusedUnavailable,
         }
     }
 }

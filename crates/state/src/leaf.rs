@@ -7,7 +7,9 @@
 //! field is `optional`. The bytes of an existing kind of entry must never change.
 
 use mendlog_base::{Position, Timestamp, varint};
-use mendlog_ledger::{Account, Caller, Control, Operation, Transfer, TransferId, TransferKind};
+use mendlog_ledger::{
+    Account, AccountRange, Caller, Control, Operation, Transfer, TransferId, TransferKind,
+};
 use mendlog_receipt::{Opening, TreeHash, hash_leaves, leaf_hash, start_leaf};
 
 use crate::Entry;
@@ -282,6 +284,12 @@ impl Message<'_> {
                 m.optional(3, cap);
             }),
             Control::CloseCycle { cycle } => self.nested(15, |m| m.number(1, cycle)),
+            Control::SetAccountRange { bank, range } => self.nested(17, |m| {
+                let [first, last] = AccountRange::ends(range);
+                m.number(1, bank.0);
+                m.number(2, first);
+                m.number(3, last);
+            }),
             Control::RaiseLevel(level) => self.nested(16, |m| m.number(1, level.0)),
         }
     }

@@ -272,6 +272,8 @@ const (
 	Outcome_OUTCOME_RETURN_EXCEEDS_ORIGINAL Outcome = 22
 	// An immediate transfer, hold or return to another bank would take `sent - received + held` above the
 	// debit account's bank's cap in that currency, whoever sends it. See BankPosition.
+	// From level 3, a hold also gets this if it would take `held` alone above the cap, since it may be posted
+	// in a later cycle.
 	Outcome_OUTCOME_NET_DEBIT_CAP_EXCEEDED Outcome = 23
 	// A payment's first return would take the bank past LIMIT_RETURNED_PAYMENTS.
 	Outcome_OUTCOME_TOO_MANY_RETURNS Outcome = 24
@@ -891,6 +893,7 @@ type Control struct {
 	//	*Control_SetNetDebitCap
 	//	*Control_CloseCycle
 	//	*Control_RaiseLevel
+	//	*Control_SetAccountRange
 	Kind          isControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1059,6 +1062,15 @@ func (x *Control) GetRaiseLevel() *RaiseLevel {
 	return nil
 }
 
+func (x *Control) GetSetAccountRange() *SetAccountRange {
+	if x != nil {
+		if x, ok := x.Kind.(*Control_SetAccountRange); ok {
+			return x.SetAccountRange
+		}
+	}
+	return nil
+}
+
 type isControl_Kind interface {
 	isControl_Kind()
 }
@@ -1122,6 +1134,10 @@ type Control_RaiseLevel struct {
 	RaiseLevel *RaiseLevel `protobuf:"bytes,16,opt,name=raise_level,json=raiseLevel,proto3,oneof"`
 }
 
+type Control_SetAccountRange struct {
+	SetAccountRange *SetAccountRange `protobuf:"bytes,17,opt,name=set_account_range,json=setAccountRange,proto3,oneof"`
+}
+
 func (*Control_SetLimit) isControl_Kind() {}
 
 func (*Control_SetIdWindow) isControl_Kind() {}
@@ -1149,6 +1165,8 @@ func (*Control_SetNetDebitCap) isControl_Kind() {}
 func (*Control_CloseCycle) isControl_Kind() {}
 
 func (*Control_RaiseLevel) isControl_Kind() {}
+
+func (*Control_SetAccountRange) isControl_Kind() {}
 
 // Sets both flags, so with neither it unfreezes the account. A frozen side takes no immediate transfer, hold,
 // post or return. Voids and expiries go on. Like the next two, it gets OUTCOME_ACCOUNT_NOT_FOUND or
@@ -1428,6 +1446,72 @@ func (x *SetNetDebitCap) GetCap() uint64 {
 	return 0
 }
 
+// Sets aside the account numbers from `first` to `last`, both included, for the accounts that a bank opens
+// itself. A bank has one range, which this replaces, and with no range it can open none. Accounts that are open
+// do not change, and the operator may open any number. The outcome is OUTCOME_NOT_PERMITTED if the range
+// overlaps another bank's. Below level 3, a request with this control fails with FAILED_PRECONDITION.
+type SetAccountRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not 0.
+	Bank uint32 `protobuf:"varint,1,opt,name=bank,proto3" json:"bank,omitempty"`
+	// From 1 to `last`. If both are 0, the bank is left with no range.
+	First         uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAccountRange) Reset() {
+	*x = SetAccountRange{}
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAccountRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAccountRange) ProtoMessage() {}
+
+func (x *SetAccountRange) ProtoReflect() protoreflect.Message {
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAccountRange.ProtoReflect.Descriptor instead.
+func (*SetAccountRange) Descriptor() ([]byte, []int) {
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetAccountRange) GetBank() uint32 {
+	if x != nil {
+		return x.Bank
+	}
+	return 0
+}
+
+func (x *SetAccountRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SetAccountRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Ends the open settlement cycle at this entry, in every currency, and begins the next. Cycles are numbered
 // from 1. Each bank's totals start again from 0. Open holds stay, and count in the cycle that posts them.
 type CloseCycle struct {
@@ -1440,7 +1524,7 @@ type CloseCycle struct {
 
 func (x *CloseCycle) Reset() {
 	*x = CloseCycle{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1536,7 @@ func (x *CloseCycle) String() string {
 func (*CloseCycle) ProtoMessage() {}
 
 func (x *CloseCycle) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[10]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1549,7 @@ func (x *CloseCycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseCycle.ProtoReflect.Descriptor instead.
 func (*CloseCycle) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CloseCycle) GetCycle() uint64 {
@@ -1489,7 +1573,7 @@ type RaiseLevel struct {
 
 func (x *RaiseLevel) Reset() {
 	*x = RaiseLevel{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1585,7 @@ func (x *RaiseLevel) String() string {
 func (*RaiseLevel) ProtoMessage() {}
 
 func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[11]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1598,7 @@ func (x *RaiseLevel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseLevel.ProtoReflect.Descriptor instead.
 func (*RaiseLevel) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaiseLevel) GetLevel() uint32 {
@@ -1536,7 +1620,7 @@ type Archived struct {
 
 func (x *Archived) Reset() {
 	*x = Archived{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1632,7 @@ func (x *Archived) String() string {
 func (*Archived) ProtoMessage() {}
 
 func (x *Archived) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[12]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1645,7 @@ func (x *Archived) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archived.ProtoReflect.Descriptor instead.
 func (*Archived) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Archived) GetEpochs() uint32 {
@@ -1583,7 +1667,7 @@ type AcceptArchiveLoss struct {
 
 func (x *AcceptArchiveLoss) Reset() {
 	*x = AcceptArchiveLoss{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1679,7 @@ func (x *AcceptArchiveLoss) String() string {
 func (*AcceptArchiveLoss) ProtoMessage() {}
 
 func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[13]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1692,7 @@ func (x *AcceptArchiveLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptArchiveLoss.ProtoReflect.Descriptor instead.
 func (*AcceptArchiveLoss) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AcceptArchiveLoss) GetEpochs() uint32 {
@@ -1634,7 +1718,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1730,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[14]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1743,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Restored) GetIncarnation() uint64 {
@@ -1695,7 +1779,7 @@ type Open struct {
 
 func (x *Open) Reset() {
 	*x = Open{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1791,7 @@ func (x *Open) String() string {
 func (*Open) ProtoMessage() {}
 
 func (x *Open) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[15]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1804,7 @@ func (x *Open) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Open.ProtoReflect.Descriptor instead.
 func (*Open) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Open) GetIncarnation() uint64 {
@@ -1743,7 +1827,7 @@ type SetIdWindow struct {
 
 func (x *SetIdWindow) Reset() {
 	*x = SetIdWindow{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1839,7 @@ func (x *SetIdWindow) String() string {
 func (*SetIdWindow) ProtoMessage() {}
 
 func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[16]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1852,7 @@ func (x *SetIdWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetIdWindow.ProtoReflect.Descriptor instead.
 func (*SetIdWindow) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetIdWindow) GetSeconds() uint32 {
@@ -1801,7 +1885,7 @@ type MoveHorizon struct {
 
 func (x *MoveHorizon) Reset() {
 	*x = MoveHorizon{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1897,7 @@ func (x *MoveHorizon) String() string {
 func (*MoveHorizon) ProtoMessage() {}
 
 func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[17]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1910,7 @@ func (x *MoveHorizon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveHorizon.ProtoReflect.Descriptor instead.
 func (*MoveHorizon) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *MoveHorizon) GetPosition() uint64 {
@@ -1865,7 +1949,7 @@ type SetLimit struct {
 
 func (x *SetLimit) Reset() {
 	*x = SetLimit{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +1961,7 @@ func (x *SetLimit) String() string {
 func (*SetLimit) ProtoMessage() {}
 
 func (x *SetLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[18]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +1974,7 @@ func (x *SetLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLimit.ProtoReflect.Descriptor instead.
 func (*SetLimit) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetLimit) GetBank() uint32 {
@@ -1931,7 +2015,7 @@ type CreateAccountsRequest struct {
 
 func (x *CreateAccountsRequest) Reset() {
 	*x = CreateAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2027,7 @@ func (x *CreateAccountsRequest) String() string {
 func (*CreateAccountsRequest) ProtoMessage() {}
 
 func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[19]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2040,7 @@ func (x *CreateAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateAccountsRequest.ProtoReflect.Descriptor instead.
 func (*CreateAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateAccountsRequest) GetClientId() string {
@@ -1992,7 +2076,7 @@ type CreateTransfersRequest struct {
 
 func (x *CreateTransfersRequest) Reset() {
 	*x = CreateTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2088,7 @@ func (x *CreateTransfersRequest) String() string {
 func (*CreateTransfersRequest) ProtoMessage() {}
 
 func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[20]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2101,7 @@ func (x *CreateTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTransfersRequest.ProtoReflect.Descriptor instead.
 func (*CreateTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CreateTransfersRequest) GetClientId() string {
@@ -2053,7 +2137,7 @@ type ApplyControlsRequest struct {
 
 func (x *ApplyControlsRequest) Reset() {
 	*x = ApplyControlsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2149,7 @@ func (x *ApplyControlsRequest) String() string {
 func (*ApplyControlsRequest) ProtoMessage() {}
 
 func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[21]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2162,7 @@ func (x *ApplyControlsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyControlsRequest.ProtoReflect.Descriptor instead.
 func (*ApplyControlsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApplyControlsRequest) GetClientId() string {
@@ -2116,7 +2200,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2212,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[22]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2225,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WriteResponse) GetClientId() string {
@@ -2202,7 +2286,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2214,7 +2298,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[23]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2227,7 +2311,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Entry) GetPosition() uint64 {
@@ -2346,7 +2430,7 @@ type GetAccountsRequest struct {
 
 func (x *GetAccountsRequest) Reset() {
 	*x = GetAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2442,7 @@ func (x *GetAccountsRequest) String() string {
 func (*GetAccountsRequest) ProtoMessage() {}
 
 func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[24]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2455,7 @@ func (x *GetAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetAccountsRequest) GetIds() []uint64 {
@@ -2393,7 +2477,7 @@ type GetAccountsResponse struct {
 
 func (x *GetAccountsResponse) Reset() {
 	*x = GetAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2405,7 +2489,7 @@ func (x *GetAccountsResponse) String() string {
 func (*GetAccountsResponse) ProtoMessage() {}
 
 func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[25]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2418,7 +2502,7 @@ func (x *GetAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountsResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetAccountsResponse) GetPosition() uint64 {
@@ -2454,7 +2538,7 @@ type GetTransfersRequest struct {
 
 func (x *GetTransfersRequest) Reset() {
 	*x = GetTransfersRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2550,7 @@ func (x *GetTransfersRequest) String() string {
 func (*GetTransfersRequest) ProtoMessage() {}
 
 func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[26]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2563,7 @@ func (x *GetTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersRequest.ProtoReflect.Descriptor instead.
 func (*GetTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetTransfersRequest) GetIds() []string {
@@ -2540,7 +2624,7 @@ type GetTransfersResponse struct {
 
 func (x *GetTransfersResponse) Reset() {
 	*x = GetTransfersResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2636,7 @@ func (x *GetTransfersResponse) String() string {
 func (*GetTransfersResponse) ProtoMessage() {}
 
 func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[27]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2649,7 @@ func (x *GetTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTransfersResponse.ProtoReflect.Descriptor instead.
 func (*GetTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetTransfersResponse) GetPosition() uint64 {
@@ -2617,7 +2701,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2713,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[28]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2726,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Hold) GetPosition() uint64 {
@@ -2719,7 +2803,7 @@ type GetHoldsRequest struct {
 
 func (x *GetHoldsRequest) Reset() {
 	*x = GetHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2815,7 @@ func (x *GetHoldsRequest) String() string {
 func (*GetHoldsRequest) ProtoMessage() {}
 
 func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[29]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2828,7 @@ func (x *GetHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetHoldsRequest) GetPositions() []uint64 {
@@ -2767,7 +2851,7 @@ type GetHoldsResponse struct {
 
 func (x *GetHoldsResponse) Reset() {
 	*x = GetHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2863,7 @@ func (x *GetHoldsResponse) String() string {
 func (*GetHoldsResponse) ProtoMessage() {}
 
 func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[30]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2876,7 @@ func (x *GetHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldsResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetHoldsResponse) GetPosition() uint64 {
@@ -2826,7 +2910,7 @@ type ListOpenHoldsRequest struct {
 
 func (x *ListOpenHoldsRequest) Reset() {
 	*x = ListOpenHoldsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2922,7 @@ func (x *ListOpenHoldsRequest) String() string {
 func (*ListOpenHoldsRequest) ProtoMessage() {}
 
 func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[31]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2935,7 @@ func (x *ListOpenHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListOpenHoldsRequest) GetBank() uint32 {
@@ -2894,7 +2978,7 @@ type ListOpenHoldsResponse struct {
 
 func (x *ListOpenHoldsResponse) Reset() {
 	*x = ListOpenHoldsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +2990,7 @@ func (x *ListOpenHoldsResponse) String() string {
 func (*ListOpenHoldsResponse) ProtoMessage() {}
 
 func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[32]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3003,7 @@ func (x *ListOpenHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOpenHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListOpenHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOpenHoldsResponse) GetPosition() uint64 {
@@ -2951,7 +3035,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2963,7 +3047,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[33]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2976,7 +3060,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListAccountsRequest) GetBank() uint32 {
@@ -3012,7 +3096,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3108,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[34]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3121,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListAccountsResponse) GetPosition() uint64 {
@@ -3064,7 +3148,7 @@ type GetLogPositionRequest struct {
 
 func (x *GetLogPositionRequest) Reset() {
 	*x = GetLogPositionRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3160,7 @@ func (x *GetLogPositionRequest) String() string {
 func (*GetLogPositionRequest) ProtoMessage() {}
 
 func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[35]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3173,7 @@ func (x *GetLogPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetLogPositionRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetLogPositionRequest) GetTime() uint64 {
@@ -3112,7 +3196,7 @@ type GetLogPositionResponse struct {
 
 func (x *GetLogPositionResponse) Reset() {
 	*x = GetLogPositionResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3208,7 @@ func (x *GetLogPositionResponse) String() string {
 func (*GetLogPositionResponse) ProtoMessage() {}
 
 func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[36]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3221,7 @@ func (x *GetLogPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLogPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetLogPositionResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetLogPositionResponse) GetPosition() uint64 {
@@ -3171,7 +3255,7 @@ type GetStatementRequest struct {
 
 func (x *GetStatementRequest) Reset() {
 	*x = GetStatementRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3267,7 @@ func (x *GetStatementRequest) String() string {
 func (*GetStatementRequest) ProtoMessage() {}
 
 func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[37]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3280,7 @@ func (x *GetStatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementRequest.ProtoReflect.Descriptor instead.
 func (*GetStatementRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetStatementRequest) GetAccount() uint64 {
@@ -3250,7 +3334,7 @@ type GetStatementResponse struct {
 
 func (x *GetStatementResponse) Reset() {
 	*x = GetStatementResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +3346,7 @@ func (x *GetStatementResponse) String() string {
 func (*GetStatementResponse) ProtoMessage() {}
 
 func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[38]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +3359,7 @@ func (x *GetStatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatementResponse.ProtoReflect.Descriptor instead.
 func (*GetStatementResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetStatementResponse) GetPosition() uint64 {
@@ -3317,7 +3401,7 @@ type GetLimitsRequest struct {
 
 func (x *GetLimitsRequest) Reset() {
 	*x = GetLimitsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3413,7 @@ func (x *GetLimitsRequest) String() string {
 func (*GetLimitsRequest) ProtoMessage() {}
 
 func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[39]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3426,7 @@ func (x *GetLimitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsRequest.ProtoReflect.Descriptor instead.
 func (*GetLimitsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetLimitsRequest) GetBank() uint32 {
@@ -3363,7 +3447,7 @@ type GetLimitsResponse struct {
 
 func (x *GetLimitsResponse) Reset() {
 	*x = GetLimitsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3375,7 +3459,7 @@ func (x *GetLimitsResponse) String() string {
 func (*GetLimitsResponse) ProtoMessage() {}
 
 func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[40]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3388,7 +3472,7 @@ func (x *GetLimitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLimitsResponse.ProtoReflect.Descriptor instead.
 func (*GetLimitsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetLimitsResponse) GetPosition() uint64 {
@@ -3419,7 +3503,7 @@ type BankLimits struct {
 
 func (x *BankLimits) Reset() {
 	*x = BankLimits{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3515,7 @@ func (x *BankLimits) String() string {
 func (*BankLimits) ProtoMessage() {}
 
 func (x *BankLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[41]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3528,7 @@ func (x *BankLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankLimits.ProtoReflect.Descriptor instead.
 func (*BankLimits) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BankLimits) GetBank() uint32 {
@@ -3481,7 +3565,7 @@ type LimitValue struct {
 
 func (x *LimitValue) Reset() {
 	*x = LimitValue{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3493,7 +3577,7 @@ func (x *LimitValue) String() string {
 func (*LimitValue) ProtoMessage() {}
 
 func (x *LimitValue) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[42]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3506,7 +3590,7 @@ func (x *LimitValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitValue.ProtoReflect.Descriptor instead.
 func (*LimitValue) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LimitValue) GetLimit() Limit {
@@ -3549,7 +3633,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3561,7 +3645,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[43]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3574,7 +3658,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Totals) GetBank() uint32 {
@@ -3637,7 +3721,7 @@ type GetPositionsRequest struct {
 
 func (x *GetPositionsRequest) Reset() {
 	*x = GetPositionsRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3733,7 @@ func (x *GetPositionsRequest) String() string {
 func (*GetPositionsRequest) ProtoMessage() {}
 
 func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[44]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3746,7 @@ func (x *GetPositionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionsRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetPositionsRequest) GetBank() uint32 {
@@ -3687,7 +3771,7 @@ type GetPositionsResponse struct {
 
 func (x *GetPositionsResponse) Reset() {
 	*x = GetPositionsResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3783,7 @@ func (x *GetPositionsResponse) String() string {
 func (*GetPositionsResponse) ProtoMessage() {}
 
 func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[45]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3712,7 +3796,7 @@ func (x *GetPositionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionsResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionsResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetPositionsResponse) GetPosition() uint64 {
@@ -3750,14 +3834,17 @@ type BankState struct {
 	// How many accounts it has opened for itself.
 	OwnAccounts uint64 `protobuf:"varint,3,opt,name=own_accounts,json=ownAccounts,proto3" json:"own_accounts,omitempty"`
 	// One for each currency in which it has an account or a cap, in alphabetical order.
-	Positions     []*BankPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
+	Positions []*BankPosition `protobuf:"bytes,4,rep,name=positions,proto3" json:"positions,omitempty"`
+	// The numbers that it may give the accounts that it opens, or 0 and 0. See SetAccountRange.
+	FirstAccount  uint64 `protobuf:"varint,5,opt,name=first_account,json=firstAccount,proto3" json:"first_account,omitempty"`
+	LastAccount   uint64 `protobuf:"varint,6,opt,name=last_account,json=lastAccount,proto3" json:"last_account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BankState) Reset() {
 	*x = BankState{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3856,7 @@ func (x *BankState) String() string {
 func (*BankState) ProtoMessage() {}
 
 func (x *BankState) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[46]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3869,7 @@ func (x *BankState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankState.ProtoReflect.Descriptor instead.
 func (*BankState) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BankState) GetBank() uint32 {
@@ -3813,6 +3900,20 @@ func (x *BankState) GetPositions() []*BankPosition {
 	return nil
 }
 
+func (x *BankState) GetFirstAccount() uint64 {
+	if x != nil {
+		return x.FirstAccount
+	}
+	return 0
+}
+
+func (x *BankState) GetLastAccount() uint64 {
+	if x != nil {
+		return x.LastAccount
+	}
+	return 0
+}
+
 type BankPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// So far in the open cycle.
@@ -3826,7 +3927,7 @@ type BankPosition struct {
 
 func (x *BankPosition) Reset() {
 	*x = BankPosition{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3939,7 @@ func (x *BankPosition) String() string {
 func (*BankPosition) ProtoMessage() {}
 
 func (x *BankPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[47]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3952,7 @@ func (x *BankPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BankPosition.ProtoReflect.Descriptor instead.
 func (*BankPosition) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BankPosition) GetTotals() *Totals {
@@ -3887,7 +3988,7 @@ type GetCycleRequest struct {
 
 func (x *GetCycleRequest) Reset() {
 	*x = GetCycleRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4000,7 @@ func (x *GetCycleRequest) String() string {
 func (*GetCycleRequest) ProtoMessage() {}
 
 func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[48]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4013,7 @@ func (x *GetCycleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleRequest.ProtoReflect.Descriptor instead.
 func (*GetCycleRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetCycleRequest) GetCycle() uint64 {
@@ -3948,7 +4049,7 @@ type GetCycleResponse struct {
 
 func (x *GetCycleResponse) Reset() {
 	*x = GetCycleResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3960,7 +4061,7 @@ func (x *GetCycleResponse) String() string {
 func (*GetCycleResponse) ProtoMessage() {}
 
 func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[49]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3973,7 +4074,7 @@ func (x *GetCycleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCycleResponse.ProtoReflect.Descriptor instead.
 func (*GetCycleResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetCycleResponse) GetPosition() uint64 {
@@ -4036,7 +4137,7 @@ type GetReturnableRequest struct {
 
 func (x *GetReturnableRequest) Reset() {
 	*x = GetReturnableRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4149,7 @@ func (x *GetReturnableRequest) String() string {
 func (*GetReturnableRequest) ProtoMessage() {}
 
 func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[50]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4162,7 @@ func (x *GetReturnableRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableRequest.ProtoReflect.Descriptor instead.
 func (*GetReturnableRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetReturnableRequest) GetPaymentPosition() uint64 {
@@ -4087,7 +4188,7 @@ type GetReturnableResponse struct {
 
 func (x *GetReturnableResponse) Reset() {
 	*x = GetReturnableResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4099,7 +4200,7 @@ func (x *GetReturnableResponse) String() string {
 func (*GetReturnableResponse) ProtoMessage() {}
 
 func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[51]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4112,7 +4213,7 @@ func (x *GetReturnableResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReturnableResponse.ProtoReflect.Descriptor instead.
 func (*GetReturnableResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetReturnableResponse) GetPosition() uint64 {
@@ -4178,7 +4279,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4291,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[52]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4304,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ReadLogRequest) GetAfterPosition() uint64 {
@@ -4278,7 +4379,7 @@ type ReadLogResponse struct {
 
 func (x *ReadLogResponse) Reset() {
 	*x = ReadLogResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4290,7 +4391,7 @@ func (x *ReadLogResponse) String() string {
 func (*ReadLogResponse) ProtoMessage() {}
 
 func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[53]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4303,7 +4404,7 @@ func (x *ReadLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadLogResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ReadLogResponse) GetEntries() []*Entry {
@@ -4348,7 +4449,7 @@ type GetReceiptRequest struct {
 
 func (x *GetReceiptRequest) Reset() {
 	*x = GetReceiptRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4461,7 @@ func (x *GetReceiptRequest) String() string {
 func (*GetReceiptRequest) ProtoMessage() {}
 
 func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[54]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4474,7 @@ func (x *GetReceiptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptRequest.ProtoReflect.Descriptor instead.
 func (*GetReceiptRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetReceiptRequest) GetPosition() uint64 {
@@ -4416,7 +4517,7 @@ type GetReceiptResponse struct {
 
 func (x *GetReceiptResponse) Reset() {
 	*x = GetReceiptResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4428,7 +4529,7 @@ func (x *GetReceiptResponse) String() string {
 func (*GetReceiptResponse) ProtoMessage() {}
 
 func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[55]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4441,7 +4542,7 @@ func (x *GetReceiptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReceiptResponse.ProtoReflect.Descriptor instead.
 func (*GetReceiptResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetReceiptResponse) GetReceipt() string {
@@ -4469,7 +4570,7 @@ type GetConsistencyRequest struct {
 
 func (x *GetConsistencyRequest) Reset() {
 	*x = GetConsistencyRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4481,7 +4582,7 @@ func (x *GetConsistencyRequest) String() string {
 func (*GetConsistencyRequest) ProtoMessage() {}
 
 func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[56]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4494,7 +4595,7 @@ func (x *GetConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*GetConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetConsistencyRequest) GetOldSize() uint64 {
@@ -4515,7 +4616,7 @@ type GetConsistencyResponse struct {
 
 func (x *GetConsistencyResponse) Reset() {
 	*x = GetConsistencyResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4527,7 +4628,7 @@ func (x *GetConsistencyResponse) String() string {
 func (*GetConsistencyResponse) ProtoMessage() {}
 
 func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[57]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4540,7 +4641,7 @@ func (x *GetConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*GetConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetConsistencyResponse) GetProof() string {
@@ -4558,7 +4659,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4570,7 +4671,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[58]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4583,7 +4684,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{58}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 type GetStatusResponse struct {
@@ -4668,7 +4769,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4680,7 +4781,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[59]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4693,7 +4794,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{59}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetStatusResponse) GetCluster() string {
@@ -4984,7 +5085,7 @@ type ArchiveStatus struct {
 
 func (x *ArchiveStatus) Reset() {
 	*x = ArchiveStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4996,7 +5097,7 @@ func (x *ArchiveStatus) String() string {
 func (*ArchiveStatus) ProtoMessage() {}
 
 func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[60]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5009,7 +5110,7 @@ func (x *ArchiveStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveStatus.ProtoReflect.Descriptor instead.
 func (*ArchiveStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{60}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ArchiveStatus) GetLagMilliseconds() uint64 {
@@ -5043,12 +5144,12 @@ func (x *ArchiveStatus) GetStores() []*StoreStatus {
 // One store of the archive, as one replica sees it.
 type StoreStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The store's URL, without any credentials.
+	// The store's URL, without any credentials. Empty unless the caller is the operator.
 	Url string `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
 	// "healthy", "unknown" until it has answered, or why calls fail: "unreachable", "refused", "full",
 	// "unreliable" or "foreign".
 	Health string `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
-	// What the store or the network said, if calls fail.
+	// What the store or the network said, if calls fail. Empty unless the caller is the operator.
 	Detail           string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
 	LagMilliseconds  uint64 `protobuf:"varint,4,opt,name=lag_milliseconds,json=lagMilliseconds,proto3" json:"lag_milliseconds,omitempty"`
 	UploadedPosition uint64 `protobuf:"varint,5,opt,name=uploaded_position,json=uploadedPosition,proto3" json:"uploaded_position,omitempty"`
@@ -5058,7 +5159,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5070,7 +5171,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[61]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5083,7 +5184,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{61}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StoreStatus) GetUrl() string {
@@ -5133,7 +5234,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5145,7 +5246,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[62]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5158,7 +5259,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{62}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CatchUp) GetProgress() float64 {
@@ -5192,7 +5293,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5204,7 +5305,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[63]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5217,7 +5318,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{63}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *PeerStatus) GetReplica() uint32 {
@@ -5284,7 +5385,7 @@ type GetStateHashRequest struct {
 
 func (x *GetStateHashRequest) Reset() {
 	*x = GetStateHashRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +5397,7 @@ func (x *GetStateHashRequest) String() string {
 func (*GetStateHashRequest) ProtoMessage() {}
 
 func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[64]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5309,7 +5410,7 @@ func (x *GetStateHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashRequest.ProtoReflect.Descriptor instead.
 func (*GetStateHashRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{64}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
 }
 
 type GetStateHashResponse struct {
@@ -5326,7 +5427,7 @@ type GetStateHashResponse struct {
 
 func (x *GetStateHashResponse) Reset() {
 	*x = GetStateHashResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5338,7 +5439,7 @@ func (x *GetStateHashResponse) String() string {
 func (*GetStateHashResponse) ProtoMessage() {}
 
 func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[65]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5351,7 +5452,7 @@ func (x *GetStateHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStateHashResponse.ProtoReflect.Descriptor instead.
 func (*GetStateHashResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{65}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *GetStateHashResponse) GetPosition() uint64 {
@@ -5376,7 +5477,7 @@ type ScrubRequest struct {
 
 func (x *ScrubRequest) Reset() {
 	*x = ScrubRequest{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5388,7 +5489,7 @@ func (x *ScrubRequest) String() string {
 func (*ScrubRequest) ProtoMessage() {}
 
 func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[66]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5401,7 +5502,7 @@ func (x *ScrubRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubRequest.ProtoReflect.Descriptor instead.
 func (*ScrubRequest) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{66}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
 }
 
 type ScrubResponse struct {
@@ -5416,7 +5517,7 @@ type ScrubResponse struct {
 
 func (x *ScrubResponse) Reset() {
 	*x = ScrubResponse{}
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5428,7 +5529,7 @@ func (x *ScrubResponse) String() string {
 func (*ScrubResponse) ProtoMessage() {}
 
 func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_mendlog_v1_ledger_proto_msgTypes[67]
+	mi := &file_mendlog_v1_ledger_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5441,7 +5542,7 @@ func (x *ScrubResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubResponse.ProtoReflect.Descriptor instead.
 func (*ScrubResponse) Descriptor() ([]byte, []int) {
-	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{67}
+	return file_mendlog_v1_ledger_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ScrubResponse) GetCheckedBlocks() uint64 {
@@ -5503,7 +5604,7 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x04R\x04time\x12\x16\n" +
 	"\x06amount\x18\x04 \x01(\x04R\x06amount\x12\x12\n" +
-	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\xfe\x06\n" +
+	"\x04seal\x18\x05 \x01(\x06R\x04seal\"\xc9\a\n" +
 	"\aControl\x123\n" +
 	"\tset_limit\x18\x01 \x01(\v2\x14.mendlog.v1.SetLimitH\x00R\bsetLimit\x12=\n" +
 	"\rset_id_window\x18\x04 \x01(\v2\x17.mendlog.v1.SetIdWindowH\x00R\vsetIdWindow\x12<\n" +
@@ -5521,7 +5622,8 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\vclose_cycle\x18\x0f \x01(\v2\x16.mendlog.v1.CloseCycleH\x00R\n" +
 	"closeCycle\x129\n" +
 	"\vraise_level\x18\x10 \x01(\v2\x16.mendlog.v1.RaiseLevelH\x00R\n" +
-	"raiseLevelB\x06\n" +
+	"raiseLevel\x12I\n" +
+	"\x11set_account_range\x18\x11 \x01(\v2\x1b.mendlog.v1.SetAccountRangeH\x00R\x0fsetAccountRangeB\x06\n" +
 	"\x04kind\"[\n" +
 	"\rFreezeAccount\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\x04R\aaccount\x12\x16\n" +
@@ -5539,7 +5641,11 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\x04bank\x18\x01 \x01(\rR\x04bank\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x15\n" +
 	"\x03cap\x18\x03 \x01(\x04H\x00R\x03cap\x88\x01\x01B\x06\n" +
-	"\x04_cap\"\"\n" +
+	"\x04_cap\"O\n" +
+	"\x0fSetAccountRange\x12\x12\n" +
+	"\x04bank\x18\x01 \x01(\rR\x04bank\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"\"\n" +
 	"\n" +
 	"CloseCycle\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"\"\n" +
@@ -5705,12 +5811,14 @@ const file_mendlog_v1_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05cycle\x18\x02 \x01(\x04R\x05cycle\x12%\n" +
 	"\x0efirst_position\x18\x03 \x01(\x04R\rfirstPosition\x12+\n" +
-	"\x05banks\x18\x04 \x03(\v2\x15.mendlog.v1.BankStateR\x05banks\"\xaa\x01\n" +
+	"\x05banks\x18\x04 \x03(\v2\x15.mendlog.v1.BankStateR\x05banks\"\xf2\x01\n" +
 	"\tBankState\x12\x12\n" +
 	"\x04bank\x18\x01 \x01(\rR\x04bank\x12.\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x16.mendlog.v1.BankStatusR\x06status\x12!\n" +
 	"\fown_accounts\x18\x03 \x01(\x04R\vownAccounts\x126\n" +
-	"\tpositions\x18\x04 \x03(\v2\x18.mendlog.v1.BankPositionR\tpositions\"\x89\x01\n" +
+	"\tpositions\x18\x04 \x03(\v2\x18.mendlog.v1.BankPositionR\tpositions\x12#\n" +
+	"\rfirst_account\x18\x05 \x01(\x04R\ffirstAccount\x12!\n" +
+	"\flast_account\x18\x06 \x01(\x04R\vlastAccount\"\x89\x01\n" +
 	"\fBankPosition\x12*\n" +
 	"\x06totals\x18\x01 \x01(\v2\x12.mendlog.v1.TotalsR\x06totals\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\tR\x04held\x12'\n" +
@@ -5946,7 +6054,7 @@ func file_mendlog_v1_ledger_proto_rawDescGZIP() []byte {
 }
 
 var file_mendlog_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_mendlog_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(TransferKind)(0),              // 0: mendlog.v1.TransferKind
 	(BankStatus)(0),                // 1: mendlog.v1.BankStatus
@@ -5964,166 +6072,168 @@ var file_mendlog_v1_ledger_proto_goTypes = []any{
 	(*SetOverdraftLimit)(nil),      // 13: mendlog.v1.SetOverdraftLimit
 	(*SetBankStatus)(nil),          // 14: mendlog.v1.SetBankStatus
 	(*SetNetDebitCap)(nil),         // 15: mendlog.v1.SetNetDebitCap
-	(*CloseCycle)(nil),             // 16: mendlog.v1.CloseCycle
-	(*RaiseLevel)(nil),             // 17: mendlog.v1.RaiseLevel
-	(*Archived)(nil),               // 18: mendlog.v1.Archived
-	(*AcceptArchiveLoss)(nil),      // 19: mendlog.v1.AcceptArchiveLoss
-	(*Restored)(nil),               // 20: mendlog.v1.Restored
-	(*Open)(nil),                   // 21: mendlog.v1.Open
-	(*SetIdWindow)(nil),            // 22: mendlog.v1.SetIdWindow
-	(*MoveHorizon)(nil),            // 23: mendlog.v1.MoveHorizon
-	(*SetLimit)(nil),               // 24: mendlog.v1.SetLimit
-	(*CreateAccountsRequest)(nil),  // 25: mendlog.v1.CreateAccountsRequest
-	(*CreateTransfersRequest)(nil), // 26: mendlog.v1.CreateTransfersRequest
-	(*ApplyControlsRequest)(nil),   // 27: mendlog.v1.ApplyControlsRequest
-	(*WriteResponse)(nil),          // 28: mendlog.v1.WriteResponse
-	(*Entry)(nil),                  // 29: mendlog.v1.Entry
-	(*GetAccountsRequest)(nil),     // 30: mendlog.v1.GetAccountsRequest
-	(*GetAccountsResponse)(nil),    // 31: mendlog.v1.GetAccountsResponse
-	(*GetTransfersRequest)(nil),    // 32: mendlog.v1.GetTransfersRequest
-	(*GetTransfersResponse)(nil),   // 33: mendlog.v1.GetTransfersResponse
-	(*Hold)(nil),                   // 34: mendlog.v1.Hold
-	(*GetHoldsRequest)(nil),        // 35: mendlog.v1.GetHoldsRequest
-	(*GetHoldsResponse)(nil),       // 36: mendlog.v1.GetHoldsResponse
-	(*ListOpenHoldsRequest)(nil),   // 37: mendlog.v1.ListOpenHoldsRequest
-	(*ListOpenHoldsResponse)(nil),  // 38: mendlog.v1.ListOpenHoldsResponse
-	(*ListAccountsRequest)(nil),    // 39: mendlog.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 40: mendlog.v1.ListAccountsResponse
-	(*GetLogPositionRequest)(nil),  // 41: mendlog.v1.GetLogPositionRequest
-	(*GetLogPositionResponse)(nil), // 42: mendlog.v1.GetLogPositionResponse
-	(*GetStatementRequest)(nil),    // 43: mendlog.v1.GetStatementRequest
-	(*GetStatementResponse)(nil),   // 44: mendlog.v1.GetStatementResponse
-	(*GetLimitsRequest)(nil),       // 45: mendlog.v1.GetLimitsRequest
-	(*GetLimitsResponse)(nil),      // 46: mendlog.v1.GetLimitsResponse
-	(*BankLimits)(nil),             // 47: mendlog.v1.BankLimits
-	(*LimitValue)(nil),             // 48: mendlog.v1.LimitValue
-	(*Totals)(nil),                 // 49: mendlog.v1.Totals
-	(*GetPositionsRequest)(nil),    // 50: mendlog.v1.GetPositionsRequest
-	(*GetPositionsResponse)(nil),   // 51: mendlog.v1.GetPositionsResponse
-	(*BankState)(nil),              // 52: mendlog.v1.BankState
-	(*BankPosition)(nil),           // 53: mendlog.v1.BankPosition
-	(*GetCycleRequest)(nil),        // 54: mendlog.v1.GetCycleRequest
-	(*GetCycleResponse)(nil),       // 55: mendlog.v1.GetCycleResponse
-	(*GetReturnableRequest)(nil),   // 56: mendlog.v1.GetReturnableRequest
-	(*GetReturnableResponse)(nil),  // 57: mendlog.v1.GetReturnableResponse
-	(*ReadLogRequest)(nil),         // 58: mendlog.v1.ReadLogRequest
-	(*ReadLogResponse)(nil),        // 59: mendlog.v1.ReadLogResponse
-	(*GetReceiptRequest)(nil),      // 60: mendlog.v1.GetReceiptRequest
-	(*GetReceiptResponse)(nil),     // 61: mendlog.v1.GetReceiptResponse
-	(*GetConsistencyRequest)(nil),  // 62: mendlog.v1.GetConsistencyRequest
-	(*GetConsistencyResponse)(nil), // 63: mendlog.v1.GetConsistencyResponse
-	(*GetStatusRequest)(nil),       // 64: mendlog.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),      // 65: mendlog.v1.GetStatusResponse
-	(*ArchiveStatus)(nil),          // 66: mendlog.v1.ArchiveStatus
-	(*StoreStatus)(nil),            // 67: mendlog.v1.StoreStatus
-	(*CatchUp)(nil),                // 68: mendlog.v1.CatchUp
-	(*PeerStatus)(nil),             // 69: mendlog.v1.PeerStatus
-	(*GetStateHashRequest)(nil),    // 70: mendlog.v1.GetStateHashRequest
-	(*GetStateHashResponse)(nil),   // 71: mendlog.v1.GetStateHashResponse
-	(*ScrubRequest)(nil),           // 72: mendlog.v1.ScrubRequest
-	(*ScrubResponse)(nil),          // 73: mendlog.v1.ScrubResponse
+	(*SetAccountRange)(nil),        // 16: mendlog.v1.SetAccountRange
+	(*CloseCycle)(nil),             // 17: mendlog.v1.CloseCycle
+	(*RaiseLevel)(nil),             // 18: mendlog.v1.RaiseLevel
+	(*Archived)(nil),               // 19: mendlog.v1.Archived
+	(*AcceptArchiveLoss)(nil),      // 20: mendlog.v1.AcceptArchiveLoss
+	(*Restored)(nil),               // 21: mendlog.v1.Restored
+	(*Open)(nil),                   // 22: mendlog.v1.Open
+	(*SetIdWindow)(nil),            // 23: mendlog.v1.SetIdWindow
+	(*MoveHorizon)(nil),            // 24: mendlog.v1.MoveHorizon
+	(*SetLimit)(nil),               // 25: mendlog.v1.SetLimit
+	(*CreateAccountsRequest)(nil),  // 26: mendlog.v1.CreateAccountsRequest
+	(*CreateTransfersRequest)(nil), // 27: mendlog.v1.CreateTransfersRequest
+	(*ApplyControlsRequest)(nil),   // 28: mendlog.v1.ApplyControlsRequest
+	(*WriteResponse)(nil),          // 29: mendlog.v1.WriteResponse
+	(*Entry)(nil),                  // 30: mendlog.v1.Entry
+	(*GetAccountsRequest)(nil),     // 31: mendlog.v1.GetAccountsRequest
+	(*GetAccountsResponse)(nil),    // 32: mendlog.v1.GetAccountsResponse
+	(*GetTransfersRequest)(nil),    // 33: mendlog.v1.GetTransfersRequest
+	(*GetTransfersResponse)(nil),   // 34: mendlog.v1.GetTransfersResponse
+	(*Hold)(nil),                   // 35: mendlog.v1.Hold
+	(*GetHoldsRequest)(nil),        // 36: mendlog.v1.GetHoldsRequest
+	(*GetHoldsResponse)(nil),       // 37: mendlog.v1.GetHoldsResponse
+	(*ListOpenHoldsRequest)(nil),   // 38: mendlog.v1.ListOpenHoldsRequest
+	(*ListOpenHoldsResponse)(nil),  // 39: mendlog.v1.ListOpenHoldsResponse
+	(*ListAccountsRequest)(nil),    // 40: mendlog.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 41: mendlog.v1.ListAccountsResponse
+	(*GetLogPositionRequest)(nil),  // 42: mendlog.v1.GetLogPositionRequest
+	(*GetLogPositionResponse)(nil), // 43: mendlog.v1.GetLogPositionResponse
+	(*GetStatementRequest)(nil),    // 44: mendlog.v1.GetStatementRequest
+	(*GetStatementResponse)(nil),   // 45: mendlog.v1.GetStatementResponse
+	(*GetLimitsRequest)(nil),       // 46: mendlog.v1.GetLimitsRequest
+	(*GetLimitsResponse)(nil),      // 47: mendlog.v1.GetLimitsResponse
+	(*BankLimits)(nil),             // 48: mendlog.v1.BankLimits
+	(*LimitValue)(nil),             // 49: mendlog.v1.LimitValue
+	(*Totals)(nil),                 // 50: mendlog.v1.Totals
+	(*GetPositionsRequest)(nil),    // 51: mendlog.v1.GetPositionsRequest
+	(*GetPositionsResponse)(nil),   // 52: mendlog.v1.GetPositionsResponse
+	(*BankState)(nil),              // 53: mendlog.v1.BankState
+	(*BankPosition)(nil),           // 54: mendlog.v1.BankPosition
+	(*GetCycleRequest)(nil),        // 55: mendlog.v1.GetCycleRequest
+	(*GetCycleResponse)(nil),       // 56: mendlog.v1.GetCycleResponse
+	(*GetReturnableRequest)(nil),   // 57: mendlog.v1.GetReturnableRequest
+	(*GetReturnableResponse)(nil),  // 58: mendlog.v1.GetReturnableResponse
+	(*ReadLogRequest)(nil),         // 59: mendlog.v1.ReadLogRequest
+	(*ReadLogResponse)(nil),        // 60: mendlog.v1.ReadLogResponse
+	(*GetReceiptRequest)(nil),      // 61: mendlog.v1.GetReceiptRequest
+	(*GetReceiptResponse)(nil),     // 62: mendlog.v1.GetReceiptResponse
+	(*GetConsistencyRequest)(nil),  // 63: mendlog.v1.GetConsistencyRequest
+	(*GetConsistencyResponse)(nil), // 64: mendlog.v1.GetConsistencyResponse
+	(*GetStatusRequest)(nil),       // 65: mendlog.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),      // 66: mendlog.v1.GetStatusResponse
+	(*ArchiveStatus)(nil),          // 67: mendlog.v1.ArchiveStatus
+	(*StoreStatus)(nil),            // 68: mendlog.v1.StoreStatus
+	(*CatchUp)(nil),                // 69: mendlog.v1.CatchUp
+	(*PeerStatus)(nil),             // 70: mendlog.v1.PeerStatus
+	(*GetStateHashRequest)(nil),    // 71: mendlog.v1.GetStateHashRequest
+	(*GetStateHashResponse)(nil),   // 72: mendlog.v1.GetStateHashResponse
+	(*ScrubRequest)(nil),           // 73: mendlog.v1.ScrubRequest
+	(*ScrubResponse)(nil),          // 74: mendlog.v1.ScrubResponse
 }
 var file_mendlog_v1_ledger_proto_depIdxs = []int32{
 	6,  // 0: mendlog.v1.AccountState.account:type_name -> mendlog.v1.Account
 	0,  // 1: mendlog.v1.Transfer.kind:type_name -> mendlog.v1.TransferKind
 	9,  // 2: mendlog.v1.Transfer.original:type_name -> mendlog.v1.Original
-	24, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
-	22, // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
-	23, // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
-	18, // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
-	19, // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
-	20, // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
-	21, // 9: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
+	25, // 3: mendlog.v1.Control.set_limit:type_name -> mendlog.v1.SetLimit
+	23, // 4: mendlog.v1.Control.set_id_window:type_name -> mendlog.v1.SetIdWindow
+	24, // 5: mendlog.v1.Control.move_horizon:type_name -> mendlog.v1.MoveHorizon
+	19, // 6: mendlog.v1.Control.archived:type_name -> mendlog.v1.Archived
+	20, // 7: mendlog.v1.Control.accept_archive_loss:type_name -> mendlog.v1.AcceptArchiveLoss
+	21, // 8: mendlog.v1.Control.restored:type_name -> mendlog.v1.Restored
+	22, // 9: mendlog.v1.Control.open:type_name -> mendlog.v1.Open
 	11, // 10: mendlog.v1.Control.freeze_account:type_name -> mendlog.v1.FreezeAccount
 	12, // 11: mendlog.v1.Control.close_account:type_name -> mendlog.v1.CloseAccount
 	13, // 12: mendlog.v1.Control.set_overdraft_limit:type_name -> mendlog.v1.SetOverdraftLimit
 	14, // 13: mendlog.v1.Control.set_bank_status:type_name -> mendlog.v1.SetBankStatus
 	15, // 14: mendlog.v1.Control.set_net_debit_cap:type_name -> mendlog.v1.SetNetDebitCap
-	16, // 15: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
-	17, // 16: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
-	1,  // 17: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
-	2,  // 18: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
-	6,  // 19: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
-	8,  // 20: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
-	10, // 21: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
-	3,  // 22: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
-	3,  // 23: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
-	6,  // 24: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
-	8,  // 25: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
-	10, // 26: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
-	7,  // 27: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	29, // 28: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
-	4,  // 29: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
-	29, // 30: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
-	34, // 31: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	34, // 32: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
-	7,  // 33: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
-	7,  // 34: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
-	29, // 35: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
-	47, // 36: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
-	48, // 37: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
-	2,  // 38: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
-	52, // 39: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
-	1,  // 40: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
-	53, // 41: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
-	49, // 42: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
-	49, // 43: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
-	9,  // 44: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
-	29, // 45: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
-	29, // 46: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
-	5,  // 47: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
-	68, // 48: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
-	69, // 49: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
-	66, // 50: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
-	67, // 51: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
-	5,  // 52: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
-	25, // 53: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
-	26, // 54: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	26, // 55: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
-	27, // 56: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
-	30, // 57: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
-	32, // 58: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
-	35, // 59: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
-	37, // 60: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
-	39, // 61: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
-	41, // 62: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
-	43, // 63: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
-	45, // 64: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
-	50, // 65: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
-	54, // 66: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
-	56, // 67: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
-	58, // 68: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
-	60, // 69: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
-	62, // 70: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
-	64, // 71: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
-	70, // 72: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
-	72, // 73: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
-	28, // 74: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
-	28, // 75: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
-	28, // 76: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
-	28, // 77: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
-	31, // 78: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
-	33, // 79: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
-	36, // 80: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
-	38, // 81: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
-	40, // 82: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
-	42, // 83: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
-	44, // 84: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
-	46, // 85: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
-	51, // 86: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
-	55, // 87: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
-	57, // 88: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
-	59, // 89: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
-	61, // 90: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
-	63, // 91: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
-	65, // 92: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
-	71, // 93: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
-	73, // 94: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
-	74, // [74:95] is the sub-list for method output_type
-	53, // [53:74] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	17, // 15: mendlog.v1.Control.close_cycle:type_name -> mendlog.v1.CloseCycle
+	18, // 16: mendlog.v1.Control.raise_level:type_name -> mendlog.v1.RaiseLevel
+	16, // 17: mendlog.v1.Control.set_account_range:type_name -> mendlog.v1.SetAccountRange
+	1,  // 18: mendlog.v1.SetBankStatus.status:type_name -> mendlog.v1.BankStatus
+	2,  // 19: mendlog.v1.SetLimit.limit:type_name -> mendlog.v1.Limit
+	6,  // 20: mendlog.v1.CreateAccountsRequest.accounts:type_name -> mendlog.v1.Account
+	8,  // 21: mendlog.v1.CreateTransfersRequest.transfers:type_name -> mendlog.v1.Transfer
+	10, // 22: mendlog.v1.ApplyControlsRequest.controls:type_name -> mendlog.v1.Control
+	3,  // 23: mendlog.v1.WriteResponse.outcomes:type_name -> mendlog.v1.Outcome
+	3,  // 24: mendlog.v1.Entry.outcome:type_name -> mendlog.v1.Outcome
+	6,  // 25: mendlog.v1.Entry.account:type_name -> mendlog.v1.Account
+	8,  // 26: mendlog.v1.Entry.transfer:type_name -> mendlog.v1.Transfer
+	10, // 27: mendlog.v1.Entry.control:type_name -> mendlog.v1.Control
+	7,  // 28: mendlog.v1.GetAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	30, // 29: mendlog.v1.GetTransfersResponse.entries:type_name -> mendlog.v1.Entry
+	4,  // 30: mendlog.v1.Hold.state:type_name -> mendlog.v1.HoldState
+	30, // 31: mendlog.v1.Hold.closed_by:type_name -> mendlog.v1.Entry
+	35, // 32: mendlog.v1.GetHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	35, // 33: mendlog.v1.ListOpenHoldsResponse.holds:type_name -> mendlog.v1.Hold
+	7,  // 34: mendlog.v1.ListAccountsResponse.accounts:type_name -> mendlog.v1.AccountState
+	7,  // 35: mendlog.v1.GetStatementResponse.account:type_name -> mendlog.v1.AccountState
+	30, // 36: mendlog.v1.GetStatementResponse.entries:type_name -> mendlog.v1.Entry
+	48, // 37: mendlog.v1.GetLimitsResponse.banks:type_name -> mendlog.v1.BankLimits
+	49, // 38: mendlog.v1.BankLimits.limits:type_name -> mendlog.v1.LimitValue
+	2,  // 39: mendlog.v1.LimitValue.limit:type_name -> mendlog.v1.Limit
+	53, // 40: mendlog.v1.GetPositionsResponse.banks:type_name -> mendlog.v1.BankState
+	1,  // 41: mendlog.v1.BankState.status:type_name -> mendlog.v1.BankStatus
+	54, // 42: mendlog.v1.BankState.positions:type_name -> mendlog.v1.BankPosition
+	50, // 43: mendlog.v1.BankPosition.totals:type_name -> mendlog.v1.Totals
+	50, // 44: mendlog.v1.GetCycleResponse.totals:type_name -> mendlog.v1.Totals
+	9,  // 45: mendlog.v1.GetReturnableResponse.original:type_name -> mendlog.v1.Original
+	30, // 46: mendlog.v1.ReadLogResponse.entries:type_name -> mendlog.v1.Entry
+	30, // 47: mendlog.v1.GetReceiptResponse.entry:type_name -> mendlog.v1.Entry
+	5,  // 48: mendlog.v1.GetStatusResponse.role:type_name -> mendlog.v1.Role
+	69, // 49: mendlog.v1.GetStatusResponse.catch_up:type_name -> mendlog.v1.CatchUp
+	70, // 50: mendlog.v1.GetStatusResponse.peers:type_name -> mendlog.v1.PeerStatus
+	67, // 51: mendlog.v1.GetStatusResponse.archive:type_name -> mendlog.v1.ArchiveStatus
+	68, // 52: mendlog.v1.ArchiveStatus.stores:type_name -> mendlog.v1.StoreStatus
+	5,  // 53: mendlog.v1.PeerStatus.role:type_name -> mendlog.v1.Role
+	26, // 54: mendlog.v1.LedgerService.CreateAccounts:input_type -> mendlog.v1.CreateAccountsRequest
+	27, // 55: mendlog.v1.LedgerService.CreateTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	27, // 56: mendlog.v1.LedgerService.StreamTransfers:input_type -> mendlog.v1.CreateTransfersRequest
+	28, // 57: mendlog.v1.LedgerService.ApplyControls:input_type -> mendlog.v1.ApplyControlsRequest
+	31, // 58: mendlog.v1.LedgerService.GetAccounts:input_type -> mendlog.v1.GetAccountsRequest
+	33, // 59: mendlog.v1.LedgerService.GetTransfers:input_type -> mendlog.v1.GetTransfersRequest
+	36, // 60: mendlog.v1.LedgerService.GetHolds:input_type -> mendlog.v1.GetHoldsRequest
+	38, // 61: mendlog.v1.LedgerService.ListOpenHolds:input_type -> mendlog.v1.ListOpenHoldsRequest
+	40, // 62: mendlog.v1.LedgerService.ListAccounts:input_type -> mendlog.v1.ListAccountsRequest
+	42, // 63: mendlog.v1.LedgerService.GetLogPosition:input_type -> mendlog.v1.GetLogPositionRequest
+	44, // 64: mendlog.v1.LedgerService.GetStatement:input_type -> mendlog.v1.GetStatementRequest
+	46, // 65: mendlog.v1.LedgerService.GetLimits:input_type -> mendlog.v1.GetLimitsRequest
+	51, // 66: mendlog.v1.LedgerService.GetPositions:input_type -> mendlog.v1.GetPositionsRequest
+	55, // 67: mendlog.v1.LedgerService.GetCycle:input_type -> mendlog.v1.GetCycleRequest
+	57, // 68: mendlog.v1.LedgerService.GetReturnable:input_type -> mendlog.v1.GetReturnableRequest
+	59, // 69: mendlog.v1.LedgerService.ReadLog:input_type -> mendlog.v1.ReadLogRequest
+	61, // 70: mendlog.v1.LedgerService.GetReceipt:input_type -> mendlog.v1.GetReceiptRequest
+	63, // 71: mendlog.v1.LedgerService.GetConsistency:input_type -> mendlog.v1.GetConsistencyRequest
+	65, // 72: mendlog.v1.ReplicaService.GetStatus:input_type -> mendlog.v1.GetStatusRequest
+	71, // 73: mendlog.v1.ReplicaService.GetStateHash:input_type -> mendlog.v1.GetStateHashRequest
+	73, // 74: mendlog.v1.ReplicaService.Scrub:input_type -> mendlog.v1.ScrubRequest
+	29, // 75: mendlog.v1.LedgerService.CreateAccounts:output_type -> mendlog.v1.WriteResponse
+	29, // 76: mendlog.v1.LedgerService.CreateTransfers:output_type -> mendlog.v1.WriteResponse
+	29, // 77: mendlog.v1.LedgerService.StreamTransfers:output_type -> mendlog.v1.WriteResponse
+	29, // 78: mendlog.v1.LedgerService.ApplyControls:output_type -> mendlog.v1.WriteResponse
+	32, // 79: mendlog.v1.LedgerService.GetAccounts:output_type -> mendlog.v1.GetAccountsResponse
+	34, // 80: mendlog.v1.LedgerService.GetTransfers:output_type -> mendlog.v1.GetTransfersResponse
+	37, // 81: mendlog.v1.LedgerService.GetHolds:output_type -> mendlog.v1.GetHoldsResponse
+	39, // 82: mendlog.v1.LedgerService.ListOpenHolds:output_type -> mendlog.v1.ListOpenHoldsResponse
+	41, // 83: mendlog.v1.LedgerService.ListAccounts:output_type -> mendlog.v1.ListAccountsResponse
+	43, // 84: mendlog.v1.LedgerService.GetLogPosition:output_type -> mendlog.v1.GetLogPositionResponse
+	45, // 85: mendlog.v1.LedgerService.GetStatement:output_type -> mendlog.v1.GetStatementResponse
+	47, // 86: mendlog.v1.LedgerService.GetLimits:output_type -> mendlog.v1.GetLimitsResponse
+	52, // 87: mendlog.v1.LedgerService.GetPositions:output_type -> mendlog.v1.GetPositionsResponse
+	56, // 88: mendlog.v1.LedgerService.GetCycle:output_type -> mendlog.v1.GetCycleResponse
+	58, // 89: mendlog.v1.LedgerService.GetReturnable:output_type -> mendlog.v1.GetReturnableResponse
+	60, // 90: mendlog.v1.LedgerService.ReadLog:output_type -> mendlog.v1.ReadLogResponse
+	62, // 91: mendlog.v1.LedgerService.GetReceipt:output_type -> mendlog.v1.GetReceiptResponse
+	64, // 92: mendlog.v1.LedgerService.GetConsistency:output_type -> mendlog.v1.GetConsistencyResponse
+	66, // 93: mendlog.v1.ReplicaService.GetStatus:output_type -> mendlog.v1.GetStatusResponse
+	72, // 94: mendlog.v1.ReplicaService.GetStateHash:output_type -> mendlog.v1.GetStateHashResponse
+	74, // 95: mendlog.v1.ReplicaService.Scrub:output_type -> mendlog.v1.ScrubResponse
+	75, // [75:96] is the sub-list for method output_type
+	54, // [54:75] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_mendlog_v1_ledger_proto_init() }
@@ -6146,34 +6256,35 @@ func file_mendlog_v1_ledger_proto_init() {
 		(*Control_SetNetDebitCap)(nil),
 		(*Control_CloseCycle)(nil),
 		(*Control_RaiseLevel)(nil),
+		(*Control_SetAccountRange)(nil),
 	}
 	file_mendlog_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[18].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{
+	file_mendlog_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[24].OneofWrappers = []any{
 		(*Entry_Account)(nil),
 		(*Entry_Transfer)(nil),
 		(*Entry_Control)(nil),
 	}
-	file_mendlog_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[31].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[37].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[39].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[41].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[44].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[47].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[34].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[38].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[40].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[42].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[45].OneofWrappers = []any{}
 	file_mendlog_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[52].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[54].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[59].OneofWrappers = []any{}
-	file_mendlog_v1_ledger_proto_msgTypes[62].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[49].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[53].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[55].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[60].OneofWrappers = []any{}
+	file_mendlog_v1_ledger_proto_msgTypes[63].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_mendlog_v1_ledger_proto_rawDesc), len(file_mendlog_v1_ledger_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   68,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

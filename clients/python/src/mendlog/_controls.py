@@ -47,6 +47,11 @@ def set_net_debit_cap(bank: int, currency: str, cap: int | None) -> api.Control:
     return api.Control(set_net_debit_cap=api.SetNetDebitCap(bank=bank, currency=currency, cap=cap))
 
 
+def set_account_range(bank: int, first: int, last: int) -> api.Control:
+    """Sets aside the numbers, both included, with which a bank may open accounts. 0 and 0 leave it with none."""
+    return api.Control(set_account_range=api.SetAccountRange(bank=bank, first=first, last=last))
+
+
 def close_cycle(cycle: int | None = None) -> api.Control:
     """Ends the open settlement cycle. Give its number, and sending this twice cannot close two."""
     return api.Control(close_cycle=api.CloseCycle(cycle=cycle))

@@ -76,7 +76,8 @@ struct SetLimit {
 #[derive(clap::Args)]
 #[command(after_help = "\
 Every account starts at 0, so money enters through one that may be overdrawn.
-A bank may open its own, with no overdraft, in a currency that it already uses.
+A bank may open its own, with no overdraft, in a currency that it already uses,
+and with numbers that the operator has given it with `mendlog bank range`.
 To open many, see `mendlog import`.
 
 Examples:
@@ -238,6 +239,7 @@ async fn create(args: Create) -> Result {
             "not every account was opened",
         )
         .help("a bank may open only its own, with no overdraft, in a currency that it already uses")
+        .help("the number must be in its range, which `mendlog bank show` gives")
         .help("`mendlog limits show` has its quota; the operator may open any account")
         .exit(Exit::Refused)),
         Some(refused) => Err(Error::new("not every account was opened")

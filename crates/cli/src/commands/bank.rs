@@ -1,5 +1,7 @@
-//! `mendlog bank`: shows banks' positions, and suspends, resumes and caps banks.
+//! `mendlog bank`: shows banks' positions, suspends, resumes and caps banks, and gives them their
+//! account numbers.
 
+use clap::value_parser;
 use mendlog_client::{BankPosition, BankState, BankStatus, Control, Positions};
 
 use super::account::parse_bank;
@@ -9,7 +11,7 @@ use crate::error::Result;
 use crate::output::{self, Format};
 use crate::payment::parse_amount;
 
-/// Show banks' positions; suspend, resume or cap a bank
+/// Show banks' positions; suspend, resume or cap a bank, or give it account numbers
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -26,6 +28,7 @@ enum Action {
     /// Let a suspended bank pay and be paid again; only the operator may
     Resume(Status),
     Cap(Cap),
+    Range(Range),
 }
 
 /// Show what banks have sent, received and hold in the open cycle
@@ -61,6 +64,7 @@ struct Status {
 #[command(after_help = "\
 A payment or hold to another bank is refused if it would take what the bank has
 sent and holds in the open cycle, less what it has received, above the cap.
+Its open holds alone must also fit in the cap, as they outlast the cycle.
 
 Examples:
   mendlog bank cap 7 --currency GBP --amount 50000000
@@ -82,6 +86,32 @@ struct Cap {
     controlling: Controlling,
 }
 
+/// Set aside the account numbers that a bank may open; only the operator may
+#[derive(clap::Args)]
+#[command(after_help = "\
+A bank has one range, which must not overlap another bank's. With no range, it
+cannot open accounts itself. The ledger must be at level 3 or above.
+
+Examples:
+  mendlog bank range 7 --first 70000 --last 79999
+  mendlog bank range 7 --none")]
+struct Range {
+    /// The bank's number
+    #[arg(value_parser = parse_bank)]
+    bank: u32,
+    /// The lowest account number
+    #[arg(long, required_unless_present = "none", value_parser = value_parser!(u64).range(1..))]
+    first: Option<u64>,
+    /// The highest account number
+    #[arg(long, required_unless_present = "none")]
+    last: Option<u64>,
+    /// Remove the range
+    #[arg(long, conflicts_with_all = ["first", "last"])]
+    none: bool,
+    #[command(flatten)]
+    controlling: Controlling,
+}
+
 /// Runs `mendlog bank`.
 pub async fn run(args: Args) -> Result {
     match args.action {
@@ -92,6 +122,14 @@ pub async fn run(args: Args) -> Result {
         Action::Suspend(args) => args.set(BankStatus::Suspended).await,
         Action::Release(args) => args.set(BankStatus::Releasing).await,
         Action::Resume(args) => args.set(BankStatus::Active).await,
+        Action::Range(args) => {
+            let control = Control::SetAccountRange {
+                bank: args.bank,
+                first: args.first.unwrap_or(0),
+                last: args.last.unwrap_or(0),
+            };
+            args.controlling.send([control]).await
+        }
         Action::Cap(args) => {
             let controls = args.banks.iter().map(|&bank| Control::SetNetDebitCap {
                 bank,
@@ -135,7 +173,12 @@ fn table(positions: &Positions) -> String {
         positions.position,
         output::table(headings, rows)
     );
-    for BankState { bank, status, .. } in &positions.banks {
+    for state in &positions.banks {
+        let BankState { bank, status, .. } = state;
+        if state.first_account != 0 {
+            let range = format!("{} to {}", state.first_account, state.last_account);
+            text += &format!("\nbank {bank} may open accounts {range}");
+        }
         if *status != BankStatus::Active {
             text += &format!("\nbank {bank} is {status}");
         }

@@ -56,6 +56,9 @@ impl Controlling {
         let help = match refused.outcome {
             Outcome::AccountNotEmpty => "move its balance out, and void the holds that debit it",
             Outcome::ReleaseInProgress => "the holds expire within seconds; run this again",
+            _ if matches!(refused.control, Control::SetAccountRange { .. }) => {
+                "the range overlaps another bank's; `mendlog bank show` lists them"
+            }
             _ => "see `mendlog account show`",
         };
         Err(Error::new(format!("refused: {}", refused.outcome))
@@ -127,6 +130,12 @@ pub fn describe(control: &Control) -> String {
         } => {
             let cap = cap.map_or("none".to_owned(), |cap| cap.to_string());
             format!("bank {bank}'s net debit cap in {currency} to {cap}")
+        }
+        Control::SetAccountRange { bank, first: 0, .. } => {
+            format!("bank {bank}'s account numbers to none")
+        }
+        Control::SetAccountRange { bank, first, last } => {
+            format!("bank {bank}'s account numbers to {first} through {last}")
         }
         Control::CloseCycle { cycle: Some(cycle) } => format!("cycle {cycle} closed"),
         Control::CloseCycle { cycle: None } => "the open cycle closed".to_owned(),

@@ -98,6 +98,14 @@ async fn the_operator_freezes_closes_and_suspends_and_a_bank_opens_accounts_up_t
     let operator = |line| run_as(&cluster, "operator", line);
     let bank = |line| run_as(&cluster, "bank-1", line);
     operator("limits set --bank 1 --own-accounts 1").assert_ok();
+    bank("account create 11 --bank 1 --currency GBP").assert_fails(3, "in its range");
+    operator("bank range 1 --first 10 --last 19").assert_ok();
+    operator("bank range 2 --first 19 --last 29").assert_fails(3, "overlaps");
+    assert!(
+        bank("bank show")
+            .assert_ok()
+            .contains("bank 1 may open accounts 10 to 19")
+    );
     bank("account create 11 --bank 1 --currency GBP --overdraft-limit 1")
         .assert_fails(3, "no overdraft");
     bank("account create 11 --bank 1 --currency GBP").assert_ok();

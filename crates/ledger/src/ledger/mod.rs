@@ -8,7 +8,7 @@ mod snapshot;
 use std::sync::Arc;
 
 use mendlog_base::memory::Burst;
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 
 pub use self::lists::PlacedHold;
 use self::rules::EntryContext;
@@ -44,6 +44,9 @@ pub struct Ledger {
     /// The position of the last entry that may have changed the ledger. After loading a snapshot,
     /// this is the position of the newest transfer on any account.
     pub(crate) applied: Position,
+    /// The level whose rules apply. Snapshots do not include it: the state machine stores it in its
+    /// manifest, and calls [`Self::set_level`].
+    pub(crate) level: Level,
 }
 
 impl Ledger {
@@ -60,7 +63,14 @@ impl Ledger {
             window: WindowState::default(),
             scans: Scans::default(),
             applied: Position(0),
+            level: Level::FIRST,
         }
+    }
+
+    /// Makes later entries follow the rules of `level`. A new or loaded ledger is at the first
+    /// level.
+    pub fn set_level(&mut self, level: Level) {
+        self.level = level;
     }
 
     /// Returns the position of the last entry that may have changed the ledger.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mendlog_base::hash_table::Slot;
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 
 use super::outcome_of;
 use crate::accounts::{Balances, Record};
@@ -42,9 +42,10 @@ pub(crate) struct Change {
 }
 
 impl Ledger {
-    /// Applies a control. A control from a bank is refused as `NotPermitted`.
+    /// Applies a control. A control from a bank, or of a higher level, is refused as
+    /// `NotPermitted`.
     pub(crate) fn run_control(&mut self, context: EntryContext, control: Control) -> Outcome {
-        if context.caller != Caller::Operator {
+        if context.caller != Caller::Operator || control.level() > self.level {
             return Outcome::NotPermitted;
         }
         match control {
@@ -103,6 +104,9 @@ impl Ledger {
                 currency,
                 cap,
             } => self.banks.position_mut(bank, currency).cap = cap,
+            Control::SetAccountRange { bank, range } => {
+                return outcome_of(self.set_account_range(bank, range));
+            }
             Control::CloseCycle { cycle } => return outcome_of(self.close_cycle(context, cycle)),
         }
         Outcome::Accepted
@@ -277,6 +281,14 @@ impl Ledger {
                 position.would_pass_cap(amount),
                 Outcome::NetDebitCapExceeded,
             )?;
+            // The cycle may close before a hold is posted, and the cap never refuses a post. So
+            // what the bank has received in this cycle cannot cover a hold.
+            if opened.is_some() && self.level >= Level::SAFEGUARDS {
+                refuse_if(
+                    position.would_pass_next_cap(amount),
+                    Outcome::NetDebitCapExceeded,
+                )?;
+            }
         }
         let refund = match &transfer.kind {
             TransferKind::Return { original, .. } => {

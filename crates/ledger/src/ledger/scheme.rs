@@ -3,14 +3,14 @@
 //! them.
 
 use mendlog_base::hash_table::Slot;
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 
 use super::rules::{EntryContext, refuse_if};
 use crate::accounts::{Amendment, Balances, Record};
 use crate::banks::Standing;
 use crate::{
-    Account, AccountId, BankId, BankState, BankStatus, Caller, Cycle, CycleStart, KeySeed, Ledger,
-    Limit, MacKey, Original, Outcome, RequestId, Transfer,
+    Account, AccountId, AccountRange, BankId, BankState, BankStatus, Caller, Cycle, CycleStart,
+    KeySeed, Ledger, Limit, MacKey, Original, Outcome, RequestId, Transfer,
 };
 
 impl Ledger {
@@ -19,7 +19,8 @@ impl Ledger {
         self.banks.state(bank)
     }
 
-    /// Returns the state of every bank that has an account or a cap, or is not active.
+    /// Returns the state of every bank that has an account, a cap or a range of account numbers, or
+    /// is not active.
     pub fn bank_states(&self) -> Vec<BankState> {
         self.banks.states()
     }
@@ -78,7 +79,8 @@ impl Ledger {
     }
 
     /// Opens an account, unless its ID is in use. A bank may open only its own accounts, with no
-    /// overdraft, while it is active and within [`Limit::OwnAccounts`].
+    /// overdraft, while it is active and within [`Limit::OwnAccounts`]. From level 3, the ID must
+    /// also be in the bank's range.
     pub(super) fn open_account(&mut self, caller: Caller, account: Account) -> Result<(), Outcome> {
         refuse_if(
             self.accounts.find(account.id).is_some(),
@@ -92,6 +94,15 @@ impl Ledger {
             let is_permitted = account.bank == bank && account.overdraft_limit == 0 && is_admitted;
             refuse_if(!is_permitted, Outcome::NotPermitted)?;
             let mut standing = self.banks.standing(bank);
+            // A payment does not name the payee's bank, so a bank that could open a number which is
+            // meant for another would be paid that bank's money.
+            let is_in_range = standing
+                .account_range
+                .is_some_and(|it| it.contains(account.id));
+            refuse_if(
+                self.level >= Level::SAFEGUARDS && !is_in_range,
+                Outcome::NotPermitted,
+            )?;
             refuse_if(
                 standing.status != BankStatus::Active,
                 Outcome::BankSuspended,
@@ -102,6 +113,23 @@ impl Ledger {
             self.banks.set_standing(bank, standing);
         }
         self.add_account(account, Balances::default());
+        Ok(())
+    }
+
+    /// Replaces the range of numbers in which a bank may open accounts, unless the new range
+    /// overlaps another bank's.
+    pub(super) fn set_account_range(
+        &mut self,
+        bank: BankId,
+        range: Option<AccountRange>,
+    ) -> Result<(), Outcome> {
+        let others = self.banks.standings.iter().filter(|&(&it, _)| it != bank);
+        let mut taken = others.filter_map(|(_, standing)| standing.account_range);
+        let overlaps = range.is_some_and(|range| taken.any(|other| other.overlaps(range)));
+        refuse_if(overlaps, Outcome::NotPermitted)?;
+        let mut standing = self.banks.standing(bank);
+        standing.account_range = range;
+        self.banks.set_standing(bank, standing);
         Ok(())
     }
 

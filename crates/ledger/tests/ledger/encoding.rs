@@ -74,6 +74,14 @@ fn one_of_each() -> Vec<Operation> {
             cap: Some(300),
         },
         Control::CloseCycle { cycle: 300 },
+        Control::SetAccountRange {
+            bank: BankId(7),
+            range: AccountRange::from_ends(300, u64::MAX),
+        },
+        Control::SetAccountRange {
+            bank: BankId(7),
+            range: None,
+        },
     ];
     all.extend(controls.map(Operation::Control));
     all

@@ -1,6 +1,6 @@
 //! Tests of the operator's controls, banks' positions and caps, settlement cycles, and returns.
 
-use mendlog_base::{Hash, Position};
+use mendlog_base::{Hash, Level, Position};
 use mendlog_ledger::Outcome::*;
 use mendlog_ledger::*;
 
@@ -275,4 +275,83 @@ fn a_changed_overdraft_limit_stays_out_of_account_tables_and_survives_a_snapshot
         world.request([pay(1, 2, 1), pay(2, 1, 96), pay(2, 1, 95)]),
         [InsufficientFunds, InsufficientFunds, Accepted]
     );
+}
+
+#[test]
+fn what_a_bank_has_received_covers_a_payment_but_not_a_hold() {
+    let mut world = World::with_limits([10_000, 10_000]);
+    world.ledger.set_level(Level::SAFEGUARDS);
+    cap(&mut world, 1, 100);
+    world.accept(pay(2, 1, 1000));
+    let held = world.accept(hold(1, 2, 70, 60));
+    assert_eq!(
+        world.request([
+            hold(1, 2, 31, 60),
+            hold(1, 2, 30, 60),
+            pay(1, 2, 1000),
+            pay(1, 2, 1)
+        ]),
+        [NetDebitCapExceeded, Accepted, Accepted, NetDebitCapExceeded]
+    );
+    world.control(Control::CloseCycle { cycle: 1 });
+    assert_eq!(
+        world.request([pay(1, 2, 1), post(held, 70)]),
+        [NetDebitCapExceeded, Accepted]
+    );
+}
+
+#[test]
+fn holds_from_before_level_3_can_be_posted_and_leave_no_room_for_more() {
+    let mut world = World::with_limits([10_000, 10_000]);
+    world.ledger.set_level(Level::RECEIPTS);
+    cap(&mut world, 1, 100);
+    world.accept(pay(2, 1, 1000));
+    let held = world.accept(hold(1, 2, 500, 60));
+    world.ledger.set_level(Level::SAFEGUARDS);
+    assert_eq!(
+        world.request([
+            hold(1, 2, 1, 60),
+            pay(1, 2, 1),
+            post(held, 500),
+            hold(1, 2, 100, 60)
+        ]),
+        [NetDebitCapExceeded, Accepted, Accepted, Accepted]
+    );
+}
+
+#[test]
+fn from_level_3_a_bank_opens_only_the_numbers_in_its_range() {
+    let set_range = |world: &mut World, bank, first, last| {
+        world.control(Control::SetAccountRange {
+            bank: BankId(bank),
+            range: AccountRange::from_ends(first, last),
+        })
+    };
+    let own = |id| Account {
+        bank: BankId(1),
+        ..account(id, 0)
+    };
+    let mut world = World::with_limits([0, 0]);
+    assert_eq!(set_range(&mut world, 1, 10, 19), NotPermitted);
+    assert_eq!(world.as_bank(1).open([own(50)]), [Accepted]);
+
+    world.ledger.set_level(Level::SAFEGUARDS);
+    assert_eq!(world.open([own(10)]), [NotPermitted]);
+    assert_eq!(set_range(&mut world, 1, 10, 15), Accepted);
+    assert_eq!(set_range(&mut world, 1, 10, 19), Accepted);
+    reload(&mut world);
+    world.ledger.set_level(Level::SAFEGUARDS);
+    for (first, last) in [(1, 10), (12, 13), (19, 29), (1, u64::MAX)] {
+        assert_eq!(set_range(&mut world, 2, first, last), NotPermitted);
+    }
+    assert_eq!(set_range(&mut world, 2, 20, u64::MAX), Accepted);
+    assert_eq!(
+        world.open([9, 10, 19, 20].map(own)),
+        [NotPermitted, Accepted, Accepted, NotPermitted]
+    );
+
+    assert_eq!(set_range(&mut world, 1, 0, 0), Accepted);
+    assert_eq!(world.open([own(11)]), [NotPermitted]);
+    world.caller = Caller::Operator;
+    assert_eq!(world.open([own(20)]), [Accepted]);
 }

@@ -44,7 +44,10 @@ impl Replica {
                     .checkpoints
                     .state_machine()
                     .filter(|_| self.node.is_caught_up());
-                if let Some(retry) = self.frontend.write(cx, token, request, state_machine) {
+                if let Some(retry) =
+                    self.frontend
+                        .write(cx, token, request, state_machine, &mut self.node)
+                {
                     self.queries.submit(cx, retry);
                 }
             }

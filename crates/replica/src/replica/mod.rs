@@ -685,7 +685,11 @@ impl Replica {
             self.applier.checkpoints.state_machine().zip(applied),
             self.applier.generation(),
         );
-        while let Some(read) = self.frontend.next_ready_read(&self.node, applied) {
+        let readable = self.applier.checkpoints.state_machine().zip(applied);
+        while let Some(read) = self
+            .frontend
+            .next_ready_read(&mut self.cx, &self.node, readable)
+        {
             self.queries.submit(&self.cx, read);
         }
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {

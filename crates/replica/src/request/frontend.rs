@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use mendlog_base::{Head, Instant, ReplicaId, View};
+use mendlog_base::{Head, Instant, Level, ReplicaId, View};
 use mendlog_ledger::{Caller, Request};
 use mendlog_state::{Query, Receipt, StateMachine, weight};
 use mendlog_vsr::{Node, ReadId};
@@ -36,10 +36,10 @@ pub(crate) struct Frontend {
     forward_at: Instant,
     resend_at: Instant,
     /// Reads that are waiting for a read index (rule 12).
-    ungranted: VecDeque<(ReadId, CallId, Lookup)>,
+    ungranted: VecDeque<(ReadId, CallId, Read)>,
     /// Reads that have a read index, and are waiting for the state machine to apply the log that
     /// far.
-    unapplied: VecDeque<(Head, CallId, Lookup)>,
+    unapplied: VecDeque<(Head, CallId, Read)>,
 }
 
 struct Open {
@@ -48,6 +48,14 @@ struct Open {
     write: Option<Write>,
     /// Whether the caller has disconnected or given up on the call.
     is_cancelled: bool,
+}
+
+/// What a call does once the state machine has reached its read index.
+enum Read {
+    /// Runs a client's query.
+    Query(Lookup),
+    /// Checks the ledger's level for a write that needed a higher level than this replica knew of.
+    Level(Request),
 }
 
 /// A write that must be forwarded to the primary.
@@ -83,7 +91,17 @@ impl Frontend {
         token: CallToken,
         request: Request,
         state_machine: Option<&StateMachine>,
+        node: &mut Node,
     ) -> Option<Lookup> {
+        if request.level() > cx.levels.in_force() {
+            // An older primary could not decode the request, so it must not be forwarded. But this
+            // replica may only be behind, and another copy may have run. So read the level before
+            // saying that nothing ran.
+            let call = self.open(cx, token, None);
+            self.ungranted
+                .push_back((node.begin_read(), call, Read::Level(request)));
+            return None;
+        }
         if !state_machine.is_some_and(|state_machine| state_machine.has_run(request.id())) {
             self.open(cx, token, Some(request));
             return None;
@@ -106,8 +124,8 @@ impl Frontend {
         node: &mut Node,
     ) {
         let call = self.open(cx, token, None);
-        self.ungranted
-            .push_back((node.begin_read(), call, Lookup::Query(call, caller, query)));
+        let read = Read::Query(Lookup::Query(call, caller, query));
+        self.ungranted.push_back((node.begin_read(), call, read));
     }
 
     /// Marks the calls whose callers have disconnected, without answering them yet. The server
@@ -248,7 +266,12 @@ impl Frontend {
 
     /// Takes the next read whose read index has been applied. `applied` is `None` while this
     /// replica may not answer from its own state machine.
-    pub fn next_ready_read(&mut self, node: &Node, applied: Option<Head>) -> Option<Lookup> {
+    pub fn next_ready_read(
+        &mut self,
+        cx: &mut Context,
+        node: &Node,
+        applied: Option<(&StateMachine, Head)>,
+    ) -> Option<Lookup> {
         while let Some(point) = self
             .ungranted
             .front()
@@ -260,9 +283,34 @@ impl Frontend {
                     .map(|(_, call, lookup)| (point, call, lookup)),
             );
         }
-        let reached = |point: Head| applied.is_some_and(|applied| applied.blocks >= point.blocks);
-        let (_, _, lookup) = self.unapplied.pop_front_if(|(point, ..)| reached(*point))?;
-        Some(lookup)
+        let (state_machine, applied) = applied?;
+        loop {
+            match self
+                .unapplied
+                .pop_front_if(|(point, ..)| applied.blocks >= point.blocks)?
+            {
+                (_, _, Read::Query(lookup)) => return Some(lookup),
+                (_, call, Read::Level(request)) => {
+                    self.check_level(cx, call, request, state_machine.stats().level)
+                }
+            }
+        }
+    }
+
+    /// Refuses a write that needs more than the ledger's `level`, or else has it forwarded.
+    fn check_level(&mut self, cx: &mut Context, call: CallId, request: Request, level: Level) {
+        if request.level() > level {
+            return self.answer(cx, call, Err(Rejection::LevelTooLow(request.level())));
+        }
+        if let Some(Some(open)) = self.slot(call) {
+            open.write = Some(Write {
+                request,
+                in_flight: None,
+            });
+            // Later calls have already been offered to admission.
+            self.restart_admission();
+            cx.wake = cx.now;
+        }
     }
 
     /// The number that the next new call will get.

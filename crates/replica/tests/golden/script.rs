@@ -7,9 +7,9 @@ use std::time::Duration;
 use mendlog_archive::MemoryBucket;
 use mendlog_base::{Level, ReplicaId, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, BankId, BankStatus, Caller, CertificateSerial, ClientId, Control, Currency,
-    IdWindow, Limit, Operation, Outcome, Reason, Reference, Request, RequestId, SetLimit, Transfer,
-    TransferId, TransferKind,
+    Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
+    Control, Currency, IdWindow, Limit, Operation, Outcome, Reason, Reference, Request, RequestId,
+    SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::Release;
 use mendlog_state::{Found, Query, Receipt};
@@ -72,6 +72,9 @@ pub fn run(release: Release) -> (Arc<MemoryDisk>, Arc<MemoryBucket>) {
     script.send_controls(release);
     if release.level >= Level::RECEIPTS {
         script.fill_receipt_tree();
+    }
+    if release.level >= Level::SAFEGUARDS {
+        script.meet_safeguards();
     }
     script.fill(100..104);
 
@@ -214,6 +217,58 @@ impl Script {
             Control::AcceptArchiveLoss { epochs: 0 },
         ]);
         self.control(&[Control::RaiseLevel(release.level)]);
+    }
+
+    /// Has bank 1 open accounts inside and outside its range, and place a hold that only what it has
+    /// received would cover. The balances end as they were.
+    fn meet_safeguards(&mut self) {
+        self.control(&[Control::SetAccountRange {
+            bank: BankId(1),
+            range: AccountRange::from_ends(100, 199),
+        }]);
+        let account = |id| {
+            Operation::Account(Account {
+                id: AccountId(id),
+                bank: BankId(1),
+                currency: GBP,
+                overdraft_limit: 0,
+            })
+        };
+        let id = RequestId {
+            caller: Caller::Bank(BankId(1)),
+            client: ClientId(5),
+            number: 1,
+        };
+        let opened = self
+            .host
+            .write(Request::new(id, &[199, 200].map(account)).unwrap());
+        assert_eq!(*opened.outcomes, [Outcome::Accepted, Outcome::NotPermitted]);
+
+        let set_cap = |cap| Control::SetNetDebitCap {
+            bank: BankId(1),
+            currency: GBP,
+            cap: Some(cap),
+        };
+        self.control(&[set_cap(19)]);
+        self.operate(&[Operation::Transfer(Transfer {
+            debit: AccountId(2),
+            credit: AccountId(1),
+            ..transfer(12, TransferKind::Immediate)
+        })]);
+        let hold = transfer(
+            13,
+            TransferKind::Hold {
+                timeout_seconds: 60,
+            },
+        );
+        let paid = self
+            .host
+            .write(from_bank(6, &[hold, transfer(14, TransferKind::Immediate)]));
+        assert_eq!(
+            *paid.outcomes,
+            [Outcome::NetDebitCapExceeded, Outcome::Accepted]
+        );
+        self.control(&[set_cap(5000)]);
     }
 
     /// Logs enough entries for a segment to store nodes of the receipt tree at two heights. All the

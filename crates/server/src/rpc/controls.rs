@@ -4,7 +4,8 @@
 use mendlog_api as api;
 use mendlog_base::Level;
 use mendlog_ledger::{
-    AccountId, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit, Operation, SetLimit,
+    AccountId, AccountRange, BankId, BankStatus, Control, Currency, Horizon, IdWindow, Limit,
+    Operation, SetLimit,
 };
 use mendlog_state::BankLimits;
 
@@ -75,6 +76,10 @@ pub fn decode(control: &api::ControlView) -> Result<Operation, &'static str> {
                 cap: change.cap,
             }
         }
+        api::control::KindView::SetAccountRange(change) => Control::SetAccountRange {
+            bank: BankId(change.bank),
+            range: AccountRange::from_ends(change.first, change.last),
+        },
         api::control::KindView::CloseCycle(close) => Control::CloseCycle { cycle: close.cycle },
         api::control::KindView::RaiseLevel(raise) => {
             let level =
@@ -173,6 +178,16 @@ pub fn encode(control: Control) -> api::Control {
             ..Default::default()
         }
         .into(),
+        Control::SetAccountRange { bank, range } => {
+            let [first, last] = AccountRange::ends(range);
+            api::SetAccountRange {
+                bank: bank.0,
+                first,
+                last,
+                ..Default::default()
+            }
+            .into()
+        }
         Control::RaiseLevel(level) => api::RaiseLevel {
             level: level.0.into(),
             ..Default::default()

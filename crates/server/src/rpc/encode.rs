@@ -23,7 +23,7 @@ pub fn refusal(refusal: Rejection) -> ConnectError {
         | Rejection::TransferRateLimit
         | Rejection::NewClientLimit => ErrorCode::ResourceExhausted,
         Rejection::Unavailable(_) => ErrorCode::Unavailable,
-        Rejection::LevelNotOffered(_) => ErrorCode::FailedPrecondition,
+        Rejection::LevelNotOffered(_) | Rejection::LevelTooLow(_) => ErrorCode::FailedPrecondition,
         Rejection::DataLoss => ErrorCode::DataLoss,
     };
     ConnectError::new(code, refusal.to_string())

@@ -9,9 +9,9 @@ use std::convert::Infallible;
 use buffa::Message;
 use mendlog_base::{Hash, Level, Position, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, BankId, BankStatus, Caller, CertificateSerial, ClientId, Control, Currency,
-    Horizon, IdWindow, Limit, Operation, Original, Outcome, Reason, Reference, RequestId, Restored,
-    SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountRange, BankId, BankStatus, Caller, CertificateSerial, ClientId,
+    Control, Currency, Horizon, IdWindow, Limit, Operation, Original, Outcome, Reason, Reference,
+    RequestId, Restored, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_receipt::{
     Checkpoint, Consistency, Frontier, KeyName, Opening, Origin, Receipt, SignedCheckpoint, Signer,
@@ -149,6 +149,10 @@ fn entries() -> Vec<Entry> {
         Control::CloseCycle { cycle: 0 },
         Control::CloseCycle { cycle: 14 },
         Control::RaiseLevel(Level(2)),
+        Control::SetAccountRange {
+            bank,
+            range: AccountRange::from_ends(15, u64::MAX),
+        },
     ];
     // The controls come last, so that a new kind can be appended without moving any other entry.
     let operations = (transfers

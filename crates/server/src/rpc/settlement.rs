@@ -3,7 +3,7 @@
 
 use connectrpc::ConnectError;
 use mendlog_api as api;
-use mendlog_ledger::{BankId, BankState, Caller, Totals};
+use mendlog_ledger::{AccountRange, BankId, BankState, Caller, Totals};
 use mendlog_state::{Answer, Found};
 
 use super::encode;
@@ -84,10 +84,13 @@ fn bank_state(state: BankState) -> api::BankState {
             net_debit_cap: position.cap,
             ..Default::default()
         });
+    let [first_account, last_account] = AccountRange::ends(state.account_range);
     api::BankState {
         bank: state.bank.0,
         status: i32::from(state.status as u8).into(),
         own_accounts: state.own_accounts,
+        first_account,
+        last_account,
         positions: positions.collect(),
         ..Default::default()
     }

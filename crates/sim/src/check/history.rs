@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
+use mendlog_base::{Hash, Level, Position, ReplicaId, Timestamp};
 use mendlog_ledger::{Caller, Control, Operation, Outcome, Request, RequestId, TransferKind};
 use mendlog_replica::{Call, CallToken, Rejection, Reply};
 use mendlog_state::feed::Page;
@@ -16,7 +16,7 @@ use mendlog_state::{Answer, Entry, Query, Receipt};
 
 use super::model::Model;
 use super::receipts::SignedTrees;
-use super::{Brief, Guarantee, ensure, reads};
+use super::{Brief, Guarantee, caps, ensure, reads};
 use crate::{Coverage, Mark, Response};
 
 /// A record of all clients' calls and responses, which checks them as they arrive.
@@ -229,8 +229,15 @@ impl History {
     }
 
     /// Checks every answer so far against the whole log, which must have been read after the last
-    /// answer. Also checks that no hold with a deadline before `overdue` is still open.
-    pub(crate) fn check(&self, log: &[Entry], overdue: Timestamp, coverage: &mut Coverage) {
+    /// answer. Also checks that no hold with a deadline before `overdue` is still open. The ledger
+    /// was founded at `level`.
+    pub(crate) fn check(
+        &self,
+        level: Level,
+        log: &[Entry],
+        overdue: Timestamp,
+        coverage: &mut Coverage,
+    ) {
         let end = Position(log.len() as u64);
         ensure!(
             end >= self.seen,
@@ -241,7 +248,7 @@ impl History {
         let mut replay = Replay {
             history: self,
             log,
-            model: Model::default(),
+            model: Model::new(level),
             ran: BTreeMap::new(),
             done: 0,
         };
@@ -255,6 +262,7 @@ impl History {
             replay.check_read(*token, (*caller, query), answer);
         }
         replay.run_to(end, coverage);
+        caps::check(level, log);
         self.check_proofs(log, &replay.model, coverage);
         for (feed, Page { entries, through }) in &self.feeds {
             let due = reads::feed(&replay.model, &log[..through.0 as usize], *feed);

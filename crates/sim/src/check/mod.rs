@@ -9,6 +9,7 @@
 //! A violation is a panic that names the broken [`Guarantee`].
 
 mod brief;
+mod caps;
 mod history;
 mod id_window;
 mod model;

@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use mendlog_base::{Position, Timestamp};
+use mendlog_base::{Level, Position, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, AccountState, AccountStatus, BankId, BankPosition, BankState, BankStatus,
-    Caller, Control, Currency, Cycle, CycleStart, Limit, MacKey, Operation, Original, Outcome,
-    RequestId, SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountRange, AccountState, AccountStatus, BankId, BankPosition, BankState,
+    BankStatus, Caller, Control, Currency, Cycle, CycleStart, Limit, MacKey, Operation, Original,
+    Outcome, RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_state::{BankLimits, LimitValue, Returnable};
 
@@ -68,9 +68,17 @@ struct Money {
     /// Whether the ledger has been restored and the operator has not yet reopened it for writes.
     closed: bool,
     scheme: SchemeModel,
+    level: Level,
 }
 
 impl Model {
+    /// The model of an empty ledger that was founded at `level`.
+    pub(crate) fn new(level: Level) -> Self {
+        let mut model = Self::default();
+        model.money.level = level;
+        model
+    }
+
     pub(crate) fn account(&self, id: AccountId) -> Option<AccountState> {
         self.money.accounts.get(&id).copied()
     }
@@ -165,6 +173,7 @@ impl Model {
                 bank,
                 status: scheme.status(bank),
                 own_accounts: scheme.own_accounts.get(&bank).copied().unwrap_or(0),
+                account_range: scheme.ranges.get(&bank).copied(),
                 positions: currencies
                     .into_iter()
                     .map(|it| self.money.position(bank, it))
@@ -177,6 +186,7 @@ impl Model {
             (Caller::Operator, None) => {
                 let mut banks: BTreeSet<_> = accounts.values().map(|it| it.account.bank).collect();
                 banks.extend(scheme.caps.keys().map(|it| it.0));
+                banks.extend(scheme.ranges.keys());
                 banks.extend(
                     scheme
                         .statuses
@@ -419,6 +429,10 @@ impl Money {
             if account.bank != bank || account.overdraft_limit > 0 || !is_admitted {
                 return Outcome::NotPermitted;
             }
+            let [first, last] = AccountRange::ends(self.scheme.ranges.get(&bank).copied());
+            if self.level >= Level::SAFEGUARDS && !(first..=last).contains(&account.id.0) {
+                return Outcome::NotPermitted;
+            }
             if self.scheme.status(bank) != BankStatus::Active {
                 return Outcome::BankSuspended;
             }
@@ -466,14 +480,16 @@ impl Money {
     }
 
     /// Whether paying or holding `amount` from `debit` to `credit` would take the debit account's
-    /// bank over its net debit cap.
-    fn passes_cap(&self, debit: Account, credit: Account, amount: i128) -> bool {
+    /// bank over its net debit cap. From level 3, the bank's holds alone must fit in the cap too.
+    fn passes_cap(&self, debit: Account, credit: Account, amount: i128, is_hold: bool) -> bool {
         let Some(&cap) = self.scheme.caps.get(&(debit.bank, debit.currency)) else {
             return false;
         };
         let BankPosition { totals, held, .. } = self.position(debit.bank, debit.currency);
         let owed = totals.sent + held + amount as u128;
-        debit.bank != credit.bank && owed > totals.received + u128::from(cap)
+        let holds_too_much =
+            is_hold && self.level >= Level::SAFEGUARDS && held + amount as u128 > cap.into();
+        debit.bank != credit.bank && (owed > totals.received + u128::from(cap) || holds_too_much)
     }
 
     fn amend(&mut self, id: AccountId, change: impl FnOnce(&mut AccountState)) -> Outcome {
@@ -521,9 +537,15 @@ impl Money {
                 self.closed = true;
             }
             Control::Open { incarnation } if incarnation == self.incarnation => self.closed = false,
-            Control::AcceptArchiveLoss { .. }
-            | Control::CloseCycle { .. }
-            | Control::RaiseLevel(_) => {}
+            Control::AcceptArchiveLoss { .. } | Control::CloseCycle { .. } => {}
+            Control::RaiseLevel(level) => self.level = self.level.max(level),
+            Control::SetAccountRange { bank, range } => {
+                assert!(
+                    self.level >= Level::SAFEGUARDS,
+                    "{control:?} was logged too soon"
+                );
+                return self.scheme.set_range(bank, range);
+            }
             Control::FreezeAccount {
                 account,
                 debits,
@@ -713,6 +735,7 @@ impl Money {
             }
             _ => false,
         };
+        let is_hold = matches!(transfer.kind, TransferKind::Hold { .. });
         let refusals = [
             (
                 Outcome::NotPermitted,
@@ -757,7 +780,7 @@ impl Money {
             ),
             (
                 Outcome::NetDebitCapExceeded,
-                closes.is_none() && self.passes_cap(debit.account, credit.account, amount),
+                closes.is_none() && self.passes_cap(debit.account, credit.account, amount, is_hold),
             ),
             (
                 Outcome::TooManyReturns,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mendlog_base::Timestamp;
 use mendlog_ledger::{
-    AccountState, BankId, BankStatus, Caller, Currency, Original, Outcome, Totals,
+    AccountRange, AccountState, BankId, BankStatus, Caller, Currency, Original, Outcome, Totals,
 };
 
 use crate::seconds;
@@ -18,6 +18,7 @@ const RETURN_SECONDS: u64 = 30 * 24 * 3600;
 pub(super) struct SchemeModel {
     pub statuses: BTreeMap<BankId, BankStatus>,
     pub own_accounts: BTreeMap<BankId, u64>,
+    pub ranges: BTreeMap<BankId, AccountRange>,
     pub caps: BTreeMap<(BankId, Currency), u64>,
     /// Each bank's payment totals in each currency, for the open settlement cycle.
     pub totals: BTreeMap<(BankId, Currency), Totals>,
@@ -37,6 +38,24 @@ impl SchemeModel {
     pub fn totals(&self, bank: BankId, currency: Currency) -> Totals {
         let totals = self.totals.get(&(bank, currency)).copied();
         totals.unwrap_or(Totals::zero(bank, currency))
+    }
+
+    /// Replaces a bank's range of account numbers, unless the new one overlaps another bank's.
+    pub fn set_range(&mut self, bank: BankId, range: Option<AccountRange>) -> Outcome {
+        let Some(range) = range else {
+            self.ranges.remove(&bank);
+            return Outcome::Accepted;
+        };
+        let is_apart = |other: &AccountRange| other.last < range.first || other.first > range.last;
+        if !self
+            .ranges
+            .iter()
+            .all(|(&it, other)| it == bank || is_apart(other))
+        {
+            return Outcome::NotPermitted;
+        }
+        self.ranges.insert(bank, range);
+        Outcome::Accepted
     }
 
     /// Counts a payment between two different banks.

@@ -322,9 +322,10 @@ impl Clients {
             (task @ (ClientTask::Write(_) | ClientTask::Limits(_)), Err(_)) => {
                 self.plan(later, task)
             }
-            (ClientTask::Scheme(Call::Write(_)), Err(Rejection::NumberUsed)) => {
-                self.plan_next_of_scheme(now)
-            }
+            (
+                ClientTask::Scheme(Call::Write(_)),
+                Err(Rejection::NumberUsed | Rejection::LevelTooLow(_)),
+            ) => self.plan_next_of_scheme(now),
             (task @ ClientTask::Scheme(Call::Write(_)), Err(_)) => self.plan(later, task),
             (ClientTask::Scheme(_), response) => {
                 if let (Some(scheme), Ok(reply)) = (&mut self.scheme, &response) {
@@ -337,6 +338,9 @@ impl Clients {
                     bank.observe(&reply);
                 }
                 self.plan_next_rare_refusal(now);
+            }
+            (ClientTask::RareRefusal(_), Err(Rejection::LevelTooLow(_))) => {
+                self.plan_next_rare_refusal(now)
             }
             (ClientTask::RareRefusal(_), Err(Rejection::NumberUsed)) => {}
             (task @ ClientTask::RareRefusal(_), Err(_)) => self.plan(later, task),

@@ -6,8 +6,8 @@
 
 use mendlog_base::Position;
 use mendlog_ledger::{
-    Account, AccountId, BankId, Caller, ClientId, Control, Currency, Limit, Operation, Reason,
-    Request, RequestId, SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountRange, BankId, Caller, ClientId, Control, Currency, Limit,
+    Operation, Reason, Request, RequestId, SetLimit, Transfer, TransferId, TransferKind,
 };
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query, Returnable};
@@ -72,13 +72,20 @@ impl RareRefusals {
                     set_limit(Limit::ReturnedPayments, 0),
                 ],
             ),
-            3 => (bank, vec![open(OVER_QUOTA, 0)]),
-            4 => (bank, vec![self.pay(PAYEE), self.pay(CLOSED)]),
-            5 => return Some(Call::Read(bank, Query::Returnable(self.last_written))),
-            // Call 6 is refused, because the bank's limit on returned payments is 0. Call 7 raises
-            // the limit to 1, so that call 8 can succeed.
-            6 | 8 => (bank, vec![self.return_payment()?]),
-            7 => (operator, vec![set_limit(Limit::ReturnedPayments, 1)]),
+            3 => (
+                operator,
+                vec![Operation::Control(Control::SetAccountRange {
+                    bank: BANK,
+                    range: AccountRange::from_ends(PAYER, OVER_QUOTA),
+                })],
+            ),
+            4 => (bank, vec![open(OVER_QUOTA, 0)]),
+            5 => (bank, vec![self.pay(PAYEE), self.pay(CLOSED)]),
+            6 => return Some(Call::Read(bank, Query::Returnable(self.last_written))),
+            // Call 7 is refused, because the bank's limit on returned payments is 0. Call 8 raises
+            // the limit to 1, so that call 9 can succeed.
+            7 | 9 => (bank, vec![self.return_payment()?]),
+            8 => (operator, vec![set_limit(Limit::ReturnedPayments, 1)]),
             _ => return None,
         };
         let id = RequestId {

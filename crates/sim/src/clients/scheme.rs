@@ -7,8 +7,9 @@
 
 use mendlog_base::{Position, Timestamp};
 use mendlog_ledger::{
-    Account, AccountId, BankId, BankStatus, Caller, ClientId, Control, Currency, Limit, MAX_AMOUNT,
-    Operation, Original, Reason, Request, RequestId, SetLimit, Transfer, TransferId, TransferKind,
+    Account, AccountId, AccountRange, BankId, BankStatus, Caller, ClientId, Control, Currency,
+    Limit, MAX_AMOUNT, Operation, Original, Reason, Request, RequestId, SetLimit, Transfer,
+    TransferId, TransferKind,
 };
 use mendlog_replica::{Call, Reply};
 use mendlog_state::{Answer, Found, Query, Returnable};
@@ -72,6 +73,7 @@ impl SchemeTraffic {
                 }
                 self.write(Caller::Operator, &controls)
             }
+            3 if self.rng.one_in(3) => self.set_ranges(),
             3 => self.open_accounts(),
             4..=6 if !self.returnable.is_empty() => self.return_payment(),
             4..=8 => {
@@ -129,6 +131,20 @@ impl SchemeTraffic {
                 }
             }
         }]
+    }
+
+    /// Draws ranges among the numbers that [`Self::open_accounts`] uses, which often overlap. They
+    /// have a request of their own, because it is refused whole below level 3.
+    fn set_ranges(&mut self) -> Call {
+        let controls = [(); 3].map(|()| {
+            let first = FIRST_OWN_ACCOUNT + self.rng.scale(0..=20);
+            let range = AccountRange::from_ends(first, first + self.rng.within(0..=6));
+            Operation::Control(Control::SetAccountRange {
+                bank: self.bank(),
+                range: range.filter(|_| !self.rng.one_in(8)),
+            })
+        });
+        self.write(Caller::Operator, &controls)
     }
 
     fn open_accounts(&mut self) -> Call {

@@ -159,9 +159,14 @@ impl Cluster {
     #[track_caller]
     pub(crate) fn check_history(&mut self, overdue: Timestamp) -> &mut Self {
         let log = self.read_log();
-        self.world
-            .history
-            .check(&log, overdue, &mut self.world.coverage);
+        let first = self.world.truth.committed().first();
+        let level = first.map(|it| it.block().ledger().founding_level());
+        self.world.history.check(
+            level.unwrap_or_default(),
+            &log,
+            overdue,
+            &mut self.world.coverage,
+        );
         self.world.real_time.check(&log, &mut self.world.coverage);
         self
     }

@@ -344,6 +344,7 @@ impl StateMachine {
                     .for_each(|operation| archive.apply(operation));
                 if let Some(raised) = operations[0].raises_level() {
                     *level = raised.max(*level);
+                    ledger.set_level(*level);
                 }
             }
             results.add(group, offset, operations, &postings, gap);

@@ -244,7 +244,7 @@ impl StateMachine {
     fn new(
         store: Store,
         seed: u64,
-        ledger: Ledger,
+        mut ledger: Ledger,
         clients: Clients,
         manifest: Option<Manifest>,
         runs: Vec<Run>,
@@ -259,6 +259,7 @@ impl StateMachine {
         let level = manifest
             .as_ref()
             .map_or(store.ledger().founding_level(), |manifest| manifest.level);
+        ledger.set_level(level);
         let tree = manifest.as_ref().and_then(|it| it.tree.as_deref().cloned());
         let (epochs, segments, account_tables, client_tables) = manifest
             .map(|it| {

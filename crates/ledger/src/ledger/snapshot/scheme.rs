@@ -14,15 +14,21 @@ use crate::accounts::Amendment;
 use crate::banks::{Standing, take_count};
 use crate::chunked_map::ChunkedMap;
 use crate::chunks::{BadSnapshot, require};
-use crate::codec::{put_optional, take_array, take_flag, take_optional, take_u32};
+use crate::codec::{
+    put_account_range, put_optional, take_array, take_flag, take_optional, take_u32,
+};
 use crate::returns::{PaymentKey, Returned};
 use crate::{
-    AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger, MAX_AMOUNT, MacKey,
-    Totals,
+    AccountRange, AccountStatus, BankId, BankStatus, Caller, Currency, CycleStart, Ledger,
+    MAX_AMOUNT, MacKey, Totals,
 };
 
 /// The typical size of the record of an amendment or of a returned payment, in bytes.
 pub(super) const USUAL_RECORD_SIZE: u64 = 16;
+
+/// The flag, in a standing's status byte, which says that the record ends with a range of account
+/// numbers. No bank has a range before level 3, so earlier snapshots never have the flag.
+const HAS_ACCOUNT_RANGE: u8 = 128;
 
 /// Writes the payment scheme's part of a snapshot, as it was when the scan began.
 pub(super) struct SchemeScan {
@@ -60,8 +66,12 @@ impl SchemeScan {
         }
         for (bank, standing) in &banks.standings {
             varint::put(&mut header, bank.0.into());
-            header.push(standing.status as u8);
+            let flags = standing.account_range.map_or(0, |_| HAS_ACCOUNT_RANGE);
+            header.push(standing.status as u8 | flags);
             varint::put(&mut header, standing.own_accounts);
+            if standing.account_range.is_some() {
+                put_account_range(&mut header, standing.account_range);
+            }
         }
         for position in positions {
             position.totals.encode(&mut header);
@@ -198,10 +208,16 @@ impl SchemeReader {
 
     fn read_standing(&mut self, ledger: &mut Ledger, bytes: &mut &[u8]) -> Option<()> {
         let bank = BankId(take_u32(bytes)?);
-        let standing = Standing {
-            status: BankStatus::from_number(*bytes.split_off_first()?)?,
+        let status = *bytes.split_off_first()?;
+        let mut standing = Standing {
+            status: BankStatus::from_number(status & !HAS_ACCOUNT_RANGE)?,
             own_accounts: take_count(bytes)?,
+            account_range: None,
         };
+        if status & HAS_ACCOUNT_RANGE != 0 {
+            let range = AccountRange::from_ends(varint::take(bytes)?, varint::take(bytes)?);
+            standing.account_range = Some(range.filter(|range| range.is_well_formed())?);
+        }
         advance(&mut self.last_bank, bank).filter(|()| standing != Standing::default())?;
         ledger.banks.set_standing(bank, standing);
         ledger.set_bank_status(bank, standing.status).ok()

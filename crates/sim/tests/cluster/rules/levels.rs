@@ -2,12 +2,12 @@
 //! level that it does not offer.
 
 use mendlog_base::{Level, ReplicaId};
-use mendlog_ledger::{Control, Operation, Outcome};
+use mendlog_ledger::{Account, AccountRange, BankId, Control, Operation, Outcome};
 use mendlog_replica::restore::{Settings, Target};
 use mendlog_replica::{Call, Event, Lane, Rejection, Release, Reply, StopReason};
 use mendlog_sim::{
-    Cluster, Fault, Files, Messages, Setup, account, is_superblock, millis, replicas, seconds,
-    transfer,
+    Cluster, Fault, Files, Messages, Setup, account, hold, is_superblock, millis, replicas,
+    seconds, transfer,
 };
 use mendlog_store::FileName;
 
@@ -453,4 +453,66 @@ fn a_restore_to_before_a_raise_gives_a_ledger_that_the_old_release_runs() {
         assert_eq!(levels(&mut cluster), [plan.level; 6]);
         assert_eq!(plan.level == NEW.level, keeps_raise);
     }
+}
+
+#[test]
+fn a_control_of_a_higher_level_is_refused_only_if_no_copy_of_it_has_run() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let primary = cluster.primary();
+    let behind = (primary + 1) % 6;
+    let request = cluster.request_all([Operation::Control(Control::SetAccountRange {
+        bank: BankId(1),
+        range: AccountRange::from_ends(100, 199),
+    })]);
+    let call = Call::Write(request.clone());
+    let end = cluster.status(primary).commit;
+    let refusal = Err(Rejection::LevelTooLow(Level::SAFEGUARDS));
+    assert_eq!(cluster.ask(behind, call.clone()), refusal);
+    assert_eq!(cluster.settle().status(primary).commit, end);
+
+    // One replica hears neither of the raise nor of the control, and is then sent a retry.
+    cluster.pause([behind]).partition([behind]);
+    raise(&mut cluster).unwrap();
+    let first_answer = cluster.ask(primary, call.clone());
+    assert!(first_answer.is_ok());
+    let retry = cluster.resume([behind]).call(behind, call);
+    cluster.run_for(millis(20)).heal();
+    let answer = cluster.response(retry);
+    assert!(
+        answer == first_answer || matches!(answer, Err(Rejection::Unavailable(_))),
+        "{answer:?}"
+    );
+    cluster.assert_guarantees_hold();
+}
+
+#[test]
+fn the_cap_covers_new_holds_from_the_raise_on_and_after_a_restart() {
+    let mut cluster = ready_to_raise(Setup::of(6));
+    let payer = account(1);
+    cluster.commit_all([Operation::Control(Control::SetNetDebitCap {
+        bank: payer.bank,
+        currency: payer.currency,
+        cap: Some(100),
+    })]);
+    cluster.commit_all([Operation::Account(Account {
+        bank: BankId(2),
+        ..account(9)
+    })]);
+    cluster.commit(transfer(9, 1, 1000));
+    let place_hold = |cluster: &mut Cluster| {
+        let request = cluster.request(hold(1, 9, 101, 3600));
+        cluster.write(&request).outcomes[0]
+    };
+    assert_eq!(place_hold(&mut cluster), Outcome::Accepted);
+    raise(&mut cluster).unwrap();
+    assert_eq!(place_hold(&mut cluster), Outcome::NetDebitCapExceeded);
+
+    // Restart from a checkpoint that is later than the raise.
+    let raised_at = cluster.status(0).commit;
+    while (0..6).any(|replica| cluster.status(replica).checkpoint <= raised_at) {
+        cluster.commit(transfer(3, 4, 1));
+    }
+    cluster.reboot(0..6);
+    assert_eq!(place_hold(&mut cluster), Outcome::NetDebitCapExceeded);
+    cluster.assert_guarantees_hold();
 }

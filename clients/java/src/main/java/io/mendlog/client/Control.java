@@ -49,6 +49,16 @@ public sealed interface Control {
   record SetNetDebitCap(int bank, String currency, OptionalLong cap) implements Control {}
 
   /**
+   * Sets aside the numbers with which a bank may open accounts itself, in place of its earlier
+   * range. They must not overlap another bank's.
+   *
+   * @param bank the bank's number
+   * @param first the lowest account number; if this and {@code last} are 0, the bank has no range
+   * @param last the highest account number
+   */
+  record SetAccountRange(int bank, long first, long last) implements Control {}
+
+  /**
    * Ends the open settlement cycle, and begins the next.
    *
    * @param cycle the cycle to close, or 0 for whichever is open; name it, and sending this twice

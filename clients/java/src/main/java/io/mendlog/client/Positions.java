@@ -24,10 +24,18 @@ public record Positions(long position, long cycle, long firstPosition, List<Bank
    * @param bank the bank's number
    * @param status whether it may pay and be paid
    * @param ownAccounts how many accounts it has opened for itself
+   * @param firstAccount the lowest number with which it may open one, or 0 if it has no range
+   * @param lastAccount the highest such number, or 0
    * @param positions one for each currency in which it has an account or a cap, in alphabetical
    *     order
    */
-  public record Bank(int bank, BankStatus status, long ownAccounts, List<Position> positions) {
+  public record Bank(
+      int bank,
+      BankStatus status,
+      long ownAccounts,
+      long firstAccount,
+      long lastAccount,
+      List<Position> positions) {
     /** Copies the list. */
     public Bank {
       positions = List.copyOf(positions);

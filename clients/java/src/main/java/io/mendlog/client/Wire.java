@@ -175,6 +175,11 @@ final class Wire {
       Validation.require(set.cap().orElse(0) >= 0, "a net debit cap cannot be negative");
       var builder = wire.getSetNetDebitCapBuilder().setBank(set.bank()).setCurrency(set.currency());
       set.cap().ifPresent(builder::setCap);
+    } else if (control instanceof Control.SetAccountRange set) {
+      wire.getSetAccountRangeBuilder()
+          .setBank(set.bank())
+          .setFirst(set.first())
+          .setLast(set.last());
     } else if (control instanceof Control.CloseCycle close) {
       wire.getCloseCycleBuilder().setCycle(close.cycle());
     } else if (control instanceof Control.SetLimit set) {
@@ -252,6 +257,10 @@ final class Wire {
         var set = wire.getSetNetDebitCap();
         yield new Control.SetNetDebitCap(
             set.getBank(), set.getCurrency(), optional(set.hasCap(), set.getCap()));
+      }
+      case SET_ACCOUNT_RANGE -> {
+        var set = wire.getSetAccountRange();
+        yield new Control.SetAccountRange(set.getBank(), set.getFirst(), set.getLast());
       }
       case CLOSE_CYCLE -> new Control.CloseCycle(wire.getCloseCycle().getCycle());
       case SET_LIMIT -> {
@@ -344,6 +353,8 @@ final class Wire {
         wire.getBank(),
         STATUSES.decode(wire.getStatus()),
         wire.getOwnAccounts(),
+        wire.getFirstAccount(),
+        wire.getLastAccount(),
         map(wire.getPositionsList(), Wire::decode));
   }
 

@@ -318,6 +318,9 @@ public final class ConformanceRunner {
       case "set_net_debit_cap" ->
           new Control.SetNetDebitCap(
               bank(with).getAsInt(), with.get("currency").text(), with.optional("cap"));
+      case "set_account_range" ->
+          new Control.SetAccountRange(
+              bank(with).getAsInt(), with.get("first").number(), with.get("last").number());
       case "close_cycle" -> new Control.CloseCycle(with.number("cycle", 0));
       default -> throw new IllegalArgumentException("this runner has no control " + with);
     };

@@ -74,6 +74,7 @@ class ValuesTest {
             new Control.SetBankStatus(5, BankStatus.RELEASING),
             new Control.SetNetDebitCap(6, "GBP", OptionalLong.of(0)),
             new Control.SetNetDebitCap(6, "GBP", OptionalLong.empty()),
+            new Control.SetAccountRange(6, 600, 699),
             new Control.CloseCycle(7),
             new Control.SetLimit(OptionalInt.empty(), Limit.OWN_ACCOUNTS, OptionalLong.of(0)),
             new Control.Open(8),
