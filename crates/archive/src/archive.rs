@@ -5,6 +5,8 @@
 //! Replicas upload without coordination, so objects may overlap. A reader tries each object that
 //! covers a block until one gives the expected hash.
 
+mod audit;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,6 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, ReplicaId, ReplicaSet, View};
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Geometry, LedgerId, LogBlock};
 use parking_lot::Mutex;
+
+pub use audit::ListedLog;
 
 use crate::bucket::{list_all, list_keys};
 use crate::key::{EpochKey, Prefix};

@@ -118,6 +118,11 @@ pub enum OutageCause {
     Unreliable,
     /// The bucket holds another ledger, or was written in another format version.
     Foreign,
+    /// The other replicas use a different bucket in its place, as when a directory is not mounted
+    /// or a URL is mistyped.
+    Unshared,
+    /// The bucket holds entries of this ledger that are not in this cluster's log.
+    Forked,
 }
 
 impl OutageCause {
@@ -129,6 +134,8 @@ impl OutageCause {
             Self::Full => "full",
             Self::Unreliable => "unreliable",
             Self::Foreign => "foreign",
+            Self::Unshared => "unshared",
+            Self::Forked => "forked",
         }
     }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! mendlog-identity                             whose bucket this is
 //! incarnations/L-I                             where incarnation I of ledger L came from
+//! incarnations/L-I-forked                      two clusters have written different logs under it
 //! incarnations/L-I-superseded                  a restore has replaced it
 //! incarnations/L-I-plan                        the plan of the restore that made it
 //! incarnations/L-I-started                     the restored cluster has formed a view
@@ -63,6 +64,11 @@ impl Prefix {
     /// The key of the plan of the restore that made this incarnation.
     pub fn plan(self) -> String {
         self.origin() + "-plan"
+    }
+
+    /// The key of the object that says that this incarnation's objects hold two different logs.
+    pub fn forked(self) -> String {
+        self.origin() + "-forked"
     }
 
     /// The key of the object that says that a restore has replaced this incarnation.

@@ -23,7 +23,7 @@ mod metadata;
 mod reader;
 mod roster;
 
-pub use archive::{Archive, ListedEpochMarker, Miss};
+pub use archive::{Archive, ListedEpochMarker, ListedLog, Miss};
 pub use bucket::{Bucket, BucketError, Outage, OutageCause, PutMode, Task};
 pub use key::{Object, part_blocks};
 pub use memory::MemoryBucket;

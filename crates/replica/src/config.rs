@@ -873,6 +873,22 @@ pub const ROLL_CALL_WAIT: Duration = Duration::from_secs(5);
 /// times per period.
 pub(crate) const LOG_RELIST_PERIOD: Duration = Duration::from_secs(60);
 
+/// How long a bucket's log must stay beyond every replica's before a backup reports it. The backup
+/// may only be lagging, and this is long enough for newer gossip to show that.
+pub(crate) const LOG_AHEAD_SETTLE: Duration = Duration::from_secs(1);
+
+/// How many times a replica looks in a bucket for blocks that continue the log of a cold start. It
+/// does so only at that start, and a single listing may be wrong.
+pub(crate) const COLD_START_LOOKS: usize = 2;
+
+/// How many of the first, and of the last, objects whose keys suggest another log are read in one
+/// audit. The limit keeps stray keys from slowing the audit.
+pub(crate) const FOREIGN_OBJECTS_TO_READ: usize = 4;
+
+/// How long the peers must name another bucket before a replica reports its own as unshared. When a
+/// bucket's ID changes, the replicas see that up to a probe period apart.
+pub(crate) const UNSHARED_BUCKET_DELAY: Duration = BUCKET_PROBE_PERIOD.saturating_mul(2);
+
 /// A bucket is reported as hanging if a probe takes longer than this, which is long before the call
 /// itself times out.
 pub(crate) const BUCKET_HANG_TIMEOUT: Duration = Duration::from_secs(3);

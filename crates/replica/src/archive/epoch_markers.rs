@@ -100,9 +100,9 @@ impl EpochMarkers {
     }
 
     /// Whether the bucket has a marker for an epoch that this replica's own checkpoints have not
-    /// reached yet.
-    pub fn has_later(&self) -> bool {
-        !self.ahead.is_empty()
+    /// reached yet, and that covers at most `epochs` epochs.
+    pub fn has_later(&self, epochs: u32) -> bool {
+        self.ahead.keys().next().is_some_and(|key| key.0 <= epochs)
     }
 
     /// How many epochs are covered by the newest epoch marker that covers fewer than `epochs`.

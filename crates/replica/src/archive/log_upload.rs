@@ -9,7 +9,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use mendlog_archive::Archive;
+use mendlog_archive::{Archive, BucketId};
 use mendlog_base::{Instant, ReplicaSet};
 use mendlog_state::SegmentIndex;
 use mendlog_store::{BlockRef, LogBlock, Store};
@@ -33,6 +33,8 @@ pub(super) struct LogUpload {
     /// An estimate of how long an upload takes. It is set to the duration of this replica's last
     /// upload, and is halved at each later probe of the bucket so that an old measurement fades.
     latency: Duration,
+    /// When this replica may make its first upload, or `None` until the first audit has ended.
+    begins_at: Option<Instant>,
 }
 
 struct Put {
@@ -55,12 +57,25 @@ impl LogUpload {
 
     /// Resets the state because the bucket has a new ID, which means that it was emptied. Uploads
     /// still in flight were for the old contents, so they are forgotten.
-    pub fn reset(&mut self, now: Instant, end: LogEnd) {
+    pub fn reset(&mut self, now: Instant) {
         *self = Self {
-            end,
             advanced_at: now,
             ..Self::default()
         };
+    }
+
+    /// Records how far an audit has found the bucket's log to go. Replicas that start together end
+    /// their first audits together, so uploads begin only once gossip can have shown who is fit.
+    /// Otherwise each would take the turn for its own.
+    pub fn on_audited(&mut self, cx: &Context, end: LogEnd, took: Duration) {
+        if self.begins_at.is_none() {
+            // A first audit makes about four times as many calls as an upload.
+            self.latency = took / 4;
+            let begins_at = cx.now + cx.tuning.gossip_period() * 2;
+            self.begins_at = Some(begins_at);
+            self.advanced_at = cx.now;
+        }
+        self.advance(cx.now, end);
     }
 
     /// Records how far the bucket's log goes, according to this replica or a peer.
@@ -68,6 +83,8 @@ impl LogUpload {
         if end.blocks > self.end.blocks {
             self.end = end;
             self.advanced_at = now;
+        } else if end.blocks == self.end.blocks {
+            self.end.time = self.end.time.max(end.time);
         }
         while let Some(nth) = self.puts.iter().position(|put| self.is_absorbed(put)) {
             if let Some(end) = self
@@ -129,7 +146,8 @@ impl LogUpload {
             .advanced_at
             .max(backlog.waiting_since(self.end.blocks)? + UPLOAD_PERIOD);
         let is_our_turn = rank == 0 || cx.now >= stalled_since + self.takeover_timeout(cx) * rank;
-        if !is_our_turn || running.max(self.puts.len()) >= MAX_LOG_UPLOADS {
+        let has_begun = cx.now >= self.begins_at?;
+        if !has_begun || !is_our_turn || running.max(self.puts.len()) >= MAX_LOG_UPLOADS {
             return None;
         }
 
@@ -213,14 +231,21 @@ impl Upload {
     /// Reads the blocks from the disk, uploads them, and downloads them again to verify them.
     /// Verifying at once matters because a restore stops at the first bad block, and the epoch's
     /// own read-back may be a long time away.
-    pub fn run(self, store: &Store, archive: &Archive) -> Result<LogEnd, Failure> {
+    pub fn run(self, store: &Store, archive: &Archive, id: BucketId) -> Result<LogEnd, Failure> {
         let end = self.blocks().end;
         let names = match self {
             Self::Tail(names) => names,
             Self::History(segment, blocks) => segment.log_blocks(store, blocks)?,
         };
         let mut blocks = store.read_all(&names)?;
-        archive.put_and_verify(&blocks)?;
+        // The blocks must not count as uploaded if they went to a bare mount point.
+        let mut put = Ok(());
+        let mut identity = Ok(());
+        archive.bucket().run_concurrently(vec![
+            Box::new(|| put = archive.put_and_verify(&blocks)),
+            Box::new(|| identity = archive.expect_bucket(id)),
+        ]);
+        put.and(identity)?;
         let last = blocks
             .pop()
             .and_then(LogBlock::parse)

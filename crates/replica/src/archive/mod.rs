@@ -19,6 +19,7 @@
 //! | `probe` | Checks which ledger a bucket belongs to, and lists what is new in it |
 //! | `succession` | Finds out whether a restore has replaced this cluster |
 //! | `log_upload` | Uploads the committed log, a few times a second |
+//! | `log_audit` | Compares a bucket's log with this replica's own, by hash |
 //! | `epoch_markers` | Tracks a bucket's epoch markers, and which replicas have read them back |
 //! | `passes` | Decides when this replica makes a pass |
 //! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
@@ -32,6 +33,7 @@
 
 mod backlog;
 mod epoch_markers;
+mod log_audit;
 mod log_upload;
 mod pass;
 mod passes;
@@ -55,6 +57,7 @@ use backlog::Backlog;
 pub(crate) use prune::{Conditions, Pruner, removable};
 use succession::Lineage;
 use target::{Outcome, Target};
+use turns::BucketIds;
 
 use crate::apply::CheckpointSet;
 use crate::cluster::gossip::Peers;
@@ -115,6 +118,8 @@ pub(crate) struct ReplicaContext<'a> {
     pub has_whole_log: bool,
     /// How far the log has been applied, if the state machine is loaded.
     pub applied: Option<Head>,
+    /// The log from which the cluster started, if the whole cluster started with this process.
+    pub cold_start: Option<Head>,
     /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
     /// (`None`) while there is no client traffic.
     pub rate: Option<f64>,
@@ -180,16 +185,16 @@ impl Archiver {
     /// A block store that falls back to the buckets for blocks that are not on the disk. Returns
     /// `None` while no bucket is answering, so that reads of pruned history fail at once.
     pub fn reads(&self) -> Option<&Store> {
-        let is_answering = self.targets().iter().any(|target| !target.is_failing());
+        let is_answering = self.targets().iter().any(|target| !target.is_unreadable());
         let connected = self.connected.as_ref().filter(|_| is_answering)?;
         Some(&connected.old_reads)
     }
 
-    /// Each bucket, with a flag that is true unless calls to the bucket are known to be failing.
+    /// Each bucket, with a flag that is true unless reads of the bucket are known to be failing.
     pub fn buckets(&self) -> impl Iterator<Item = (&Archive, bool)> + Clone {
         self.targets()
             .iter()
-            .map(|target| (target.archive(), !target.is_failing()))
+            .map(|target| (target.archive(), !target.is_unreadable()))
     }
 
     /// How many epochs are uploaded and read back in every bucket, according to this replica's own
@@ -207,6 +212,13 @@ impl Archiver {
     /// until the entries are found or the operator accepts the loss.
     pub fn loss(&self) -> Option<ArchiveLoss> {
         self.connected.as_ref()?.loss
+    }
+
+    /// The name of a bucket that continues the log from which the cluster started, with entries
+    /// that the cluster does not have. Writes are refused, since the disks may be old copies.
+    pub fn continued_in(&self) -> Option<&str> {
+        let target = self.targets().iter().find(|it| it.audit().is_continued())?;
+        Some(target.archive().bucket().name())
     }
 
     /// The `Archived` entry that a primary should log, if more epochs have been verified in the
@@ -310,8 +322,14 @@ impl Archiver {
         gossip
     }
 
-    /// The archive's status, or `None` if there is no archive.
-    pub fn status(&self, cx: &Context, checkpoints: &CheckpointSet) -> Option<ArchiveStatus> {
+    /// The archive's status, or `None` if there is no archive. `is_halted` says whether the
+    /// cluster refuses writes because of the archive.
+    pub fn status(
+        &self,
+        cx: &Context,
+        checkpoints: &CheckpointSet,
+        is_halted: bool,
+    ) -> Option<ArchiveStatus> {
         let buckets: Vec<BucketStatus> = match &self.connected {
             Some(it) => it
                 .targets
@@ -337,7 +355,7 @@ impl Archiver {
             uploaded: buckets.iter().map(|bucket| bucket.uploaded).min()?,
             ended_epochs: checkpoints.epochs().len() as u32,
             archived_epochs: marks(checkpoints).archived_epochs,
-            loss: self.loss(),
+            loss: self.loss().filter(|_| is_halted),
             buckets,
         })
     }
@@ -395,24 +413,40 @@ impl Connected {
             .min()
             .unwrap_or(0);
         self.backlog.observe(cx.now, replica.log.commit(), uploaded);
-        if let Some(healthy) = self.targets.iter().position(|target| !target.is_failing())
-            && self.targets.iter().any(Target::is_failing)
+        if let Some(healthy) = self
+            .targets
+            .iter()
+            .position(|target| !target.is_unreadable())
+            && self.targets.iter().any(Target::is_unreadable)
         {
             self.sources.reader.prefer(healthy);
         }
         self.inspect_missing(cx, replica);
+        let ids: BucketIds = std::array::from_fn(|nth| self.targets.get(nth)?.id());
         for target in &mut self.targets {
-            target.poll(cx, replica, &self.backlog, &self.sources);
+            target.poll(cx, replica, &self.backlog, &self.sources, ids);
         }
         let loss = self
             .targets
             .iter()
             .filter_map(|target| target.passes.loss(cx, replica))
-            .min_by_key(|it| it.epoch);
+            .min_by_key(|it| it.epoch)
+            .filter(|_| self.loss.is_some() || self.speaks_for_archive(cx, replica, ids));
         if let Some(loss) = loss.filter(|_| self.loss.is_none()) {
             cx.event(Event::ArchivedEntriesLost(loss));
         }
         self.loss = loss;
+    }
+
+    /// Whether a block that none of this replica's buckets has is not in the cluster's archive. That
+    /// needs a majority to use the same buckets, and no peer to be content with another.
+    fn speaks_for_archive(&self, cx: &Context, replica: ReplicaContext, ids: BucketIds) -> bool {
+        let may_have_it = |gossip: &ArchiveGossip| {
+            let mut buckets = gossip.buckets.iter().flatten();
+            gossip.missing.is_none() && buckets.any(|bucket| !ids.contains(&Some(bucket.id)))
+        };
+        let mut peers = replica.peers.gossip(cx);
+        self.targets.iter().all(Target::is_shared) && !peers.any(|it| may_have_it(&it.1.archive))
     }
 
     /// The epoch number and address of a block that one of this replica's passes needs, that this

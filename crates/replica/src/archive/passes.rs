@@ -37,9 +37,8 @@ pub(super) struct Passes {
     scrub_pacer: Pacer,
     /// A block that a read or a peer could not find in the archive, and the number of its epoch.
     to_inspect: Option<(u32, Address)>,
-    /// A range of log blocks that were uploaded, but that a later listing of the bucket showed to
-    /// be incomplete.
-    to_patch: Option<Range<u64>>,
+    /// The log blocks that the bucket was supposed to have, and that its last audit did not find.
+    to_patch: Vec<Range<u64>>,
     /// The epoch number and address of the first block that a pass could not find, and that this
     /// replica has pruned.
     missing: Option<(u32, Address)>,
@@ -90,7 +89,7 @@ impl Passes {
             is_scrub_requested: false,
             scrub_pacer: Pacer::default(),
             to_inspect: None,
-            to_patch: None,
+            to_patch: Vec::new(),
             missing: None,
         }
     }
@@ -104,7 +103,7 @@ impl Passes {
                 ..Slot::default()
             };
         }
-        self.to_patch = None;
+        self.to_patch.clear();
         self.missing = None;
         if self.is_scrub_requested {
             self.scrubbed = Some(0);
@@ -128,10 +127,9 @@ impl Passes {
         }
     }
 
-    /// Schedules a pass that uploads again any of these log blocks that are missing from the
-    /// bucket's listing.
-    pub fn patch(&mut self, blocks: Range<u64>) {
-        self.to_patch = Some(blocks);
+    /// Schedules a pass that uploads any of these log blocks that the bucket lacks.
+    pub fn patch(&mut self, holes: Vec<Range<u64>>) {
+        self.to_patch = holes;
     }
 
     /// If this replica's pass for `goal` is making progress, the number of epochs that the pass
@@ -180,12 +178,11 @@ impl Passes {
         {
             return;
         }
-        if self.slots[Goal::Upload as usize].pass.is_none()
-            && let Some(blocks) = self.to_patch.take()
-        {
-            self.slots[Goal::Upload as usize].pass = Some(self.log_pass(cx, replica, blocks));
+        if self.slots[Goal::Upload as usize].pass.is_none() && !self.to_patch.is_empty() {
+            let holes = std::mem::take(&mut self.to_patch);
+            self.slots[Goal::Upload as usize].pass = Some(self.log_pass(cx, replica, holes));
         }
-        let upload = self.upload_wanted(replica, bucket_state);
+        let upload = self.upload_wanted(cx, replica, bucket_state);
         self.begin_in_turn(cx, replica, Goal::Upload, upload);
         let read_back = self.read_back_wanted(cx, bucket_state);
         self.begin_in_turn(cx, replica, Goal::ReadBack, read_back);
@@ -227,13 +224,25 @@ impl Passes {
 
     /// The upload pass that is needed to write the next epoch marker, if one is due and no other
     /// replica is working on it.
-    fn upload_wanted(&self, replica: ReplicaContext, bucket_state: BucketState) -> Option<Wanted> {
+    fn upload_wanted(
+        &self,
+        cx: &Context,
+        replica: ReplicaContext,
+        bucket_state: BucketState,
+    ) -> Option<Wanted> {
+        // A marker beyond every peer's checkpoint is not this cluster's, and must not hold it up.
+        let checkpoints = replica
+            .peers
+            .gossip(cx)
+            .filter_map(|(_, it)| it.checkpoints[0]);
+        let segments = checkpoints.map(|it| it.manifest.name.end).max();
+        let peers_epochs = segments.unwrap_or(0) / cx.store.geometry().epoch_segments();
         let BucketState {
             epoch_markers,
             bucket_peers,
             ..
         } = bucket_state;
-        if epoch_markers.has_later()
+        if epoch_markers.has_later(peers_epochs)
             || bucket_peers
                 .peers
                 .iter()
@@ -387,7 +396,7 @@ impl Passes {
             self.scrubbed = Some(0);
             self.is_scrub_requested = false;
             (
-                self.log_pass(cx, replica, start..bucket_state.log_blocks),
+                self.log_pass(cx, replica, std::iter::once(start..bucket_state.log_blocks)),
                 1,
             )
         };
@@ -398,13 +407,18 @@ impl Passes {
                 .archive_scrub_rest(share, cx.quorums.everyone().len());
     }
 
-    fn log_pass(&mut self, cx: &Context, replica: ReplicaContext, blocks: Range<u64>) -> Pass {
+    fn log_pass(
+        &mut self,
+        cx: &Context,
+        replica: ReplicaContext,
+        ranges: impl IntoIterator<Item = Range<u64>>,
+    ) -> Pass {
         self.numbered += 1;
-        let tasks = list_log(
-            replica,
-            mendlog_archive::part_blocks(cx.store.geometry()),
-            blocks,
-        );
+        let part_blocks = mendlog_archive::part_blocks(cx.store.geometry());
+        let tasks = ranges
+            .into_iter()
+            .flat_map(|blocks| list_log(replica, part_blocks, blocks))
+            .collect();
         Pass::over_log_tail(
             self.numbered,
             cx.now,

@@ -2,19 +2,17 @@
 //! bucket if it is unused, and lists any new epoch markers.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 
 use mendlog_archive::{
     Archive, BucketId, Fork, Identity, Incarnation, ListedEpochMarker, MetadataError, Origin,
-    Outage, Roster,
+    Outage, OutageCause, Roster,
 };
 use mendlog_base::{Hash, Head};
 use mendlog_state::Checkpoint;
-use mendlog_store::{Address, LogBlock, Store};
+use mendlog_store::Store;
 
 use super::succession::{self, Standing};
 use crate::Founding;
-use crate::message::LogEnd;
 
 /// What a probe found.
 pub(super) enum Probed {
@@ -29,17 +27,32 @@ pub(super) enum Probed {
         /// The field `epoch_markers` lists only the markers that cover at least this many epochs.
         from: u32,
         epoch_markers: Vec<ListedEpochMarker>,
-        /// How far the bucket's log goes. It is looked up only if the bucket's ID has changed since
-        /// the last probe.
-        log_end: Option<LogEnd>,
+        /// Whether the bucket's ID has changed since the last probe.
+        is_new: bool,
         /// Whether the bucket has been emptied: its ID has changed, and it now holds less than it
         /// did. A new ID is not enough to show that, since the ID also changes if only the identity
         /// object was lost, or if two replicas both wrote one.
         was_emptied: bool,
-        /// Log blocks that were uploaded earlier but must be checked again. The range starts at the
-        /// first block that is missing from the bucket's listing.
-        unlisted: Option<Range<u64>>,
     },
+}
+
+/// What a probe does about a bucket that has no intact identity object.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum IfUnused {
+    /// Write one.
+    Claim,
+    /// Nothing, because this replica's disk may be of another ledger.
+    Wait,
+    /// Fail, because the peers are using a bucket in its place. If this replica claimed a bare
+    /// mount point, it would believe that the history is not in the archive.
+    Refuse,
+}
+
+/// Why a probe failed.
+pub(super) struct ProbeFailure {
+    pub outage: Outage,
+    /// Whether the bucket had already shown that it is this ledger's, and can be read.
+    pub is_readable: bool,
 }
 
 /// What a probe's job needs.
@@ -50,14 +63,14 @@ pub(super) struct ProbeRequest {
     /// This replica's lineage, if it is known. See [`succession`].
     pub lineage: Option<u64>,
     pub may_write: bool,
+    /// What to do if the bucket has no identity object.
+    pub if_unused: IfUnused,
     /// The bucket's ID at the last probe.
     pub known: Option<BucketId>,
     /// How many epochs the newest verified epoch marker covered at the last probe.
     pub verified: u32,
     /// How many log blocks the bucket is known to have held before this probe.
     pub uploaded: u64,
-    /// Log blocks that were uploaded earlier. The probe checks that the bucket still lists them.
-    pub relist: Option<Range<u64>>,
     /// This replica's base checkpoints, oldest first, for finding the parent incarnation. The list
     /// is empty once the bucket's ID is known.
     pub bases: Vec<Checkpoint>,
@@ -65,18 +78,37 @@ pub(super) struct ProbeRequest {
 
 impl ProbeRequest {
     /// Probes the bucket. This blocks until the bucket answers or its calls time out.
-    pub fn run(self, store: &Store, archive: &Archive) -> Result<Probed, Outage> {
-        let bucket = archive.bucket();
-        let found = if self.may_write {
-            self.identity.claim(bucket)?
-        } else {
-            match Identity::read(bucket) {
-                Err(MetadataError::Absent | MetadataError::Damaged) => {
-                    return Ok(Probed::Unclaimed);
-                }
-                other => other?.require(self.identity.ledger)?,
+    pub fn run(self, store: &Store, archive: &Archive) -> Result<Probed, ProbeFailure> {
+        let failure = |is_readable| {
+            move |outage| ProbeFailure {
+                outage,
+                is_readable,
             }
         };
+        match self.identify(archive).map_err(failure(false))? {
+            Some(found) => self.survey(store, archive, found).map_err(failure(true)),
+            None => Ok(Probed::Unclaimed),
+        }
+    }
+
+    /// The bucket's identity, or `None` if it has none and may not be given one yet.
+    fn identify(&self, archive: &Archive) -> Result<Option<Identity>, Outage> {
+        if self.if_unused == IfUnused::Claim {
+            return self.identity.claim(archive.bucket()).map(Some);
+        }
+        match MetadataError::allow_lost(Identity::read(archive.bucket()))? {
+            Some(found) => found.require(self.identity.ledger).map(Some),
+            None if self.if_unused == IfUnused::Wait => Ok(None),
+            None => Err(Outage::new(
+                OutageCause::Unshared,
+                "it is empty here, and the other replicas are using a store that is not",
+            )),
+        }
+    }
+
+    /// Lists what is new in a bucket that has the identity `found`.
+    fn survey(&self, store: &Store, archive: &Archive, found: Identity) -> Result<Probed, Outage> {
+        let bucket = archive.bucket();
         let is_new = self.known != Some(found.bucket);
         if is_new {
             archive.clear_cache();
@@ -107,28 +139,17 @@ impl ProbeRequest {
         let from = if is_new { 0 } else { self.verified };
         let epoch_markers =
             archive.epoch_markers(from.saturating_mul(found.geometry.epoch_segments()))?;
-        let log_end = if is_new {
-            Some(find_log_end(store, archive, &epoch_markers)?)
-        } else {
-            None
-        };
         let marked = epoch_markers.last().map_or(0, |marker| marker.segments);
-        let was_emptied = log_end.is_some_and(|end| {
-            end.blocks < self.uploaded || marked / found.geometry.epoch_segments() < self.verified
-        });
-        let unlisted = match self.relist.filter(|_| !is_new) {
-            Some(blocks) => {
-                Some(archive.log_end(blocks.start)?..blocks.end).filter(|it| !it.is_empty())
-            }
-            None => None,
-        };
+        let was_emptied = is_new
+            && (marked / found.geometry.epoch_segments() < self.verified
+                || self.uploaded > 0
+                    && listed_log_end(store, archive, &epoch_markers)? < self.uploaded);
         Ok(Probed::Ours {
             id: found.bucket,
             from,
             epoch_markers,
-            log_end,
+            is_new,
             was_emptied,
-            unlisted,
         })
     }
 
@@ -167,13 +188,13 @@ impl ProbeRequest {
     }
 }
 
-/// Finds where the bucket's log ends, by listing it from the newest epoch marker on, or from this
-/// replica's prune floor if that is later.
-fn find_log_end(
+/// How far the bucket's log seems to go, by listing it from the newest epoch marker on, or from this
+/// replica's prune floor if that is later. No hash is compared, so this is good only for a log line.
+fn listed_log_end(
     store: &Store,
     archive: &Archive,
     epoch_markers: &[ListedEpochMarker],
-) -> Result<LogEnd, Outage> {
+) -> Result<u64, Outage> {
     let uploaded = match epoch_markers
         .last()
         .map(|marker| archive.read_epoch_marker(marker))
@@ -182,24 +203,5 @@ fn find_log_end(
         Some(Err(MetadataError::Unavailable(outage))) => return Err(outage),
         _ => Head::GENESIS,
     };
-    let blocks = archive.log_end(uploaded.blocks.max(store.floor().blocks))?;
-    // Read these local blocks without verifying their hashes. They supply only the position and
-    // time that the status reports.
-    let own = |index| {
-        store
-            .survey(Address::Log(index), 1)
-            .remove(0)
-            .ok()
-            .and_then(LogBlock::parse)
-    };
-    let last = blocks
-        .checked_sub(1)
-        .and_then(own)
-        .map_or(uploaded, |block| block.head());
-    let time = own(blocks).map_or(last.time, |block| block.stamp().time);
-    Ok(LogEnd {
-        blocks,
-        position: last.position,
-        time,
-    })
+    archive.log_end(uploaded.blocks.max(store.floor().blocks))
 }

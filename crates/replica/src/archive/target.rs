@@ -5,6 +5,8 @@
 //! written until a probe has shown that the bucket belongs to this ledger. If a bucket has been
 //! emptied, the next probe writes an identity object with a new bucket ID. Each replica that sees
 //! the new ID forgets what it knew of the old contents, and so fills the bucket again.
+//!
+//! A bucket that only this replica sees, such as a bare mount point, is reported as `unshared`.
 
 use std::time::Duration;
 
@@ -14,15 +16,16 @@ use mendlog_store::{Damage, Flaw, Store, Table};
 
 use super::backlog::Backlog;
 use super::epoch_markers::EpochMarkers;
+use super::log_audit::{Audited, LogAudit};
 use super::log_upload::LogUpload;
 use super::passes::{BucketState, Passes, Step};
-use super::probe::{ProbeRequest, Probed};
+use super::probe::{IfUnused, ProbeFailure, ProbeRequest, Probed};
 use super::task::{Failure, Goal, Progress, Tools, Work};
-use super::turns::BucketPeers;
+use super::turns::{BucketIds, BucketPeers};
 use super::{ArchiveJob, Discovery, Pacer, ReplicaContext, Sources, draw, pruned_epochs};
 use crate::config::{
     BUCKET_FAILURES_TO_REPORT, BUCKET_HANG_TIMEOUT, BUCKET_PROBE_PERIOD, BUCKET_RETRY_STEP,
-    EPOCH_MARKER_OMISSIONS_TO_RESET, LOG_RELIST_PERIOD, MAX_BUCKET_RETRY_WAIT,
+    EPOCH_MARKER_OMISSIONS_TO_RESET, MAX_BUCKET_RETRY_WAIT, UNSHARED_BUCKET_DELAY,
 };
 use crate::context::Context;
 use crate::job::{Finished, Payload};
@@ -47,13 +50,25 @@ pub(super) struct Target {
     is_undecided: bool,
     /// Whether a probe has been able to record that a restored cluster has started.
     has_announced_start: bool,
-    relist_at: Instant,
     probes: Streak,
+    /// Whether the last probe failed only after it had read the bucket's identity.
+    was_last_probe_readable: bool,
+    /// Whether reads of the bucket are failing. A bucket that refuses writes can still be read.
+    is_unreadable: bool,
+    /// Since when more peers have used another bucket in this one's place than have used this one.
+    outnumbered_since: Option<Instant>,
+    /// Whether a majority of the replicas uses this very bucket.
+    is_shared: bool,
     /// The consecutive failures of log uploads and of the steps of passes.
     writes: Streak,
     health: BucketHealth,
     is_fit: bool,
     log: LogUpload,
+    audit: LogAudit,
+    /// When the audit in flight began.
+    auditing_since: Option<Instant>,
+    /// Whether the replica was trusted at the last poll. See [`ReplicaContext::is_trusted`].
+    is_trusted: bool,
     /// How many log uploads are in flight, including any that began before the bucket's ID changed.
     log_jobs: usize,
     /// Set if this replica has pruned history beyond the bucket's newest epoch marker, so that the
@@ -113,9 +128,15 @@ impl Streak {
     }
 }
 
-/// The result of a job that used the bucket: a probe, a log upload or a step of a pass.
+/// The result of a job that used the bucket: a probe, an audit, a log upload or a step of a
+/// pass.
 pub(super) enum Outcome {
-    Probed(Result<Probed, Outage>),
+    Probed(Result<Probed, ProbeFailure>),
+    Audited {
+        id: BucketId,
+        was_relist: bool,
+        result: Result<Audited, Outage>,
+    },
     Uploaded {
         id: BucketId,
         first: u64,
@@ -138,12 +159,18 @@ impl Target {
             probed_lineage: None,
             is_undecided: false,
             has_announced_start: false,
-            relist_at: cx.now,
             probes: Streak::default(),
+            was_last_probe_readable: false,
+            is_unreadable: false,
+            outnumbered_since: None,
+            is_shared: false,
             writes: Streak::default(),
             health: BucketHealth::Unknown,
             is_fit: false,
             log: LogUpload::default(),
+            audit: LogAudit::default(),
+            auditing_since: None,
+            is_trusted: false,
             log_jobs: 0,
             hole: None,
             epoch_markers: EpochMarkers::default(),
@@ -158,6 +185,27 @@ impl Target {
     /// The handle for reading and writing this bucket.
     pub fn archive(&self) -> &Archive {
         &self.archive
+    }
+
+    /// The bucket's ID, or `None` unless it is known to belong to this ledger.
+    pub fn id(&self) -> Option<BucketId> {
+        self.id
+    }
+
+    /// Whether reads of this bucket are failing.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable
+    }
+
+    /// Whether a majority of the replicas uses this very bucket. Otherwise it proves nothing that
+    /// the bucket lacks a block, since the cluster's archive may be another.
+    pub fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    /// What the audits of this bucket's log have shown.
+    pub fn audit(&self) -> &LogAudit {
+        &self.audit
     }
 
     /// Whether calls to this bucket are failing.
@@ -187,11 +235,18 @@ impl Target {
         }
     }
 
-    /// What to tell peers about this bucket, or `None` until it is known to belong to this ledger.
+    /// What to tell peers about this bucket, or `None` unless its probes show that it belongs to
+    /// this ledger.
     pub fn gossip(&self, cx: &Context) -> Option<BucketGossip> {
         Some(BucketGossip {
-            id: self.id?,
-            log_end: self.log.end(),
+            id: self.id.filter(|_| !self.is_unreadable)?,
+            // The disk may be from a copy of the cluster, whose prune floor says nothing about this
+            // bucket.
+            log_end: if self.is_trusted {
+                self.log.end()
+            } else {
+                LogEnd::default()
+            },
             is_fit: self.is_fit,
             uploading_up_to: self.passes.working_on(cx.now, Goal::Upload),
             reading: self.passes.working_on(cx.now, Goal::ReadBack),
@@ -201,9 +256,9 @@ impl Target {
 
     /// This bucket's health and upload progress, for the replica's status.
     pub fn status(&self, cx: &Context, backlog: &Backlog) -> BucketStatus {
-        let end = self.hole.map_or(self.log.end(), |(end, _)| end);
-        let waited = self
-            .hole
+        let hole = self.hole.or(self.audit.hole());
+        let end = hole.map_or(self.log.end(), |(end, _)| end);
+        let waited = hole
             .map(|(_, since)| since)
             .or(backlog.waiting_since(end.blocks))
             .map(|at| cx.now - at);
@@ -232,7 +287,10 @@ impl Target {
         replica: ReplicaContext,
         backlog: &Backlog,
         sources: &Sources,
+        ids: BucketIds,
     ) {
+        self.is_trusted = replica.is_trusted;
+        self.audit.review(cx, replica);
         self.update_health(cx);
         self.epoch_markers.match_with(cx, replica.epochs());
         let may_write = replica.is_trusted && self.probes.outage().is_none();
@@ -240,19 +298,23 @@ impl Target {
             && replica.checkpoints.gap.is_none()
             && self.health == BucketHealth::Healthy
             && self.writes.count == 0
+            && self.audit.allows_uploads(replica)
             && !self.log.is_overdue(cx);
-        let bucket_peers = self
-            .id
-            .map(|id| (id, BucketPeers::of(cx, replica, id, self.is_fit)));
-        if let Some((_, bucket_peers)) = &bucket_peers {
-            self.hear_peers(cx, replica, bucket_peers);
+        let bucket_peers = BucketPeers::of(cx, replica, ids, self.nth, self.is_fit);
+        let is_outnumbered = self.id.is_some() && bucket_peers.is_outnumbered();
+        self.outnumbered_since = is_outnumbered.then(|| self.outnumbered_since.unwrap_or(cx.now));
+        self.is_shared = self.id.is_some() && bucket_peers.peers.len() + 1 >= cx.quorums.majority();
+        if self.id.is_some() {
+            self.hear_peers(cx, replica, &bucket_peers);
         }
-        self.poll_probe(cx, replica);
-        if let Some((id, bucket_peers)) =
-            bucket_peers.filter(|_| may_write && cx.now >= self.writes.retry_at)
-        {
+        self.poll_probe(cx, replica, &bucket_peers);
+        let Some(id) = self.id.filter(|_| cx.now >= self.writes.retry_at) else {
+            return;
+        };
+        self.poll_audit(cx, replica, id);
+        if may_write && self.audit.allows_uploads(replica) {
             self.poll_log(cx, replica, backlog, id, &bucket_peers);
-            self.poll_passes(cx, replica, sources, &bucket_peers);
+            self.poll_passes(cx, replica, sources, id, &bucket_peers);
         }
     }
 
@@ -268,9 +330,21 @@ impl Target {
             .probe
             .started_at
             .is_some_and(|at| cx.now - at > BUCKET_HANG_TIMEOUT);
+        let are_probes_unanswered = self.probes.count > 0 && !self.was_last_probe_readable;
+        self.is_unreadable = is_hung
+            || are_probes_unanswered && (self.is_unreadable || self.probes.outage().is_some());
+        let is_unshared = self
+            .outnumbered_since
+            .is_some_and(|since| cx.now - since > UNSHARED_BUCKET_DELAY);
+        let unshared = || {
+            let detail = "the other replicas are using a different store in its place";
+            Outage::new(OutageCause::Unshared, detail)
+        };
         let outage = self.probes.outage().or(self.writes.outage()).cloned();
         let health = match outage
             .or(is_hung.then(|| Outage::new(OutageCause::Unreachable, "it does not answer")))
+            .or(is_unshared.then(unshared))
+            .or(self.audit.outage())
         {
             Some(outage) => BucketHealth::Failing(outage),
             // Keep the previous health while probes are failing but have not yet failed often
@@ -298,8 +372,17 @@ impl Target {
     /// Updates what is known of the bucket from the peers' gossip and from this replica's prune
     /// floor.
     fn hear_peers(&mut self, cx: &Context, replica: ReplicaContext, bucket_peers: &BucketPeers) {
-        for (_, peer) in &bucket_peers.peers {
-            self.log.advance(cx.now, peer.log_end);
+        // A peer's word only spares this replica an upload until the next audit. Even so, it is not
+        // taken from a peer whose log may have forked, or for blocks that are not committed.
+        let is_proven = |peer| {
+            let mut gossip = replica.peers.gossip(cx);
+            gossip.any(|(it, gossip)| it == peer && gossip.is_proven_unforked)
+        };
+        let committed = replica.log.heard_commit().max(replica.log.commit());
+        for &(peer, BucketGossip { log_end, .. }) in &bucket_peers.peers {
+            if is_proven(peer) && log_end.blocks <= committed.blocks {
+                self.log.advance(cx.now, log_end);
+            }
         }
         let marker_writes = bucket_peers
             .peers
@@ -311,7 +394,7 @@ impl Target {
 
         // Move the log upload past the history that this replica has pruned, since it reads only
         // the local disk. If this bucket lacks that history, an upload pass copies it from the
-        // other bucket.
+        // other bucket. Also move it past the history that an epoch marker covers.
         let end_of = |epochs: u32| {
             replica
                 .epochs()
@@ -319,17 +402,17 @@ impl Target {
                 .map(|it| LogEnd::at(it.end))
         };
         let pruned = pruned_epochs(cx);
-        if let Some(floor) = end_of(pruned) {
-            self.log.advance(cx.now, floor);
+        let uploaded = self.epoch_markers.uploaded();
+        if let Some(end) = end_of(pruned.max(uploaded)) {
+            self.log.advance(cx.now, end);
         }
         let since = self.hole.map_or(cx.now, |(_, since)| since);
-        let uploaded = self.epoch_markers.uploaded();
         self.hole = (uploaded < pruned).then(|| (end_of(uploaded).unwrap_or_default(), since));
     }
 
     /// Starts a probe if one is due, or if a peer has announced a new epoch marker or read-back
     /// statement.
-    fn poll_probe(&mut self, cx: &mut Context, replica: ReplicaContext) {
+    fn poll_probe(&mut self, cx: &mut Context, replica: ReplicaContext, peers: &BucketPeers) {
         // Do not let a probe write until this replica has read its manifest. The first write
         // records the parent incarnation, which is found by comparing the manifest's base
         // checkpoints with the bucket's epoch markers.
@@ -354,18 +437,17 @@ impl Target {
         self.has_announced_start |= announces_start;
         self.probe.lineage = self.lineage.or(cx.founding.map(|it| it.incarnation));
         self.probe.is_for_news = std::mem::take(&mut self.probe.has_news);
-        let relist = (may_write && self.id.is_some() && cx.now >= self.relist_at).then(|| {
-            self.relist_at = cx.now + LOG_RELIST_PERIOD;
-            let uploaded = replica
-                .epochs()
-                .iter()
-                .take(self.epoch_markers.uploaded() as usize)
-                .next_back();
-            let start = uploaded.map_or(0, |epoch| epoch.end.blocks);
-            start.max(cx.store.floor().blocks)..self.log.end().blocks
-        });
+        // The identity object needs no manifest, and a replica that has lost its manifest cannot
+        // believe the bucket's "not found" without one.
+        let if_unused = if peers.uploaders() * 2 >= cx.quorums.everyone().len() {
+            IfUnused::Refuse
+        } else if replica.is_trusted {
+            IfUnused::Claim
+        } else {
+            IfUnused::Wait
+        };
         let request = ProbeRequest {
-            relist,
+            if_unused,
             bases: if self.id.is_none() {
                 replica.epochs().iter().map(|epoch| epoch.base).collect()
             } else {
@@ -385,6 +467,29 @@ impl Target {
         self.spawn(cx, "probe bucket", move |store, archive| {
             Outcome::Probed(request.run(store, archive))
         });
+    }
+
+    /// Starts an audit of the bucket's log, if one is due.
+    fn poll_audit(&mut self, cx: &mut Context, replica: ReplicaContext, id: BucketId) {
+        if self.auditing_since.is_some() || self.is_unreadable {
+            return;
+        }
+        let marked = replica.epochs().iter();
+        let marked = marked
+            .take(self.epoch_markers.uploaded() as usize)
+            .next_back();
+        let marked = marked.map_or(0, |epoch| epoch.end.blocks);
+        if let Some(request) = self
+            .audit
+            .next(cx, replica, id, marked, self.log.end().blocks)
+        {
+            self.auditing_since = Some(cx.now);
+            self.spawn(cx, "audit log", move |store, archive| Outcome::Audited {
+                id,
+                was_relist: request.is_relist(),
+                result: request.run(store, archive),
+            });
+        }
     }
 
     /// Starts the log uploads that are due.
@@ -413,7 +518,7 @@ impl Target {
             self.spawn(cx, "upload log", move |store, archive| Outcome::Uploaded {
                 id,
                 first,
-                result: upload.run(store, archive),
+                result: upload.run(store, archive, id),
             });
         }
     }
@@ -424,6 +529,7 @@ impl Target {
         cx: &mut Context,
         replica: ReplicaContext,
         sources: &Sources,
+        id: BucketId,
         bucket_peers: &BucketPeers,
     ) {
         let is_stale = self.probe.has_news || self.probe.is_for_news;
@@ -439,6 +545,7 @@ impl Target {
                 store: sources.store.clone(),
                 reader: sources.reader.clone(),
                 archive: self.archive.clone(),
+                id,
             };
             let name = match step.goal {
                 Goal::Upload => "upload epoch",
@@ -474,12 +581,21 @@ impl Target {
     pub fn on_finished(&mut self, cx: &mut Context, outcome: Outcome) -> Option<Discovery> {
         match outcome {
             Outcome::Probed(result) => self.on_probed(cx, result),
+            Outcome::Audited {
+                id,
+                was_relist,
+                result,
+            } => self.on_audited(cx, id, was_relist, result),
             Outcome::Uploaded { id, first, result } => self.on_uploaded(cx, id, first, result),
             Outcome::Stepped(stepped) => self.on_stepped(cx, stepped.0, stepped.1, stepped.2),
         }
     }
 
-    fn on_probed(&mut self, cx: &mut Context, result: Result<Probed, Outage>) -> Option<Discovery> {
+    fn on_probed(
+        &mut self,
+        cx: &mut Context,
+        result: Result<Probed, ProbeFailure>,
+    ) -> Option<Discovery> {
         if result.is_ok() {
             self.probed_lineage = self.probe.lineage;
         }
@@ -491,7 +607,11 @@ impl Target {
         self.log.halve_latency_estimate();
         let probed = match result {
             Ok(probed) => probed,
-            Err(outage) => {
+            Err(ProbeFailure {
+                outage,
+                is_readable,
+            }) => {
+                self.was_last_probe_readable = is_readable;
                 if outage.cause == OutageCause::Foreign {
                     self.forget();
                 }
@@ -513,23 +633,16 @@ impl Target {
                 id,
                 from,
                 epoch_markers,
-                log_end,
+                is_new,
                 was_emptied,
-                unlisted,
             } => {
-                if let Some(log_end) = log_end {
+                if is_new {
                     if was_emptied && self.id.is_some() {
                         cx.event(Event::BucketEmptied(self.name()));
                     }
                     self.forget();
                     self.id = Some(id);
-                    // List the bucket's log objects again soon. A peer's gossip may still describe
-                    // the bucket's old contents, and so make its log seem longer than it now is.
-                    self.relist_at = cx.now;
-                    self.log.reset(cx.now, log_end);
-                }
-                if let Some(blocks) = unlisted {
-                    self.passes.patch(blocks);
+                    self.log.reset(cx.now);
                 }
                 self.epoch_markers.on_listed(cx, from, &epoch_markers);
                 if self.epoch_markers.omissions() >= EPOCH_MARKER_OMISSIONS_TO_RESET {
@@ -547,8 +660,29 @@ impl Target {
     fn forget(&mut self) {
         self.id = None;
         self.log = LogUpload::default();
+        self.audit = LogAudit::default();
         self.epoch_markers = EpochMarkers::default();
         self.passes.reset();
+    }
+
+    fn on_audited(
+        &mut self,
+        cx: &Context,
+        id: BucketId,
+        was_relist: bool,
+        result: Result<Audited, Outage>,
+    ) -> Option<Discovery> {
+        let took = cx.now - self.auditing_since.take()?;
+        match result {
+            Ok(audited) if self.id == Some(id) => {
+                self.audit.on_audited(cx, was_relist, &audited);
+                self.log.on_audited(cx, audited.end, took);
+                self.passes.patch(audited.holes);
+                None
+            }
+            Ok(_) => None,
+            Err(outage) => self.on_outage(cx, outage),
+        }
     }
 
     fn on_uploaded(

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use mendlog_archive::{Archive, EpochMarker, Outage, Reader};
+use mendlog_archive::{Archive, BucketId, EpochMarker, Outage, Reader};
 use mendlog_base::ReplicaId;
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
@@ -106,6 +106,8 @@ pub(super) struct Tools {
     pub reader: Arc<Reader>,
     /// The bucket that the pass is for.
     pub archive: Archive,
+    /// The ID that the bucket had when the pass began.
+    pub id: BucketId,
 }
 
 impl Task {
@@ -157,16 +159,27 @@ impl Task {
                 fill(goal, tools, &table.names(store, blocks.clone())?, progress)?
             }
             Work::Log(segment, blocks) => fill(
-                goal,
+                if self.epoch.is_some() {
+                    goal
+                } else {
+                    Goal::Scrub
+                },
                 tools,
                 &segment.log_blocks(store, blocks.clone())?,
                 progress,
             )?,
-            Work::Tail(names) => fill(goal, tools, names, progress)?,
+            // A listing cannot tell whose blocks an object holds unless it ends among them. No
+            // read-back follows for the log after the last epoch marker, so that is downloaded.
+            Work::Tail(names) => fill(Goal::Scrub, tools, names, progress)?,
             &Work::Finish(Checkpoint { head, manifest }, me) => {
                 // Write the epoch marker whatever the pass's goal. An upload needs it, and after a
                 // read-back or a scrub, writing it again repairs a marker that has been damaged.
+                //
+                // A bucket that has been emptied since the pass began must get neither object. They
+                // would vouch for history that it no longer has.
+                archive.expect_bucket(tools.id)?;
                 archive.put_epoch_marker(EpochMarker { head, manifest })?;
+                archive.expect_bucket(tools.id)?;
                 if goal == Goal::ReadBack {
                     archive.put_read_back(EpochMarker { head, manifest }, me)?;
                 }

@@ -59,7 +59,7 @@ pub(crate) struct Alarms {
     /// waiting for the archive to answer.
     pub awaiting_archive: bool,
     /// The sender has found archived entries to be lost, and the operator has not accepted the
-    /// loss.
+    /// loss. Or it has found that the archive continues the log from which the cluster started.
     pub archive_lost: bool,
     /// The sender's free disk space is below its reserve.
     pub full: bool,
@@ -125,6 +125,14 @@ pub(crate) struct ArchiveGossip {
     /// The epoch number and address of a block that the sender has pruned and cannot find in any
     /// bucket.
     pub missing: Option<(u32, Address)>,
+}
+
+impl ArchiveGossip {
+    /// Whether the sender can use all of its buckets, and is not looking for any block in them.
+    pub fn misses_nothing(&self) -> bool {
+        let fit = self.buckets.iter().flatten().filter(|it| it.is_fit).count();
+        self.missing.is_none() && fit >= self.configured.max(1).into()
+    }
 }
 
 /// What a replica says about one bucket.

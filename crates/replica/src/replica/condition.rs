@@ -65,7 +65,9 @@ impl Replica {
                     .map_or(0, |state_machine| state_machine.index_bytes()),
                 block_caches: self.cx.store.cached_bytes(),
             },
-            archive: self.archiver.status(&self.cx, checkpoints),
+            archive: self
+                .archiver
+                .status(&self.cx, checkpoints, self.archive_loss_halts()),
             receipts: self.notary.status(self.cx.now, checkpoints.state_machine()),
             clock: self.clocks.bounds(
                 &self.cx,
@@ -191,7 +193,7 @@ impl Replica {
             lost: self.repairer.summary().loss.is_some() && self.peers.detector.has_majority(cx),
             awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
                 && self.peers.detector.has_majority(cx),
-            archive_lost: self.archiver.loss().is_some(),
+            archive_lost: self.archiver.loss().is_some() || self.archiver.continued_in().is_some(),
             full,
             // If this replica's replay of the log is stuck, stop telling the peers that it is
             // recomputing a table. Otherwise they would keep waiting for it instead of recomputing
@@ -243,10 +245,25 @@ impl Replica {
         }
     }
 
-    /// Whether some replica has found archived entries to be lost. While that is so, only control
-    /// entries are logged. Writes resume when a copy is found or the operator accepts the loss.
+    /// Whether archived entries are lost, or the archive has entries that the cluster has lost.
+    /// While that is so, only control entries are logged.
+    ///
+    /// A replica that hears of a missing block looks for it too. So the alarm counts only if more
+    /// replicas raise it than can use all their buckets and miss nothing. Otherwise one replica
+    /// with a bad view of the archive would stop a healthy cluster.
     pub(super) fn archive_loss_halts(&self) -> bool {
-        self.archiver.is_configured() && !self.alarmed(|alarms| alarms.archive_lost).is_empty()
+        let alarmed = self.alarmed(|alarms| alarms.archive_lost);
+        if !self.archiver.is_configured() || alarmed.is_empty() {
+            return false;
+        }
+        let peers = self
+            .peers
+            .gossip(&self.cx)
+            .map(|(peer, it)| (peer, it.archive));
+        let content = peers
+            .chain([(self.cx.me, self.archiver.gossip(&self.cx))])
+            .filter(|(replica, it)| !alarmed.contains(*replica) && it.misses_nothing());
+        alarmed.len() > content.count()
     }
 
     /// Sends this replica's gossip, and updates the background I/O budget from the latest commit

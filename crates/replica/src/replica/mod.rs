@@ -46,7 +46,7 @@ use crate::request::{
 use crate::scrub::Scrubber;
 use crate::superblock::{Critical, Hints, Recovered, State, Superblock, SuperblockWriter, recover};
 use crate::{
-    Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection,
+    Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection, Role,
     StopReason, Unavailability,
 };
 
@@ -85,6 +85,8 @@ pub struct Replica {
     repairer: Repairer,
     scrubber: Scrubber,
     archiver: Archiver,
+    /// The log from which the cluster started, if the whole cluster started with this process.
+    cold_start: Option<Head>,
     pruner: Pruner,
     notary: Notary,
     budget: Budget,
@@ -280,6 +282,7 @@ impl Replica {
             reload_actions: ReloadActions::default(),
             repairer,
             scrubber,
+            cold_start: None,
             pruner: Pruner::new(archiver.keep()),
             archiver,
             notary,
@@ -390,6 +393,7 @@ impl Replica {
             is_trusted: self.node.is_caught_up() && self.log.is_proven_unforked(),
             has_whole_log: self.node.is_caught_up() && hard_state.log_view == hard_state.view,
             applied: self.applier.applied(),
+            cold_start: self.cold_start,
             rate: self.budget.archive_rate,
         };
         self.archiver.poll(&mut self.cx, replica_context);
@@ -635,6 +639,9 @@ impl Replica {
     /// primary copies it from the batches that it fetched as a candidate.
     fn begin_install(&mut self, view: View, start: Head, installed: bool) {
         let primary = self.cx.quorums.owner(view);
+        if self.cx.counters.views == 0 || self.cold_start.is_some() && !self.node.is_caught_up() {
+            self.cold_start = self.is_nobody_serving().then_some(start);
+        }
         let cx = &mut self.cx;
         self.applier.drop_uncommitted(self.log.commit());
         if let Some(fetch) = self.fetch.as_ref().filter(|_| primary == cx.me) {
@@ -657,6 +664,13 @@ impl Replica {
         } else {
             cx.event(Event::Following { view, primary });
         }
+    }
+
+    /// Whether a majority has gossiped, and none of it has been in a view since it started.
+    fn is_nobody_serving(&self) -> bool {
+        let mut peers = self.peers.gossip(&self.cx);
+        peers.clone().count() + 1 >= self.cx.quorums.majority()
+            && peers.all(|(_, gossip)| gossip.role == Role::Recovering)
     }
 
     /// Advances clients' calls: forwards writes, forms and applies batches, and runs reads.

@@ -14,6 +14,9 @@ const SUPERBLOCK_LOST: &str = "this replica has lost its superblock but still ha
     see `mendlog recover --help`";
 const CLOSED: &str =
     "the ledger has been restored, and is closed; check it, and then run `mendlog open`";
+const ARCHIVE_GOES_FURTHER: &str = "has later entries than the disks that the cluster started from; if those are old \
+    copies, stop every replica and start on the current disks; if a copy of the cluster wrote those entries, stop the \
+    copy, and restart the replicas one at a time";
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
 
 impl Replica {
@@ -76,17 +79,27 @@ impl Replica {
                     .into(),
             );
         }
-        if let Some(loss) = self.archiver.loss() {
+        let is_halted_by_archive = self.archive_loss_halts();
+        if let Some(store) = self
+            .archiver
+            .continued_in()
+            .filter(|_| is_halted_by_archive)
+        {
+            return Some(format!("{store} {ARCHIVE_GOES_FURTHER}"));
+        }
+        if let Some(loss) = self.archiver.loss().filter(|_| is_halted_by_archive) {
             let epochs = loss.epoch + 1;
             return Some(format!(
-                "no replica in reach and no store has an intact copy of {loss}; put the objects back, or run \
+                "no replica in reach and no store has an intact copy of {loss}; check that --archive names the \
+                 right stores and that they are mounted; put the objects back, or run \
                  `mendlog archive accept-loss --epochs {epochs}` to go on without them"
             ));
         }
-        if self.halt.is_none() && self.archive_loss_halts() {
+        if self.halt.is_none() && is_halted_by_archive {
             let reporters = self.alarmed(|alarms| alarms.archive_lost);
             return Some(format!(
-                "replicas {reporters:?} have found archived entries to be lost; their status says which"
+                "replicas {reporters:?} have found entries to be missing from the archive or from the disks; their \
+                 status says which"
             ));
         }
         Some(if self.halt? == Rejection::DataLoss {

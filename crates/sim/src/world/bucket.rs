@@ -75,6 +75,8 @@ pub struct Service {
     /// that it has lost. No design could make progress without the archive in that case, so it
     /// would be wrong to fail the run. The flag is cleared when the faults end for this reason.
     pub heals_when_needed: bool,
+    /// The replicas that reach another store under this bucket's name, each with that store.
+    diverted: BTreeMap<ReplicaId, Arc<MemoryBucket>>,
     pub(super) time_spent: Duration,
     rng: Rng,
 }
@@ -101,6 +103,7 @@ impl SimulatedBucket {
             is_harmed: false,
             foreign_objects: None,
             heals_when_needed: false,
+            diverted: BTreeMap::new(),
             time_spent: Duration::ZERO,
             rng: Rng::new(seed ^ u64::from(number + 1) << 56),
         };
@@ -122,6 +125,14 @@ impl SimulatedBucket {
             bucket: self.clone(),
             replica,
         })
+    }
+
+    /// Makes these replicas reach a new, empty store in place of this one, as they would through a
+    /// bare mount point or a mistyped URL. That store has no faults.
+    pub fn divert(&self, whom: impl IntoIterator<Item = u8>) {
+        let other = Arc::<MemoryBucket>::default();
+        let whom = whom.into_iter().map(|it| (ReplicaId(it), other.clone()));
+        self.service().diverted.extend(whom);
     }
 
     /// Removes the objects whose keys contain `pattern`, and returns them. The empty pattern
@@ -210,6 +221,10 @@ impl Service {
 }
 
 impl BucketLink {
+    fn diversion(&self) -> Option<Arc<MemoryBucket>> {
+        self.bucket.service().diverted.get(&self.replica).cloned()
+    }
+
     fn begin(&self, is_put: bool) -> Result<MutexGuard<'_, Service>, Outage> {
         let mut service = self.bucket.service();
         let latency = service.latency;
@@ -247,6 +262,9 @@ impl Bucket for BucketLink {
     }
 
     fn put(&self, key: &str, mut bytes: Bytes, mode: PutMode) -> Result<(), BucketError> {
+        if let Some(other) = self.diversion() {
+            return other.put(key, bytes, mode);
+        }
         let mut service = self.begin(true)?;
         service.transfer(bytes.len());
         service
@@ -268,6 +286,9 @@ impl Bucket for BucketLink {
     }
 
     fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Bytes, BucketError> {
+        if let Some(other) = self.diversion() {
+            return other.get(key, range);
+        }
         let mut service = self.begin(false)?;
         if service.lies(BucketLie::FalseNotFound) {
             return Err(BucketError::NotFound);
@@ -283,6 +304,9 @@ impl Bucket for BucketLink {
     }
 
     fn list(&self, prefix: &str, after: &str, limit: usize) -> Result<Vec<String>, BucketError> {
+        if let Some(other) = self.diversion() {
+            return other.list(prefix, after, limit);
+        }
         let mut service = self.begin(false)?;
         let mut keys = self.bucket.objects.list(prefix, after, limit)?;
         if service.lies(BucketLie::StaleList) {

@@ -7,6 +7,7 @@
 mod account_tables;
 mod adaptive_timeout;
 mod archive;
+mod archive_trust;
 mod basics;
 mod bounded_queues;
 mod checkpoints;

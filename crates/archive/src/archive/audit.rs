@@ -1,0 +1,95 @@
+//! What a replica needs to compare a bucket's log with its own, and the record that it leaves if
+//! the bucket holds two logs.
+//!
+//! A log object's key has the hash of its last block, which covers the whole log up to there. So a
+//! listing shows whose log each object belongs to. Anyone with a key to the bucket can make up such
+//! a name, so an object counts as evidence of another log only once that block has been read.
+
+use mendlog_base::{Hash, Head};
+use mendlog_store::Address;
+
+use super::{Archive, Listing};
+use crate::metadata::{self, MetadataError};
+use crate::{BucketId, Identity, Object, Outage, OutageCause};
+
+/// A log object that an incarnation has uploaded or inherited.
+#[derive(Clone, Debug)]
+pub struct ListedLog {
+    /// The object, as its key describes it.
+    pub object: Object,
+    /// If the object is an ancestor's, how many blocks that ancestor's log shares with this one.
+    pub shared_blocks: Option<u64>,
+}
+
+impl Archive {
+    /// Fails unless the bucket still has the ID `id`. If it does not, the calls before this one may
+    /// have gone to a bare mount point, or to a bucket that has since been emptied.
+    pub fn expect_bucket(&self, id: BucketId) -> Result<(), Outage> {
+        let found = MetadataError::allow_lost(Identity::read(self.bucket()))?;
+        if found.is_some_and(|it| (it.ledger, it.bucket) == (self.prefix.ledger, id)) {
+            return Ok(());
+        }
+        Err(Outage::new(
+            OutageCause::Unreliable,
+            "it has been emptied, unmounted or replaced",
+        ))
+    }
+
+    /// The log objects that have blocks at or after index `from`, in order of their first blocks.
+    pub fn list_log(&self, from: u64) -> Result<Vec<ListedLog>, Outage> {
+        let mut listed = Vec::new();
+        for ancestor in self.ancestry()? {
+            if ancestor.shared_blocks <= from {
+                continue;
+            }
+            let shared_blocks = (ancestor.prefix != self.prefix).then_some(ancestor.shared_blocks);
+            for object in self.log_objects(ancestor.prefix, from) {
+                let object = object?;
+                if object.blocks.start >= ancestor.shared_blocks {
+                    break;
+                }
+                if object.blocks.end > from {
+                    listed.push(ListedLog {
+                        object,
+                        shared_blocks,
+                    });
+                }
+            }
+        }
+        listed.sort_by_key(|it| it.object.blocks.start);
+        Ok(listed)
+    }
+
+    /// Whether an object really ends with the block of this ledger that its key names.
+    pub fn is_genuine(&self, object: &Object) -> Result<bool, Outage> {
+        let last = self.get_blocks(object, object.blocks.end - 1..object.blocks.end)?;
+        Ok(last.iter().any(|block| block.hash() == object.root))
+    }
+
+    /// The hashes of the blocks that continue the log `head`, among this incarnation's own objects.
+    pub fn successors(&self, head: Head) -> Result<Vec<Hash>, Outage> {
+        let address = Address::Log(head.blocks);
+        let mut hashes = Vec::new();
+        for object in self.objects(self.prefix, address, Listing::Fresh)?.iter() {
+            if object.blocks.contains(&head.blocks) {
+                let blocks = self.get_blocks(object, head.blocks..head.blocks + 1)?;
+                let follow = blocks
+                    .iter()
+                    .filter(|block| block.address() == address && block.parent() == head.hash);
+                hashes.extend(follow.map(|block| block.hash()));
+            }
+        }
+        Ok(hashes)
+    }
+
+    /// Records that two clusters have written different logs under this incarnation, and that the
+    /// difference was found at or after block `from`.
+    pub fn put_forked(&self, from: u64) -> Result<(), Outage> {
+        metadata::write(self.bucket(), &self.prefix.forked(), &from).map(drop)
+    }
+
+    /// The value that was given to [`put_forked`](Self::put_forked) for this incarnation, if any.
+    pub fn forked_from(&self) -> Result<Option<u64>, Outage> {
+        MetadataError::allow_lost(metadata::read(self.bucket(), &self.prefix.forked()))
+    }
+}

@@ -1,0 +1,256 @@
+//! A bucket is believed by hash and identity, and never by a length, a listing, a peer's word or an
+//! old read-back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use mendlog_archive::OutageCause;
+use mendlog_base::{Hash, Position};
+use mendlog_replica::{Event, Rejection};
+use mendlog_sim::{Cluster, Paid, Setup, millis, seconds, transfer};
+
+use crate::fixtures::*;
+use crate::pruning::{archived, pass_epochs, prune};
+
+fn one_bucket() -> Setup {
+    Setup {
+        buckets: 1,
+        ..Setup::of(6)
+    }
+}
+
+/// Starts six replicas, and returns them with a payment that they have all pruned.
+fn pruned(buckets: u8) -> (Cluster, Paid) {
+    let setup = Setup {
+        buckets,
+        ..archived(6, Duration::ZERO)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    prune(&mut cluster, ALL, paid.position + 32).assert_archived();
+    (cluster, paid)
+}
+
+fn pay(cluster: &mut Cluster) -> Result<(), Rejection> {
+    let token = cluster.submit(B, transfer(1, 2, 7));
+    cluster.response(token).map(drop)
+}
+
+fn health(cluster: &Cluster, replica: u8) -> &'static str {
+    cluster.archive_status(replica).buckets[0].health.label()
+}
+
+fn objects(cluster: &Cluster, nth: usize) -> Vec<(String, Bytes)> {
+    let bucket = cluster.bucket(nth);
+    bucket
+        .objects
+        .with_objects(|all| all.clone().into_iter().collect())
+}
+
+fn add_objects(cluster: &Cluster, nth: usize, objects: Vec<(String, Bytes)>) {
+    cluster
+        .bucket(nth)
+        .objects
+        .with_objects(|all| all.extend(objects));
+}
+
+/// A cluster, and the objects that a copy of it has uploaded while making `blocks` payments of its
+/// own.
+fn cluster_and_copys_objects(setup: Setup, blocks: usize) -> (Cluster, Vec<(String, Bytes)>) {
+    let start = || {
+        let mut cluster = Cluster::led_by(A, setup.clone());
+        cluster.commit_blocks(3).assert_archived();
+        cluster
+    };
+    let mut copy = start();
+    copy.commit(transfer(2, 1, 9));
+    copy.commit_blocks(blocks - 1).assert_archived();
+    (start(), objects(&copy, 0))
+}
+
+fn has_whole_log(cluster: &Cluster, nth: usize) -> bool {
+    cluster.world.archived_blocks(nth) == cluster.world.truth.committed().len()
+}
+
+#[test]
+fn replicas_that_see_an_empty_store_in_place_of_the_real_one_stop_no_payment() {
+    for (strays, is_restarted) in [
+        (&[C][..], false),
+        (&[C], true),
+        (&[A], true),
+        (&[C, D, E], true),
+    ] {
+        let (mut cluster, paid) = pruned(1);
+        for &stray in strays {
+            cluster.bucket(0).divert([stray]);
+            if is_restarted {
+                cluster.reboot([stray]).assert_converges();
+            }
+        }
+
+        for _ in 0..15 {
+            cluster.look_up(strays[0], paid.transfer.id);
+            assert_eq!(pay(cluster.run_for(seconds(2))), Ok(()));
+        }
+
+        assert_eq!(health(&cluster, strays[0]), "unshared");
+        assert!(ALL.iter().all(|&it| cluster.status(it).trouble.is_empty()));
+        assert!(!cluster.has_event(|event| matches!(event, Event::ArchivedEntriesLost(_))));
+    }
+}
+
+#[test]
+fn a_replica_that_claimed_a_stray_store_during_an_outage_stops_no_payment() {
+    let (mut cluster, paid) = pruned(1);
+    cluster.bucket(0).service().outage = Some(OutageCause::Refused);
+    cluster.run_for(seconds(5)).bucket(0).divert([C]);
+
+    for _ in 0..10 {
+        cluster.look_up(C, paid.transfer.id);
+        assert_eq!(pay(cluster.run_for(seconds(2))), Ok(()));
+    }
+}
+
+#[test]
+fn an_uploader_whose_share_is_unmounted_leaves_no_hole_in_the_real_store() {
+    for uploader in [B, C, D, E, F] {
+        let mut cluster = Cluster::led_by(A, one_bucket());
+        cluster.assert_archived().bucket(0).divert([uploader]);
+
+        for _ in 0..4 {
+            cluster.commit_blocks(1).run_for(millis(1500));
+            assert!(has_whole_log(&cluster, 0));
+        }
+    }
+}
+
+#[test]
+fn private_directories_are_not_reported_as_one_healthy_store() {
+    let mut cluster = Cluster::formatted(one_bucket());
+    for replica in ALL {
+        cluster.bucket(0).divert([replica]);
+    }
+
+    cluster.start(ALL).assert_serves().run_for(seconds(20));
+
+    assert_eq!(ALL.map(|it| health(&cluster, it)), ["unshared"; 6]);
+}
+
+#[test]
+fn a_longer_log_that_a_copy_uploaded_is_reported_and_does_not_stop_the_upload() {
+    let (mut cluster, theirs) = cluster_and_copys_objects(one_bucket(), 20);
+
+    add_objects(&cluster, 0, theirs);
+
+    cluster.run_for(seconds(5));
+    assert_eq!(ALL.map(|it| health(&cluster, it)), ["forked"; 6]);
+    cluster.reboot([C]).commit_blocks(25).run_for(seconds(5));
+    assert!(has_whole_log(&cluster, 0));
+    assert_eq!(cluster.bucket(0).keys("-forked").len(), 1);
+    cluster.reboot(ALL).run_for(seconds(5)).assert_serves();
+    assert_eq!(ALL.map(|it| health(&cluster, it)), ["forked"; 6]);
+}
+
+/// To the replicas, this is the same as being started on old copies of all their disks.
+#[test]
+fn a_cluster_that_starts_with_less_than_its_store_has_refuses_payments() {
+    let (mut cluster, later) = cluster_and_copys_objects(one_bucket(), 20);
+    add_objects(cluster.crash(ALL), 0, later);
+    let before = objects(&cluster, 0);
+
+    cluster.start(ALL).run_for(seconds(5));
+
+    assert_eq!(pay(&mut cluster), Err(Rejection::DataLoss));
+    assert!(
+        cluster
+            .status(B)
+            .trouble
+            .contains("start on the current disks")
+    );
+    let primary = cluster.primary();
+    assert_eq!(
+        pay(cluster.reboot([primary]).run_for(seconds(5))),
+        Err(Rejection::DataLoss)
+    );
+    assert_eq!(objects(&cluster, 0), before);
+
+    // The way out that the status names, if it was a copy that wrote to the store.
+    for replica in ALL {
+        cluster.reboot([replica]).run_until_caught_up(replica);
+    }
+    cluster.assert_serves().run_for(seconds(5));
+    assert!(has_whole_log(&cluster, 0));
+}
+
+#[test]
+fn the_prune_floor_of_a_copys_disk_does_not_stop_the_upload() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, Duration::ZERO)
+    };
+    let mut copy = Cluster::led_by(A, setup.clone());
+    copy.commit(transfer(2, 1, 7));
+    prune(&mut copy, ALL, Position(64)).crash(ALL);
+    let forked = ALL.map(|replica| copy.disk_image(replica));
+    let mut cluster = Cluster::led_by(A, setup);
+    for _ in 0..3 {
+        cluster.reboot(ALL).assert_serves();
+    }
+    let own = cluster.assert_archived().stop([F]).disk_image(F);
+
+    cluster
+        .mount_foreign([F], &forked)
+        .start([F])
+        .run_for(seconds(5));
+    cluster.crash([F]).roll_back(F, &own);
+    cluster.commit_blocks(5).run_for(seconds(1));
+
+    assert!(has_whole_log(&cluster, 0));
+}
+
+#[test]
+fn a_store_that_began_as_a_copy_of_the_other_is_not_credited_with_the_others_log() {
+    let mut cluster = Cluster::led_by(A, one_bucket());
+    cluster.assert_archived().crash(ALL).add_bucket();
+    add_objects(&cluster, 1, objects(&cluster, 0));
+    cluster.start(ALL).assert_archived().run_for(seconds(5));
+    cluster.bucket(1).service().outage = Some(OutageCause::Full);
+
+    let paid = cluster.commit(transfer(1, 2, 1));
+
+    for _ in 0..10 {
+        let status = cluster.run_for(millis(200)).archive_status(A);
+        assert!(status.buckets[1].uploaded < paid.position);
+    }
+    cluster.bucket(1).heal();
+    assert!(has_whole_log(cluster.run_for(seconds(3)), 1));
+}
+
+#[test]
+fn empty_objects_with_well_formed_names_stop_nothing() {
+    let (mut cluster, _) = pruned(1);
+    let log = cluster.bucket(0).keys("/log/").remove(0);
+    let (prefix, _) = log.split_once('/').unwrap();
+    let hash = Hash::ZERO;
+    let strays = [
+        format!("{prefix}/epochs/0000080000-{hash}"),
+        format!("{prefix}/log/0000000009/000/0000000900000-0000000900001-{hash}"),
+    ];
+    add_objects(&cluster, 0, strays.map(|key| (key, Bytes::new())).into());
+
+    let paid = pass_epochs(cluster.run_for(seconds(7)), 1).commit(transfer(1, 2, 1));
+
+    prune(&mut cluster, ALL, paid.position);
+    assert_eq!(ALL.map(|it| health(&cluster, it)), ["healthy"; 6]);
+}
+
+#[test]
+fn a_store_that_refuses_writes_is_still_read() {
+    let (mut cluster, paid) = pruned(1);
+    cluster.bucket(0).service().outage = Some(OutageCause::Full);
+
+    cluster.reboot(ALL).commit_blocks(2).run_for(seconds(8));
+
+    assert_eq!(ALL.map(|it| health(&cluster, it)), ["full"; 6]);
+    cluster.assert_holds(paid);
+}
