@@ -655,6 +655,9 @@ pub enum PruneReason {
     /// The replica had not fetched the epochs yet, and every peer has already pruned them.
     #[error("the peers have pruned it too")]
     Peers,
+    /// An entry of the last of these epochs is lost everywhere, and the operator has accepted that.
+    #[error("the operator has accepted a loss in it")]
+    Loss,
     /// The epochs' files were missing at startup, although the superblock did not record them as
     /// pruned. Either the superblock is an old copy, or the files have been lost and were due to be
     /// pruned anyway.
@@ -669,6 +672,7 @@ impl PruneReason {
             Self::Age => "age",
             Self::Room => "room",
             Self::Peers => "peers",
+            Self::Loss => "loss",
             Self::Absent => "absent",
         }
     }

@@ -885,6 +885,10 @@ pub(crate) const COLD_START_LOOKS: usize = 2;
 /// audit. The limit keeps stray keys from slowing the audit.
 pub(crate) const FOREIGN_OBJECTS_TO_READ: usize = 4;
 
+/// How long a replica that cannot load its state waits for a failing bucket, which may have the lost
+/// table, before it replays from the bucket that answers. The replay may have to fetch a long log.
+pub(crate) const MAX_WAIT_FOR_OTHER_BUCKET: Duration = Duration::from_secs(10);
+
 /// How long the peers must name another bucket before a replica reports its own as unshared. When a
 /// bucket's ID changes, the replicas see that up to a probe period apart.
 pub(crate) const UNSHARED_BUCKET_DELAY: Duration = BUCKET_PROBE_PERIOD.saturating_mul(2);

@@ -23,6 +23,7 @@ use mendlog_store::{Address, BlockRef, PruneFloor, TableKind, TableName};
 use super::{CheckpointSet, lists, segments_in};
 use crate::Event;
 use crate::cluster::gossip::Peers;
+use crate::config::MAX_WAIT_FOR_OTHER_BUCKET;
 use crate::context::Context;
 use crate::log::Log;
 use crate::message::Gossip;
@@ -160,6 +161,8 @@ pub(crate) struct ReloadActions {
 pub(crate) struct Situation {
     pub primary: ReplicaId,
     pub has_working_state_machine: bool,
+    /// Whether some bucket can be read, and holds archived epochs.
+    pub has_archived_history: bool,
     /// Whether this replica is already replaying the log to recompute a table.
     pub is_recomputing: bool,
     /// How much of the local log is both committed and flushed. The state machine cannot yet be
@@ -276,6 +279,7 @@ impl ReloadActions {
         Situation {
             primary,
             has_working_state_machine,
+            has_archived_history,
             is_recomputing,
             held,
         }: Situation,
@@ -300,6 +304,9 @@ impl ReloadActions {
         let risk = ReplayRisk {
             archive_may_have_it: !repairer.is_lost_everywhere(&block),
             has_working_state_machine,
+            has_waited_enough: !has_working_state_machine
+                && has_archived_history
+                && cx.now - since >= MAX_WAIT_FOR_OTHER_BUCKET,
         };
         if is_recomputing {
             // A replay is already under way, so recompute this table too instead of starting a
@@ -360,7 +367,8 @@ impl ReloadActions {
     ///
     /// A replay from the archive would stall while a bucket is not answering, and that bucket may
     /// have the lost table anyway. So during an outage the replay is postponed if starting it would
-    /// close a working state machine or lower the prune floor.
+    /// close a working state machine or lower the prune floor. A replica with no working state
+    /// machine waits only briefly if the other bucket has the history.
     fn recompute(
         &mut self,
         checkpoints: &CheckpointSet,
@@ -393,7 +401,7 @@ impl ReloadActions {
             .rfind(|&base| segments_in(Some(base)) < limit);
         let is_costly =
             risk.has_working_state_machine || segments_in(base) < checkpoints.floor.segments;
-        let must_wait = risk.archive_may_have_it && is_costly;
+        let must_wait = risk.archive_may_have_it && is_costly && !risk.has_waited_enough;
         self.awaiting_archive = must_wait.then_some(block);
         (!must_wait).then_some(ReloadAction::Recompute(base))
     }
@@ -404,6 +412,8 @@ impl ReloadActions {
 struct ReplayRisk {
     archive_may_have_it: bool,
     has_working_state_machine: bool,
+    /// Whether this replica serves nothing, and could replay from a bucket that answers.
+    has_waited_enough: bool,
 }
 
 /// The newest usable local checkpoint that does not include the table `name`, so that a replay from

@@ -24,6 +24,7 @@
 //! | `passes` | Decides when this replica makes a pass |
 //! | `pass`, `task` | Go through an epoch's blocks, and upload those that the bucket lacks |
 //! | `prune` | Decides how much archived history this replica deletes from its disk |
+//! | `removal` | Has the buckets checked again just before pruned files are removed |
 //! | `turns` | Shares the work among the replicas, by gossip |
 //! | `backlog` | Tracks how long committed blocks have been waiting for upload |
 //!
@@ -39,6 +40,7 @@ mod pass;
 mod passes;
 mod probe;
 mod prune;
+mod removal;
 mod succession;
 mod target;
 mod task;
@@ -51,10 +53,11 @@ use mendlog_archive::{Archive, BucketId, Identity, Reader};
 use mendlog_base::{Hash, Head, Instant, ReplicaId, View};
 use mendlog_ledger::Control;
 use mendlog_state::{ArchiveMarks, Epoch};
-use mendlog_store::{Address, Damage, Store};
+use mendlog_store::{Address, Damage, FileName, Store};
 
 use backlog::Backlog;
 pub(crate) use prune::{Conditions, Pruner, removable};
+use removal::Removal;
 use succession::Lineage;
 use target::{Outcome, Target};
 use turns::BucketIds;
@@ -76,6 +79,10 @@ pub(crate) struct Archiver {
     /// `None` if there is no archive, or until the replica knows which ledger it holds.
     connected: Option<Connected>,
     review_at: Instant,
+    removal: Removal,
+    /// The index of a pruned log block that has no copy left anywhere. It is remembered until the
+    /// block is found or the operator accepts the loss, whatever becomes of the buckets and peers.
+    lost_block: Option<u64>,
     lineage: Lineage,
 }
 
@@ -87,9 +94,8 @@ struct Connected {
     /// scrubbing does not evict the blocks that a client's next try will need.
     old_reads: Store,
     backlog: Backlog,
-    /// The earliest archived entries that are known to be lost, leaving out losses that the
-    /// operator has accepted.
-    loss: Option<ArchiveLoss>,
+    /// The epoch number and address of [`Archiver::lost_block`].
+    lost: Option<(u32, Address)>,
     /// A block that a client's read could not find in any bucket, and the number of its epoch. It
     /// is waiting to be checked.
     suspect: Option<(u32, Address)>,
@@ -120,6 +126,8 @@ pub(crate) struct ReplicaContext<'a> {
     pub applied: Option<Head>,
     /// The log from which the cluster started, if the whole cluster started with this process.
     pub cold_start: Option<Head>,
+    /// Whether the prune floor would rise, if the next epoch had been rechecked.
+    pub would_prune: bool,
     /// The rate limit for passes and for uploading a backlog, in bytes a second. There is no limit
     /// (`None`) while there is no client traffic.
     pub rate: Option<f64>,
@@ -168,6 +176,8 @@ impl Archiver {
             cluster,
             connected: None,
             review_at: Instant(0),
+            removal: Removal::default(),
+            lost_block: None,
             lineage: Lineage::default(),
         }
     }
@@ -210,8 +220,37 @@ impl Archiver {
 
     /// The archived entries that have no intact copy left anywhere, if any. Writes are refused
     /// until the entries are found or the operator accepts the loss.
-    pub fn loss(&self) -> Option<ArchiveLoss> {
-        self.connected.as_ref()?.loss
+    pub fn loss(&self, checkpoints: &CheckpointSet) -> Option<ArchiveLoss> {
+        let block = Address::Log(self.lost_block?);
+        let epoch = checkpoints.epoch_of(block)?;
+        Some(ArchiveLoss {
+            epoch: epoch.number,
+            first: epoch.start.position + 1,
+            last: epoch.end.position,
+            block,
+        })
+    }
+
+    /// The index of a log block of the entries that [`Self::loss`] describes.
+    pub fn lost_block(&self) -> Option<u64> {
+        self.lost_block
+    }
+
+    /// Whether some bucket can be read, and holds archived epochs.
+    pub fn has_history(&self) -> bool {
+        self.targets().iter().any(Target::has_history)
+    }
+
+    /// How many epochs' files may be removed from the disk now. See [`removal`].
+    pub fn removable_epochs(&self) -> u32 {
+        self.verified_epochs().min(self.removal.epochs())
+    }
+
+    /// Handles a listing of the disk, after which the removable files are removed.
+    pub fn on_listed(&mut self, cx: &Context, files: &[FileName], checkpoints: &CheckpointSet) {
+        self.removal
+            .on_listed(files, checkpoints, cx.store.geometry());
+        self.review_at = cx.now;
     }
 
     /// The name of a bucket that continues the log from which the cluster started, with entries
@@ -282,7 +321,41 @@ impl Archiver {
         for target in &mut connected.targets {
             target.lineage = self.lineage.get();
         }
-        connected.review(cx, replica);
+        let lost_block = connected.review(cx, replica);
+        self.review_loss(cx, replica, lost_block);
+        self.review_removal(cx, replica);
+    }
+
+    /// Records the log block that the passes have `found` to be lost, if any, and forgets a loss
+    /// that the operator has accepted.
+    fn review_loss(&mut self, cx: &mut Context, replica: ReplicaContext, found: Option<u64>) {
+        let is_new = self.lost_block.is_none();
+        self.lost_block = found.or(self.lost_block);
+        let mut loss = self.loss(replica.checkpoints);
+        if loss
+            .take_if(|it| it.epoch < replica.marks().loss_accepted_epochs)
+            .is_some()
+        {
+            self.lost_block = None;
+        }
+        if let Some(loss) = loss.filter(|_| is_new) {
+            cx.event(Event::ArchivedEntriesLost(loss));
+        }
+        if let Some(connected) = &mut self.connected {
+            connected.lost = loss.map(|loss| (loss.epoch, loss.block));
+        }
+    }
+
+    /// Has each bucket recheck the epoch that is to be removed next.
+    fn review_removal(&mut self, cx: &Context, replica: ReplicaContext) {
+        let next = self.removal.next(pruned_epochs(cx), replica.would_prune);
+        let epoch = next.and_then(|number| replica.epochs().get(number as usize));
+        let is_verified = next.is_some_and(|number| number < self.verified_epochs());
+        let mut is_rechecked = is_verified;
+        for target in self.connected.iter_mut().flat_map(|it| &mut it.targets) {
+            is_rechecked &= target.passes.recheck(cx, epoch, is_verified);
+        }
+        self.removal.is_next_rechecked = is_rechecked;
     }
 
     /// Whether a primary should log nothing yet, because this is its first start after
@@ -305,6 +378,9 @@ impl Archiver {
     /// Handles the result of one of the archiver's jobs.
     pub fn on_finished(&mut self, cx: &mut Context, job: ArchiveJob) -> Option<Discovery> {
         self.review_at = cx.now;
+        let part_blocks = mendlog_archive::part_blocks(cx.store.geometry());
+        self.lost_block
+            .take_if(|&mut index| job.outcome.has_found(Address::Log(index), part_blocks));
         self.connected.as_mut()?.targets[job.target].on_finished(cx, job.outcome)
     }
 
@@ -355,7 +431,7 @@ impl Archiver {
             uploaded: buckets.iter().map(|bucket| bucket.uploaded).min()?,
             ended_epochs: checkpoints.epochs().len() as u32,
             archived_epochs: marks(checkpoints).archived_epochs,
-            loss: self.loss().filter(|_| is_halted),
+            loss: self.loss(checkpoints).filter(|_| is_halted),
             buckets,
         })
     }
@@ -398,14 +474,15 @@ impl Connected {
                 reader,
             },
             backlog: Backlog::default(),
-            loss: None,
+            lost: None,
             suspect: None,
             inspect_at: cx.now,
         }
     }
 
-    /// Updates the backlog, polls each bucket, and reports any newly lost entries.
-    fn review(&mut self, cx: &mut Context, replica: ReplicaContext) {
+    /// Updates the backlog, and polls each bucket. Returns the index of a log block that the passes
+    /// show to be lost, if any.
+    fn review(&mut self, cx: &mut Context, replica: ReplicaContext) -> Option<u64> {
         let uploaded = self
             .targets
             .iter()
@@ -426,16 +503,9 @@ impl Connected {
         for target in &mut self.targets {
             target.poll(cx, replica, &self.backlog, &self.sources, ids);
         }
-        let loss = self
-            .targets
-            .iter()
-            .filter_map(|target| target.passes.loss(cx, replica))
-            .min_by_key(|it| it.epoch)
-            .filter(|_| self.loss.is_some() || self.speaks_for_archive(cx, replica, ids));
-        if let Some(loss) = loss.filter(|_| self.loss.is_none()) {
-            cx.event(Event::ArchivedEntriesLost(loss));
-        }
-        self.loss = loss;
+        let passes = self.targets.iter().map(|target| &target.passes);
+        let lost = passes.filter_map(|it| it.lost_block(cx, replica)).min();
+        lost.filter(|_| self.speaks_for_archive(cx, replica, ids))
     }
 
     /// Whether a block that none of this replica's buckets has is not in the cluster's archive. That
@@ -455,6 +525,7 @@ impl Connected {
         self.targets
             .iter()
             .find_map(|target| target.passes.missing())
+            .or(self.lost)
     }
 
     /// Schedules a check of a block that a read or a peer could not find in the archive. If this
@@ -466,7 +537,7 @@ impl Connected {
             .gossip(cx)
             .find_map(|(_, gossip)| gossip.archive.missing);
         if cx.now >= self.inspect_at
-            && let Some((epoch, address)) = self.suspect.take().or(missing)
+            && let Some((epoch, address)) = self.suspect.take().or(self.lost).or(missing)
         {
             self.inspect_at = cx.now + cx.tuning.archive_inspection_period();
             for target in &mut self.targets {

@@ -44,8 +44,8 @@ pub(super) struct Pass {
 pub(super) struct Obstacle {
     pub epoch: Epoch,
     pub damage: Damage,
-    /// Whether log entries are missing, rather than only a table derived from them.
-    pub has_entries: bool,
+    /// The index of a missing log block, or `None` if only a table derived from the log is missing.
+    pub log_block: Option<u64>,
     tries: u32,
 }
 
@@ -102,6 +102,17 @@ impl Pass {
             failures: 0,
             retry_at: now,
             obstacle: None,
+        }
+    }
+
+    /// Creates a pass over one epoch's log and the tables that are pruned with it.
+    pub fn over_history(id: u64, now: Instant, epoch: Epoch) -> Self {
+        let task = |epoch, work| Task { epoch, work };
+        let tasks = vec![task(Some(epoch), Work::ListEpoch(epoch))];
+        Self {
+            is_for_log_tail: false,
+            finish: Some(task(None, Work::Identify)),
+            ..Self::over_log_tail(id, now, epoch.number + 1, tasks)
         }
     }
 
@@ -198,18 +209,18 @@ impl Pass {
                 .saturating_mul(self.failures)
                 .min(MAX_PASS_RETRY_WAIT);
         let missing = match *failure {
-            Failure::Damage(damage) if damage.flaw != Flaw::Unreachable => Some((damage, false)),
-            Failure::MissingEntries(damage) => Some((damage, true)),
+            Failure::Damage(damage) if damage.flaw != Flaw::Unreachable => Some((damage, None)),
+            Failure::MissingEntries(damage, index) => Some((damage, Some(index))),
             _ => None,
         };
         self.obstacle = match task.epoch.zip(missing) {
-            Some((epoch, (damage, has_entries))) => {
+            Some((epoch, (damage, log_block))) => {
                 let earlier = self.obstacle.filter(|it| it.damage.block == damage.block);
                 let tries = earlier.map_or(1, |it| it.tries.saturating_add(1));
                 Some(Obstacle {
                     epoch,
                     damage,
-                    has_entries,
+                    log_block,
                     tries,
                 })
             }
@@ -222,12 +233,30 @@ impl Pass {
     }
 
     /// Skips the step that the pass is stuck on. Returns false if that step is running, and so
-    /// cannot be skipped.
+    /// cannot be skipped. If the step lacks only a table, the log that it would have checked is
+    /// still checked. Otherwise the pass would vouch for entries that the bucket may not have.
     pub fn skip(&mut self, now: Instant) -> bool {
         if self.is_retrying {
             return false;
         }
-        self.failed.pop_front();
+        let skipped = self.failed.pop_front();
+        let lacks_table = self
+            .obstacle
+            .is_some_and(|it| matches!(it.damage.block.address, Address::Table(..)));
+        if let Some(chain) = skipped
+            .filter(|_| lacks_table)
+            .and_then(|it| it.without_table())
+        {
+            let is_replaced = |task: &Task| match &task.work {
+                Work::Log(_, blocks) => chain.may_cover(Address::Log(blocks.start)),
+                _ => false,
+            };
+            self.tasks.retain(|task| !is_replaced(task));
+            self.failed.retain(|task| !is_replaced(task));
+            if self.only.is_none_or(|address| chain.may_cover(address)) {
+                self.tasks.push_front(chain);
+            }
+        }
         self.failures = 0;
         self.retry_at = now;
         self.obstacle = None;

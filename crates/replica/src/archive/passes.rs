@@ -1,5 +1,5 @@
 //! Decides which passes this replica makes over one bucket: to upload an epoch, to
-//! read an epoch back, and to scrub.
+//! read an epoch back, to scrub, and to recheck an epoch before deleting it.
 //!
 //! Each base checkpoint is uploaded by one replica and read back by two. A replica starts a pass
 //! when its turn comes, unless enough other replicas gossip that they are already making that pass.
@@ -8,6 +8,7 @@
 use std::ops::Range;
 
 use mendlog_base::{Instant, ReplicaSet};
+use mendlog_state::Epoch;
 use mendlog_store::{Address, Damage, Flaw};
 
 use super::epoch_markers::EpochMarkers;
@@ -15,16 +16,16 @@ use super::pass::{Obstacle, Pass};
 use super::task::{Failure, Goal, Progress, Task, list_log};
 use super::turns::BucketPeers;
 use super::{Pacer, ReplicaContext, draw};
+use crate::Event;
 use crate::config::{ARCHIVE_SCRUB_RATE, MAX_PASS_STEPS, UPLOAD_ALL_EPOCHS_WITHIN};
 use crate::context::Context;
-use crate::{ArchiveLoss, Event};
 
-const GOALS: [Goal; 3] = [Goal::Upload, Goal::ReadBack, Goal::Scrub];
+const GOALS: [Goal; 4] = [Goal::Upload, Goal::ReadBack, Goal::Scrub, Goal::Recheck];
 
 /// This replica's passes over one bucket.
 pub(super) struct Passes {
     /// The state of this replica's pass for each [`Goal`], indexed by goal.
-    slots: [Slot; 3],
+    slots: [Slot; 4],
     numbered: u64,
     /// The position of the archive scrub: how many epochs the last scrubbed epoch marker covers.
     /// The scrub continues with the next marker. It is `None` until a random starting point has
@@ -42,6 +43,8 @@ pub(super) struct Passes {
     /// The epoch number and address of the first block that a pass could not find, and that this
     /// replica has pruned.
     missing: Option<(u32, Address)>,
+    /// The number of the epoch whose recheck has just ended.
+    rechecked: Option<u32>,
 }
 
 #[derive(Default)]
@@ -91,6 +94,7 @@ impl Passes {
             to_inspect: None,
             to_patch: Vec::new(),
             missing: None,
+            rechecked: None,
         }
     }
 
@@ -105,6 +109,7 @@ impl Passes {
         }
         self.to_patch.clear();
         self.missing = None;
+        self.rechecked = None;
         if self.is_scrub_requested {
             self.scrubbed = Some(0);
         }
@@ -132,6 +137,24 @@ impl Passes {
         self.to_patch = holes;
     }
 
+    /// Rechecks the epoch that is to be removed next, if any, and returns whether that is done.
+    /// `is_verified` says whether every bucket is healthy and has that epoch verified. If not, no
+    /// recheck begins, and a finished one is forgotten, since it would be old when it was used.
+    pub fn recheck(&mut self, cx: &Context, epoch: Option<&Epoch>, is_verified: bool) -> bool {
+        let number = epoch.map(|epoch| epoch.number);
+        let slot = &mut self.slots[Goal::Recheck as usize];
+        slot.pass.take_if(|pass| Some(pass.epochs - 1) != number);
+        self.rechecked
+            .take_if(|&mut it| Some(it) != number || !is_verified);
+        if let Some(&epoch) = epoch.filter(|_| is_verified && self.rechecked.is_none())
+            && slot.pass.is_none()
+        {
+            self.numbered += 1;
+            slot.pass = Some(Pass::over_history(self.numbered, cx.now, epoch));
+        }
+        self.rechecked.is_some()
+    }
+
     /// If this replica's pass for `goal` is making progress, the number of epochs that the pass
     /// will have covered when it ends.
     pub fn working_on(&self, now: Instant, goal: Goal) -> Option<u32> {
@@ -148,22 +171,15 @@ impl Passes {
         self.missing
     }
 
-    /// The entries that a pass has found to have no copy anywhere, unless the operator has accepted
-    /// their loss.
-    pub fn loss(&self, cx: &Context, replica: ReplicaContext) -> Option<ArchiveLoss> {
-        let obstacles = self
-            .slots
-            .iter()
-            .filter_map(|slot| slot.pass.as_ref()?.obstacle());
-        let Obstacle { epoch, damage, .. } = obstacles
-            .into_iter()
-            .find(|it| it.has_entries && is_lost(cx, replica, it))?;
-        Some(ArchiveLoss {
-            epoch: epoch.number,
-            first: epoch.start.position + 1,
-            last: epoch.end.position,
-            block: damage.block.address,
-        })
+    /// The index of a log block that a pass has found to have no copy anywhere.
+    pub fn lost_block(&self, cx: &Context, replica: ReplicaContext) -> Option<u64> {
+        let passes = self.slots.iter().filter_map(|slot| slot.pass.as_ref());
+        let obstacles = passes.filter_map(Pass::obstacle);
+        obstacles
+            .filter(|it| is_lost(cx, replica, it))
+            .filter(|it| it.epoch.number >= replica.marks().loss_accepted_epochs)
+            .filter_map(|it| it.log_block)
+            .min()
     }
 
     /// Ends the passes that are finished or no longer needed, and begins those whose turn has come.
@@ -199,11 +215,11 @@ impl Passes {
                 Goal::Upload => (epoch_markers.uploaded(), replica.epochs().len() as u32),
                 Goal::ReadBack => (epoch_markers.verified(), epoch_markers.uploaded()),
                 Goal::Scrub if pass.is_for_log_tail => (epoch_markers.verified(), 0),
-                Goal::Scrub => (0, 0),
+                Goal::Scrub | Goal::Recheck => (0, 0),
             };
             if let Some(obstacle) = pass.obstacle().filter(|it| !is_local(replica, it)) {
                 let is_accepted = obstacle.epoch.number < replica.marks().loss_accepted_epochs;
-                if is_accepted || !obstacle.has_entries && is_lost(cx, replica, &obstacle) {
+                if is_accepted || obstacle.log_block.is_none() && is_lost(cx, replica, &obstacle) {
                     if pass.skip(cx.now) {
                         cx.event(Event::ArchivedBlockGivenUp(obstacle.damage.block.address));
                     }
@@ -215,6 +231,9 @@ impl Passes {
             let gives_up = std::mem::take(&mut slot.lacks_base) && pass.epochs < newest;
             if gives_up {
                 slot.abandoned_epochs = pass.epochs;
+            }
+            if goal == Goal::Recheck && pass.is_done() {
+                self.rechecked = Some(pass.epochs - 1);
             }
             if gives_up || pass.is_done() || pass.epochs <= reached {
                 slot.pass = None;
@@ -446,8 +465,8 @@ impl Passes {
         pacer: &mut Pacer,
         rate: Option<f64>,
     ) -> Option<Step> {
-        let [upload, read_back, _] = &self.slots;
-        let free_steps = MAX_PASS_STEPS - upload.jobs - read_back.jobs;
+        let [upload, read_back, _, recheck] = &self.slots;
+        let free_steps = MAX_PASS_STEPS - upload.jobs - read_back.jobs - recheck.jobs;
         let is_shared = upload.pass.is_some() && read_back.pass.is_some();
         for (goal, slot) in GOALS.into_iter().zip(&mut self.slots) {
             let Some(pass) = &mut slot.pass else { continue };
@@ -546,5 +565,5 @@ fn is_lost(cx: &Context, replica: ReplicaContext, obstacle: &Obstacle) -> bool {
     obstacle.is_conclusive()
         && !is_local(replica, obstacle)
         && replica.peers.detector.has_majority(cx)
-        && !(is_kept && obstacle.has_entries)
+        && !(is_kept && obstacle.log_block.is_some())
 }

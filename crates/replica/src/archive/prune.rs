@@ -3,8 +3,8 @@
 //! There are two separate decisions. The first is to raise the *prune floor*, which is kept in the
 //! superblock. The replica no longer repairs, scrubs or fetches history below the floor. The second
 //! is to *remove* the files below the floor. That happens only once the superblock is durable, and
-//! only while this replica itself sees the files' epochs verified in every bucket. So a peer's
-//! report alone never causes a file to be deleted.
+//! only while this replica itself sees the files' epochs verified in every bucket, and has just
+//! [checked them again](super::removal). So a peer's report alone never causes a file to be deleted.
 //!
 //! The floor rises past an epoch only after a log entry has marked the epoch as archived, and then
 //! for one of three reasons:
@@ -14,6 +14,8 @@
 //! | The buckets have the epoch, both local checkpoints record it as archived, and it is older than `--keep` | `Age` |
 //! | The buckets have the epoch, both local checkpoints are past it, and the disk is short of room | `Room` |
 //! | This replica lacks some of the epoch, and every peer has pruned it | `Peers` |
+//!
+//! It also rises past an entry that is lost everywhere, once the operator has accepted that.
 //!
 //! `Room` does not wait for the checkpoints to record the epoch as archived, since a replica with a
 //! full disk makes no more checkpoints. `Peers` lets a replica that is empty or far behind finish
@@ -44,6 +46,8 @@ pub(crate) struct Conditions {
     /// How many epochs this replica currently sees as verified in all of its buckets. It is zero if
     /// no bucket is configured.
     pub verified_epochs: u32,
+    /// How many epochs have just been [checked again](super::removal), or are already gone.
+    pub rechecked_epochs: u32,
     /// The disk's free space, or `None` until it has been measured.
     pub free_bytes: Option<u64>,
     /// The time by this replica's own clock. A wrong clock is safe here: it only makes archived
@@ -57,6 +61,7 @@ pub(crate) struct Pruner {
     /// The last time at which pruned files were still waiting to be deleted. Free space measured
     /// before this time does not include those files' space, so it must not trigger more pruning.
     removing_at: Instant,
+    would_prune: bool,
 }
 
 impl Pruner {
@@ -65,7 +70,13 @@ impl Pruner {
         Self {
             keep,
             removing_at: Instant(0),
+            would_prune: false,
         }
+    }
+
+    /// Whether the next epoch is old enough, or its room is needed, so that it should be rechecked.
+    pub fn would_prune(&self) -> bool {
+        self.would_prune
     }
 
     /// Returns the last epoch to prune and the reason, if the prune floor should rise.
@@ -80,12 +91,17 @@ impl Pruner {
         if !applier.has_removed_to_floor() {
             self.removing_at = cx.now;
         }
+        let for_age = self.for_age(checkpoints, conditions);
+        let for_room = self.for_room(cx, checkpoints, conditions);
+        let mut wanted = for_age.iter().chain(&for_room);
+        self.would_prune = wanted.any(|epoch| epoch.floor_after() > checkpoints.floor);
+        let rechecked = |epoch: &Epoch| {
+            let last = conditions.rechecked_epochs.checked_sub(1)?;
+            checkpoints.epochs().get(epoch.number.min(last) as usize)
+        };
         let choices = [
-            (self.for_age(checkpoints, conditions), PruneReason::Age),
-            (
-                self.for_room(cx, checkpoints, conditions),
-                PruneReason::Room,
-            ),
+            (for_age.and_then(rechecked), PruneReason::Age),
+            (for_room.and_then(rechecked), PruneReason::Room),
             (
                 epoch_pruned_by_all_peers(cx, checkpoints, peers),
                 PruneReason::Peers,

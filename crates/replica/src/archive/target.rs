@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use mendlog_archive::{Archive, BucketId, Identity, Outage, OutageCause};
 use mendlog_base::{Instant, ReplicaSet};
-use mendlog_store::{Damage, Flaw, Store, Table};
+use mendlog_store::{Address, Damage, Flaw, Store, Table};
 
 use super::backlog::Backlog;
 use super::epoch_markers::EpochMarkers;
@@ -145,6 +145,13 @@ pub(super) enum Outcome {
     Stepped(Box<(Step, Progress, Result<(), Failure>)>),
 }
 
+impl Outcome {
+    /// Whether this job has shown that the bucket has the block at `address`.
+    pub fn has_found(&self, address: Address, part_blocks: u64) -> bool {
+        matches!(self, Self::Stepped(it) if it.2.is_ok() && it.0.task.checks(address, part_blocks))
+    }
+}
+
 impl Target {
     /// Creates the state for the bucket at index `nth` in the configuration. Its health is unknown
     /// until the first probe.
@@ -201,6 +208,12 @@ impl Target {
     /// the bucket lacks a block, since the cluster's archive may be another.
     pub fn is_shared(&self) -> bool {
         self.is_shared
+    }
+
+    /// Whether this bucket can be read, and lists any epoch marker.
+    pub fn has_history(&self) -> bool {
+        let markers = &self.epoch_markers;
+        !self.is_unreadable && (markers.uploaded() > 0 || markers.has_later(u32::MAX))
     }
 
     /// What the audits of this bucket's log have shown.
@@ -551,6 +564,7 @@ impl Target {
                 Goal::Upload => "upload epoch",
                 Goal::ReadBack => "read epoch back",
                 Goal::Scrub => "scrub archive",
+                Goal::Recheck => "recheck epoch",
             };
             self.spawn(cx, name, move |_, _| {
                 let mut progress = Progress::default();
@@ -704,7 +718,7 @@ impl Target {
                 None
             }
             Err(Failure::Outage(outage)) => self.on_outage(cx, outage),
-            Err(Failure::Damage(damage) | Failure::MissingEntries(damage)) => {
+            Err(Failure::Damage(damage) | Failure::MissingEntries(damage, _)) => {
                 self.writes.fail(cx.now, None);
                 Some(Discovery::Damage(damage))
             }
@@ -754,7 +768,7 @@ impl Target {
                 None
             }
             Err(Failure::Outage(outage)) => self.on_outage(cx, outage),
-            Err(Failure::Damage(damage) | Failure::MissingEntries(damage)) => {
+            Err(Failure::Damage(damage) | Failure::MissingEntries(damage, _)) => {
                 let flaw = if damage.flaw == Flaw::Unreachable {
                     Flaw::Unreadable
                 } else {

@@ -6,7 +6,7 @@
 //! those from the local disk or the other bucket. To find the lacking blocks, uploading relies on
 //! the bucket's listing, whereas reading back and scrubbing download and verify every block.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -16,6 +16,10 @@ use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex};
 use mendlog_store::{Address, Block, BlockRef, Damage, Flaw, Store, Table};
 
 use super::ReplicaContext;
+use crate::walk::last_block;
+
+/// How many blocks a [`Work::Chain`] step is charged for at most, which is the largest part.
+const CHAIN_STEP_BLOCKS: u64 = 1024;
 
 /// What a pass is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +31,8 @@ pub(super) enum Goal {
     ReadBack,
     /// Verify again what an epoch marker covers, to find damage that has appeared since.
     Scrub,
+    /// Verify an epoch's history once more, just before this replica deletes its own copy.
+    Recheck,
 }
 
 /// One step of a pass.
@@ -53,6 +59,12 @@ pub(super) enum Work {
     Table(Table, Range<u64>),
     /// Checks some blocks of a segment's log.
     Log(SegmentIndex, Range<u64>),
+    /// Checks the log back from block `last`, one part at a time, as far as the block at index
+    /// `first`. Each block has its parent's hash, so this needs no table. It replaces the steps
+    /// whose table is lost.
+    Chain { first: u64, last: BlockRef },
+    /// Checks that the bucket is still the one in which the pass began.
+    Identify,
     /// Checks some blocks of the log after the newest checkpoint.
     Tail(Vec<BlockRef>),
     /// Writes the epoch marker or the read-back statement, once every other step has succeeded.
@@ -81,8 +93,8 @@ pub(super) enum Failure {
     /// nor in any bucket.
     Damage(Damage),
     /// A block could not be read, and log entries are lost with it. Unlike a table, entries cannot
-    /// be recomputed.
-    MissingEntries(Damage),
+    /// be recomputed. The second value is the index of a log block that is lost.
+    MissingEntries(Damage, u64),
 }
 
 impl From<Outage> for Failure {
@@ -117,6 +129,9 @@ impl Task {
         match &self.work {
             Work::Table(_, blocks) | Work::Log(_, blocks) => blocks.end - blocks.start,
             Work::Tail(names) => names.len() as u64,
+            Work::Chain { first, last } => {
+                (last.address.index() + 1 - first).min(CHAIN_STEP_BLOCKS)
+            }
             _ => 1,
         }
     }
@@ -134,9 +149,40 @@ impl Task {
                 table.name == name && blocks.contains(&index)
             }
             (Work::Log(_, blocks), Address::Log(index)) => blocks.contains(&index),
-            (Work::Table(..) | Work::Log(..), _) => false,
+            (Work::Chain { first, last }, Address::Log(index)) => {
+                (*first..=last.address.index()).contains(&index)
+            }
+            (Work::Table(..) | Work::Log(..) | Work::Chain { .. }, _) => false,
             _ => true,
         }
+    }
+
+    /// Whether the bucket has the block at `address` once this step has succeeded.
+    pub fn checks(&self, address: Address, part_blocks: u64) -> bool {
+        let is_in_this_step = match self.work {
+            Work::Table(..) | Work::Log(..) => true,
+            Work::Chain { last, .. } => {
+                last.address.index() / part_blocks == address.index() / part_blocks
+            }
+            _ => false,
+        };
+        is_in_this_step && self.may_cover(address)
+    }
+
+    /// The step that checks this step's log without its table, if it has any log to check.
+    pub fn without_table(&self) -> Option<Self> {
+        let (start, end) = match &self.work {
+            Work::ListEpoch(epoch) => (epoch.start, epoch.end),
+            Work::Log(segment, _) => (segment.start, segment.end),
+            _ => return None,
+        };
+        Some(Self {
+            epoch: self.epoch,
+            work: Work::Chain {
+                first: start.blocks,
+                last: last_block(end),
+            },
+        })
     }
 
     /// Runs the step, and records what it did in `progress`. This blocks on the disk and the
@@ -171,6 +217,14 @@ impl Task {
             // A listing cannot tell whose blocks an object holds unless it ends among them. No
             // read-back follows for the log after the last epoch marker, so that is downloaded.
             Work::Tail(names) => fill(Goal::Scrub, tools, names, progress)?,
+            &Work::Chain { first, last } => {
+                let rest = fill_chain(goal, tools, first, last, progress)?;
+                progress.tasks.extend(rest.map(|last| Task {
+                    epoch: self.epoch,
+                    work: Work::Chain { first, last },
+                }));
+            }
+            Work::Identify => archive.expect_bucket(tools.id)?,
             &Work::Finish(Checkpoint { head, manifest }, me) => {
                 // Write the epoch marker whatever the pass's goal. An upload needs it, and after a
                 // read-back or a scrub, writing it again repairs a marker that has been damaged.
@@ -195,23 +249,24 @@ impl Task {
         let Some(epoch) = self.epoch else {
             return Failure::Damage(damage);
         };
-        if let Address::Log(_) = damage.block.address {
-            return Failure::MissingEntries(damage);
+        if let Address::Log(index) = damage.block.address {
+            return Failure::MissingEntries(damage, index);
         }
-        let mut failure = Failure::MissingEntries(damage);
+        let mut listed_end = Some(epoch.start.blocks);
         for archive in tools.reader.archives() {
             match archive.log_end(epoch.start.blocks) {
                 Ok(end) if end >= epoch.end.blocks => return Failure::Damage(damage),
-                Ok(_) => {}
-                Err(_) => {
-                    failure = Failure::Damage(Damage {
-                        flaw: Flaw::Unreachable,
-                        ..damage
-                    })
-                }
+                Ok(end) => listed_end = listed_end.map(|other| other.max(end)),
+                Err(_) => listed_end = None,
             }
         }
-        failure
+        match listed_end {
+            Some(index) => Failure::MissingEntries(damage, index),
+            None => Failure::Damage(Damage {
+                flaw: Flaw::Unreachable,
+                ..damage
+            }),
+        }
     }
 }
 
@@ -312,6 +367,56 @@ pub(super) fn list_log(replica: ReplicaContext, part_blocks: u64, blocks: Range<
 fn parts(size: u64, blocks: Range<u64>) -> impl Iterator<Item = Range<u64>> + use<> {
     let numbers = blocks.start / size..blocks.end.div_ceil(size);
     numbers.map(move |part| blocks.start.max(part * size)..blocks.end.min((part + 1) * size))
+}
+
+/// Like [`fill`], for the log blocks from index `first` to `last` that are in the same part as
+/// `last`. Returns the block before them, unless they begin at `first`.
+fn fill_chain(
+    goal: Goal,
+    tools: &Tools,
+    first: u64,
+    last: BlockRef,
+    progress: &mut Progress,
+) -> Result<Option<BlockRef>, Failure> {
+    let part = last.address.index() / tools.archive.part_blocks();
+    let start = first.max(part * tools.archive.part_blocks());
+    // These bulk reads only save calls, so an outage is left for the read by hash to report.
+    let archives = tools.reader.archives().iter();
+    let mut guesses = archives.filter_map(|archive| archive.log_part(part).ok());
+    let mut parents = BTreeMap::new();
+    let mut names = Vec::new();
+    let mut name = last;
+    let walked = loop {
+        while !parents.contains_key(&name)
+            && let Some(blocks) = guesses.next()
+        {
+            parents.extend(blocks.iter().map(|block| (block.name(), block.parent())));
+        }
+        let read = || {
+            tools
+                .store
+                .read_all(&[name])
+                .map(|blocks| blocks[0].parent())
+        };
+        let hash = match parents.get(&name).copied().map_or_else(read, Ok) {
+            Ok(hash) => hash,
+            Err(damage) => break Err(damage),
+        };
+        names.push(name);
+        let index = name.address.index();
+        name = BlockRef {
+            address: Address::Log(index.saturating_sub(1)),
+            hash,
+        };
+        if index == start {
+            break Ok((start > first).then_some(name));
+        }
+    };
+    names.reverse();
+    if !names.is_empty() {
+        fill(goal, tools, &names, progress)?;
+    }
+    Ok(walked?)
 }
 
 /// Uploads each of the consecutive blocks in `names` that the bucket lacks. If some blocks cannot

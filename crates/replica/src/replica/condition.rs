@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use mendlog_base::{Head, Level, Position};
-use mendlog_state::Manifest;
+use mendlog_state::{Epoch, Manifest};
 use mendlog_store::{Address, BLOCK_SIZE};
 use mendlog_vsr::RoleInfo;
 
@@ -13,7 +13,7 @@ use crate::apply::{ReloadAction, ReloadActions, Situation};
 use crate::archive::Conditions;
 use crate::cluster::fitness::Condition;
 use crate::message::{Alarms, Gossip};
-use crate::{Event, FlowStatus, MemoryStatus, Rejection, Role, Status};
+use crate::{Event, FlowStatus, MemoryStatus, PruneReason, Rejection, Role, Status};
 
 impl Replica {
     /// A snapshot of the replica's condition, for operators.
@@ -166,6 +166,7 @@ impl Replica {
     pub(super) fn poll_condition(&mut self) {
         self.report_id_window();
         self.track_level();
+        self.prune_accepted_loss();
         self.health.poll(&mut self.cx);
         let durable = self.superblock_writer.durable().head;
         self.fitness
@@ -193,7 +194,8 @@ impl Replica {
             lost: self.repairer.summary().loss.is_some() && self.peers.detector.has_majority(cx),
             awaiting_archive: self.repairer.summary().awaiting_archive.is_some()
                 && self.peers.detector.has_majority(cx),
-            archive_lost: self.archiver.loss().is_some() || self.archiver.continued_in().is_some(),
+            archive_lost: self.archiver.lost_block().is_some()
+                || self.archiver.continued_in().is_some(),
             full,
             // If this replica's replay of the log is stuck, stop telling the peers that it is
             // recomputing a table. Otherwise they would keep waiting for it instead of recomputing
@@ -340,6 +342,7 @@ impl Replica {
         let situation = Situation {
             primary,
             has_working_state_machine,
+            has_archived_history: self.archiver.has_history(),
             is_recomputing: self.applier.is_recomputing(),
             held,
         };
@@ -390,6 +393,7 @@ impl Replica {
     fn prune(&mut self) {
         let conditions = Conditions {
             verified_epochs: self.archiver.verified_epochs(),
+            rechecked_epochs: self.archiver.removable_epochs(),
             free_bytes: self.health.free_bytes(),
             time: self.clocks.own_wall(),
         };
@@ -397,14 +401,41 @@ impl Replica {
             self.pruner
                 .decide(&self.cx, &self.applier, &self.peers, conditions)
         {
-            self.applier
-                .raise_floor(&mut self.cx, epoch.floor_after(), &mut self.repairer);
-            self.cx.event(Event::Pruned {
-                through: epoch.end.position,
-                epochs: epoch.number + 1,
-                reason,
-            });
+            self.prune_through(epoch, reason);
         }
+    }
+
+    /// The epoch of the first entry that this replica has lost, if that epoch has been archived. No
+    /// balance depends on such an entry any more, so the operator may accept its loss.
+    pub(super) fn epoch_of_local_loss(&self) -> Option<Epoch> {
+        let (loss, _) = self.repairer.summary().loss?;
+        let checkpoints = &self.applier.checkpoints;
+        let logged = checkpoints.state_machine()?.stats().archive.archived_epochs;
+        let archived = logged.max(self.archiver.verified_epochs());
+        let epoch = checkpoints.epoch_of(loss.block.address)?;
+        (self.archiver.is_configured() && epoch.number < archived).then_some(*epoch)
+    }
+
+    /// Raises the prune floor past an entry whose loss the operator has accepted, so that the entry
+    /// is no longer this replica's to repair, and no longer halts writes.
+    fn prune_accepted_loss(&mut self) {
+        let checkpoints = &self.applier.checkpoints;
+        if let Some(epoch) = self.epoch_of_local_loss()
+            && checkpoints.is_loss_accepted(Address::Log(epoch.start.blocks))
+            && epoch.floor_after() > checkpoints.floor
+        {
+            self.prune_through(epoch, PruneReason::Loss);
+        }
+    }
+
+    fn prune_through(&mut self, epoch: Epoch, reason: PruneReason) {
+        self.applier
+            .raise_floor(&mut self.cx, epoch.floor_after(), &mut self.repairer);
+        self.cx.event(Event::Pruned {
+            through: epoch.end.position,
+            epochs: epoch.number + 1,
+            reason,
+        });
     }
 
     /// Passes the failure detector's extra timeout to the protocol, and emits an event when it

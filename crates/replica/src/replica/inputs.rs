@@ -166,7 +166,10 @@ impl Replica {
                 if self.archiver.is_configured() {
                     wanted.extend(applier.checkpoints.unarchived_bases());
                 }
-                let removable = removable(&applier.checkpoints, self.archiver.verified_epochs());
+                if let Ok(files) = &files {
+                    self.archiver.on_listed(cx, files, &applier.checkpoints);
+                }
+                let removable = removable(&applier.checkpoints, self.archiver.removable_epochs());
                 applier.on_listed(
                     cx,
                     files,

@@ -394,6 +394,7 @@ impl Replica {
             has_whole_log: self.node.is_caught_up() && hard_state.log_view == hard_state.view,
             applied: self.applier.applied(),
             cold_start: self.cold_start,
+            would_prune: self.pruner.would_prune(),
             rate: self.budget.archive_rate,
         };
         self.archiver.poll(&mut self.cx, replica_context);
@@ -746,13 +747,18 @@ impl Replica {
     /// On the primary, seals queued writes into batches and sends them to the backups.
     fn seal_batches(&mut self) {
         let has_archive_loss = self.sequencer.is_some() && self.archive_loss_halts();
+        // The operator may accept the loss of an archived entry that is lost on the disks too. That
+        // takes a control entry.
+        let may_accept =
+            self.epoch_of_local_loss().is_some() && !self.health.must_not_grow(&self.cx);
+        let halt = self.halt.filter(|_| !may_accept);
         let (cx, Some(sequencer)) = (&mut self.cx, &mut self.sequencer) else {
             return;
         };
         let control = self
             .archiver
             .control(cx, &self.peers, &self.applier.checkpoints);
-        if let Some(rejection) = self.halt {
+        if let Some(rejection) = halt {
             sequencer.refuse(cx, rejection);
             // Log an `Archived` entry even when the disks are full. History can be pruned only
             // after such an entry, so refusing it would keep the disks full.
@@ -869,7 +875,7 @@ impl Replica {
         if !self.health.must_not_grow(cx) && !is_skip_unrecorded {
             applier.poll_growth(cx, &self.repairer, &mut self.budget);
         }
-        let removable = removable(&applier.checkpoints, self.archiver.verified_epochs());
+        let removable = removable(&applier.checkpoints, self.archiver.removable_epochs());
         applier.poll_file_gc(cx, self.superblock_writer.critical(), removable);
         self.scrubber.poll_background(
             cx,

@@ -69,8 +69,14 @@ impl Replica {
     fn why_halted(&self) -> Option<String> {
         if let Some((loss, position)) = self.repairer.summary().loss {
             let what = self.describe(loss.block, position);
+            let or_accept = self.epoch_of_local_loss().map_or(String::new(), |epoch| {
+                format!(
+                    "; no store has it either, so if there is no copy, run `mendlog archive accept-loss --epochs {}`",
+                    epoch.number + 1
+                )
+            });
             return Some(format!(
-                "no replica in reach has an intact copy of {what}; {BRING_BACK}"
+                "no replica in reach has an intact copy of {what}; {BRING_BACK}{or_accept}"
             ));
         }
         if self.halt == Some(Rejection::LogFull) {
@@ -87,7 +93,11 @@ impl Replica {
         {
             return Some(format!("{store} {ARCHIVE_GOES_FURTHER}"));
         }
-        if let Some(loss) = self.archiver.loss().filter(|_| is_halted_by_archive) {
+        if let Some(loss) = self
+            .archiver
+            .loss(&self.applier.checkpoints)
+            .filter(|_| is_halted_by_archive)
+        {
             let epochs = loss.epoch + 1;
             return Some(format!(
                 "no replica in reach and no store has an intact copy of {loss}; check that --archive names the \

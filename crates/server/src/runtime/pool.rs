@@ -37,7 +37,8 @@ fn width(lane: Lane) -> usize {
         Lane::Resolve => 8,
         Lane::Read => 30,
         Lane::Background => 12,
-        Lane::Archive | Lane::OldRead => 24,
+        Lane::Archive => 26,
+        Lane::OldRead => 24,
     }
 }
 

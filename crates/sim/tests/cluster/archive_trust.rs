@@ -6,8 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use mendlog_archive::OutageCause;
 use mendlog_base::{Hash, Position};
+use mendlog_ledger::{Control, Operation};
 use mendlog_replica::{Event, Rejection};
-use mendlog_sim::{Cluster, Paid, Setup, millis, seconds, transfer};
+use mendlog_sim::{Cluster, Corruption, Paid, Setup, millis, seconds, transfer};
+use mendlog_store::{FileName, TableKind};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, pass_epochs, prune};
@@ -253,4 +255,122 @@ fn a_store_that_refuses_writes_is_still_read() {
 
     assert_eq!(ALL.map(|it| health(&cluster, it)), ["full"; 6]);
     cluster.assert_holds(paid);
+}
+
+#[test]
+fn history_that_the_store_has_lost_since_its_read_back_is_uploaded_before_it_is_deleted() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, seconds(40))
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    pass_epochs(&mut cluster, 4).assert_archived();
+
+    assert!(cluster.bucket(0).corrupt("/log/0000000000/000/") > 0);
+    assert!(!cluster.bucket(0).remove("/log/0000000000/001/").is_empty());
+
+    cluster.run_for(seconds(45));
+    assert!(
+        ALL.iter()
+            .all(|&it| !cluster.files(it).contains(&FileName::LogFile(1)))
+    );
+    assert!(has_whole_log(&cluster, 0));
+    cluster.assert_holds(paid);
+}
+
+#[test]
+fn a_store_that_is_emptied_during_a_read_back_does_not_count_as_verified() {
+    for delay in (0..300).step_by(20) {
+        let setup = Setup {
+            buckets: 1,
+            ..archived(3, Duration::MAX)
+        };
+        let mut cluster = Cluster::led_by(A, setup);
+        let bucket = cluster.commit_blocks(18).bucket(0);
+        cluster.run_until("an epoch is uploaded", |_| {
+            !bucket.keys("/epochs/").is_empty()
+        });
+
+        cluster.run_for(millis(delay));
+        bucket.remove("");
+
+        cluster.run_for(millis(500));
+        assert!(
+            bucket.keys("read-by").is_empty() || !bucket.keys("identity").is_empty(),
+            "a replica vouched for a store that was emptied after {delay} ms"
+        );
+        cluster.assert_archived();
+    }
+}
+
+#[test]
+fn a_new_store_gets_the_log_of_an_epoch_whose_table_is_lost() {
+    for table in ["/epoch-00000000-", "/segment-00000001-"] {
+        let (mut cluster, _) = pruned(1);
+        assert!(!cluster.bucket(0).remove(table).is_empty());
+
+        cluster.crash(ALL).add_bucket().start(ALL);
+        cluster.bucket(1).service().is_harmed = true;
+        while cluster.archive_status(A).buckets[1].verified_epochs == 0 {
+            assert!(cluster.run_for(seconds(1)).world.now() < seconds(200));
+        }
+
+        assert!(has_whole_log(&cluster, 1));
+    }
+}
+
+#[test]
+fn lost_manifests_are_recomputed_from_one_store_while_the_other_is_empty_or_down() {
+    let faults: [fn(&Cluster); 2] = [
+        |cluster| _ = cluster.bucket(0).remove(""),
+        |cluster| cluster.bucket(0).service().outage = Some(OutageCause::Unreachable),
+    ];
+    for fault in faults {
+        let (mut cluster, paid) = pruned(2);
+        // Stop in the middle of an epoch, since the archive has only the manifests that end one.
+        while cluster.world.truth.committed().len() % 16 != 8 {
+            cluster.commit_blocks(1);
+        }
+        cluster.assert_converges().assert_archived().stop(ALL);
+        for replica in ALL {
+            for file in cluster.files(replica) {
+                if matches!(file, FileName::Table(it) if it.kind == TableKind::Manifest) {
+                    cluster.damage_block([replica], (file, 0), Corruption::FlipBit);
+                }
+            }
+        }
+
+        fault(&cluster);
+
+        cluster
+            .start(ALL)
+            .run_for(seconds(15))
+            .assert_serves()
+            .assert_holds(paid);
+    }
+}
+
+/// A restored cluster is in this state if a block of its newest epoch was lost in the archive.
+#[test]
+fn the_loss_of_an_archived_entry_that_has_not_been_pruned_can_be_accepted() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, Duration::MAX)
+    };
+    let mut cluster = Cluster::led_by(A, setup);
+    let paid = cluster.commit(transfer(1, 2, 100));
+    pass_epochs(&mut cluster, 2).assert_archived();
+    cluster.bucket(0).remove("/log/0000000000/000/");
+    cluster.damage_with(ALL, paid.position, Corruption::Zero);
+    cluster.look_up(C, paid.transfer.id);
+    assert_eq!(pay(cluster.run_for(seconds(5))), Err(Rejection::DataLoss));
+    assert!(cluster.status(C).trouble.contains("accept-loss --epochs 1"));
+
+    cluster.commit_all([Operation::Control(Control::AcceptArchiveLoss { epochs: 1 })]);
+
+    for _ in 0..10 {
+        assert_eq!(pay(cluster.run_for(seconds(2))), Ok(()));
+    }
+    assert_eq!(pay(cluster.reboot(ALL).run_for(seconds(10))), Ok(()));
 }

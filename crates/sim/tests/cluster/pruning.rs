@@ -634,6 +634,11 @@ fn blocks_that_a_scrub_skipped_are_checked_once_the_archive_supplies_their_hashe
     let first = cluster.commit(transfer(1, 2, 100));
     let later = cluster.commit_blocks(4).commit(transfer(1, 2, 200));
     prune(&mut cluster, [A, B], later.position).assert_converges();
+    // Until C knows that, each repair waits for the buckets, and the scrub outlasts C's delay before
+    // recomputing.
+    cluster.run_until("C knows that the buckets do not answer", |it| {
+        it.archive_status(C).buckets[0].health.label() == "unreachable"
+    });
 
     // Only the archive can repair these. The second entry's hash is in a missing segment index.
     cluster
