@@ -167,6 +167,36 @@ impl Archive {
         metadata::write(self.bucket(), &self.prefix.origin(), &origin)
     }
 
+    /// Writes the origin or its copy if only the other is intact. Returns whether the bucket
+    /// has an intact origin.
+    pub fn mend_origin(&self) -> Result<bool, Outage> {
+        let read =
+            |key: String| MetadataError::allow_lost(metadata::read::<Origin>(self.bucket(), &key));
+        match read(self.prefix.origin())? {
+            None => match read(self.prefix.origin_copy())? {
+                Some(copy) => _ = self.put_origin(copy)?,
+                None => return Ok(false),
+            },
+            Some(origin)
+                if origin.parent.is_some() && read(self.prefix.origin_copy())?.is_none() =>
+            {
+                // A bucket that refuses writes can still be read, so this failure is no outage.
+                _ = metadata::write(self.bucket(), &self.prefix.origin_copy(), &origin);
+            }
+            Some(_) => {}
+        }
+        Ok(true)
+    }
+
+    /// Reads an incarnation's origin, or its copy if the origin is absent or damaged.
+    fn any_origin(&self, prefix: Prefix) -> Result<Option<Origin>, Outage> {
+        let read = |key: String| MetadataError::allow_lost(metadata::read(self.bucket(), &key));
+        match read(prefix.origin())? {
+            None if prefix.incarnation != 0 => read(prefix.origin_copy()),
+            found => Ok(found),
+        }
+    }
+
     /// Reads which incarnation this one descends from.
     pub fn origin(&self) -> Result<Origin, MetadataError> {
         metadata::read(self.bucket(), &self.prefix.origin())
@@ -411,9 +441,17 @@ impl Archive {
             ledger: it.ledger,
             incarnation: it.incarnation,
         });
-        let others = prefixes
+        let mut others: Vec<Prefix> = prefixes
             .filter(|it| it.ledger == self.prefix.ledger && *it != self.prefix)
             .collect();
+        // An ancestor that has lost its origin object is not listed, but still has its blocks.
+        if self.prefix.incarnation != 0 {
+            for ancestor in self.ancestry()?.into_iter().skip(1) {
+                if !others.contains(&ancestor.prefix) {
+                    others.push(ancestor.prefix);
+                }
+            }
+        }
         self.cache.lock().others = others;
         Ok(())
     }
@@ -730,8 +768,7 @@ impl Archive {
         };
         let mut ancestry = vec![child];
         loop {
-            let origin = metadata::read::<Origin>(self.bucket(), &child.prefix.origin());
-            let Some(origin) = MetadataError::allow_lost(origin)? else {
+            let Some(origin) = self.any_origin(child.prefix)? else {
                 return Ok(ancestry);
             };
             let Some(fork) = origin.parent else { break };

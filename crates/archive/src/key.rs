@@ -8,6 +8,7 @@
 //! incarnations/L-I-plan                        the plan of the restore that made it
 //! incarnations/L-I-started                     the restored cluster has formed a view
 //! incarnations/L-I-call-N[-answered]           a restore's roll call, and a replica's answer
+//! L-I/origin                                   a copy of incarnations/L-I, if it names a parent
 //! L-I/log/GROUP/PART/FIRST-END-HASH            log blocks FIRST..END
 //! L-I/tables/KIND/GROUP/NAME/FIRST-END-HASH    blocks FIRST..END of a table
 //! L-I/epochs/COUNT-ROOT                        the epoch marker of a base checkpoint
@@ -59,6 +60,11 @@ impl Prefix {
     /// The key of the object that says where this incarnation came from.
     pub fn origin(self) -> String {
         format!("{INCARNATIONS}{}", self.name())
+    }
+
+    /// The key of the copy of the origin. Only an incarnation that has a parent has one.
+    pub fn origin_copy(self) -> String {
+        format!("{}/origin", self.name())
     }
 
     /// The key of the plan of the restore that made this incarnation.

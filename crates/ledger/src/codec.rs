@@ -8,9 +8,9 @@
 use mendlog_base::{Hash, Level, Position, Timestamp, varint};
 
 use crate::{
-    Account, AccountId, AccountRange, BankId, BankStatus, Control, Currency, Horizon, IdWindow,
-    Limit, Operation, Original, Reason, Reference, Restored, SetLimit, Transfer, TransferId,
-    TransferKind,
+    Account, AccountId, AccountRange, BankId, BankStatus, Control, Currency, CursorLimits, Horizon,
+    IdWindow, Limit, Operation, Original, Reason, Reference, Restored, SetLimit, Transfer,
+    TransferId, TransferKind,
 };
 
 const IMMEDIATE: u8 = 0;
@@ -41,6 +41,7 @@ const ARCHIVED: u8 = 6;
 const ACCEPT_ARCHIVE_LOSS: u8 = 7;
 const RESTORED: u8 = 8;
 const OPEN: u8 = 9;
+const RESTORED_WITH_LIMITS: u8 = 22;
 const FREEZE_ACCOUNT: u8 = 10;
 const CLOSE_ACCOUNT: u8 = 11;
 const SET_OVERDRAFT_LIMIT: u8 = 12;
@@ -80,10 +81,21 @@ impl Operation {
                 varint::put(out, (*epochs).into());
             }
             Self::Control(Control::Restored(restored)) => {
-                out.extend_from_slice(&[CONTROL, RESTORED]);
+                let limits = Some(restored.cursors).filter(|it| *it != CursorLimits::NONE);
+                out.extend_from_slice(&[
+                    CONTROL,
+                    limits.map_or(RESTORED, |_| RESTORED_WITH_LIMITS),
+                ]);
                 varint::put(out, restored.incarnation);
                 varint::put(out, restored.parent);
                 out.extend_from_slice(&restored.parent_hash.0);
+                if let Some(limits) = limits {
+                    varint::put(out, limits.unproven.into());
+                    for (incarnation, shared_through) in limits.abandoned {
+                        varint::put(out, incarnation);
+                        varint::put(out, shared_through.0);
+                    }
+                }
             }
             Self::Control(Control::Open { incarnation }) => {
                 out.extend_from_slice(&[CONTROL, OPEN]);
@@ -188,10 +200,14 @@ impl Control {
             ACCEPT_ARCHIVE_LOSS => Some(Self::AcceptArchiveLoss {
                 epochs: take_u32(bytes)?,
             }),
-            RESTORED => Some(Self::Restored(Restored {
+            kind @ (RESTORED | RESTORED_WITH_LIMITS) => Some(Self::Restored(Restored {
                 incarnation: varint::take(bytes)?,
                 parent: varint::take(bytes)?,
                 parent_hash: Hash(take_array(bytes)?),
+                cursors: match kind {
+                    RESTORED => CursorLimits::NONE,
+                    _ => take_cursor_limits(bytes)?,
+                },
             })),
             OPEN => Some(Self::Open {
                 incarnation: varint::take(bytes)?,
@@ -444,6 +460,16 @@ pub(crate) fn take_flag(bytes: &mut &[u8]) -> Option<bool> {
     take_array(bytes)
         .filter(|&[flag]| flag <= 1)
         .map(|[flag]| flag == 1)
+}
+
+/// Decodes limits that say something. Those that say nothing have the shorter encoding.
+fn take_cursor_limits(bytes: &mut &[u8]) -> Option<CursorLimits> {
+    let mut limits = CursorLimits::NONE;
+    limits.unproven = take_u32(bytes)?;
+    for slot in &mut limits.abandoned {
+        *slot = (varint::take(bytes)?, Position(varint::take(bytes)?));
+    }
+    (limits != CursorLimits::NONE).then_some(limits)
 }
 
 /// Appends a presence byte (0 or 1), followed by the number as a varint if there is a number.

@@ -7,7 +7,7 @@
 //! (`docs/design/upgrades.md`). A replica that does not know the code stops instead of skipping the
 //! entry.
 
-use mendlog_base::{Hash, Level};
+use mendlog_base::{Hash, Level, Position};
 
 use crate::{AccountId, BankId, Currency, Horizon, IdWindow, SetLimit};
 
@@ -104,6 +104,7 @@ impl Control {
     pub fn level(&self) -> Level {
         match self {
             Self::SetAccountRange { .. } => Level::SAFEGUARDS,
+            Self::Restored(it) if it.cursors != CursorLimits::NONE => Level::SAFEGUARDS,
             _ => Level::FIRST,
         }
     }
@@ -174,6 +175,27 @@ pub struct Restored {
     /// The hash of the block, in the parent incarnation's log, that contains the last restored
     /// entry.
     pub parent_hash: Hash,
+    /// What the position of this entry does not say about which feed cursors remain valid.
+    pub cursors: CursorLimits,
+}
+
+/// How far other incarnations' logs are known to be the same as a restored log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CursorLimits {
+    /// How many of the last entries that were kept may never have been committed. The parent
+    /// incarnation may have shown other entries at those positions.
+    pub unproven: u32,
+    /// Incarnations that earlier restores began and that this log does not descend from, each with
+    /// the last position that it shares with this log. Unused slots have incarnation 0.
+    pub abandoned: [(u64, Position); 2],
+}
+
+impl CursorLimits {
+    /// Every entry that was kept was committed, and nothing is known of other incarnations.
+    pub const NONE: Self = Self {
+        unproven: 0,
+        abandoned: [(0, Position(0)); 2],
+    };
 }
 
 /// Whether a bank may pay and be paid. Numbered as in the API and the log.

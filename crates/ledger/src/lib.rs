@@ -35,7 +35,7 @@ mod window;
 pub use banks::{BankPosition, BankState, Cycle, CycleStart, Totals};
 pub use chunks::BadSnapshot;
 pub use clients::{Activity, ClientLimits, Clients, ClientsLoader, ClientsScan, Seen, TrackedBy};
-pub use control::{AccountRange, BankStatus, Control, Restored};
+pub use control::{AccountRange, BankStatus, Control, CursorLimits, Restored};
 pub use ids::{AccountId, BankId, Caller, Currency, TransferId};
 pub use ledger::{Ledger, PlacedHold, ScanId, SnapshotLoader};
 pub use limits::{Limit, Limits, SetLimit};

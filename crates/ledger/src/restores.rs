@@ -25,6 +25,9 @@ pub(crate) struct Fork {
 pub struct Restores {
     /// One item for each restore, oldest first.
     pub(crate) forks: Vec<Fork>,
+    /// Incarnations that share less with this log than `forks` suggests, or that `forks` does not
+    /// name, each with the last position that it shares. See [`CursorLimits`](crate::CursorLimits).
+    pub(crate) limits: Vec<(u64, Position)>,
     pub(crate) closed: bool,
 }
 
@@ -33,7 +36,8 @@ pub struct Restores {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StaleCursor {
     /// The last position that is known to be the same in the cursor's incarnation and in this one.
-    pub shared_through: Position,
+    /// It is `None` if this log knows nothing of that incarnation.
+    pub shared_through: Option<Position>,
     /// The incarnation that the log is in now.
     pub current: u64,
 }
@@ -69,7 +73,7 @@ impl Restores {
             return Ok(());
         }
         let shared_through = self.shared_with(incarnation);
-        if after <= shared_through {
+        if after <= shared_through.unwrap_or_default() {
             Ok(())
         } else {
             Err(StaleCursor {
@@ -79,24 +83,40 @@ impl Restores {
         }
     }
 
-    /// The last position that this log shares with an earlier incarnation's log. It is 0 for an
-    /// incarnation that this log does not descend from.
-    fn shared_with(&self, incarnation: u64) -> Position {
+    /// The last position that this log shares with an earlier incarnation's log, if known.
+    fn shared_with(&self, incarnation: u64) -> Option<Position> {
+        if let Some(&(_, limit)) = self.limits.iter().find(|it| it.0 == incarnation) {
+            return Some(limit);
+        }
         let mut previous = 0;
         for fork in &self.forks {
             // Check both `previous` and `fork.parent`. They differ if this restore rewound the log
             // to before the `Restored` entry that began its parent incarnation, which removed that
             // entry from `forks`.
             if incarnation == previous || incarnation == fork.parent {
-                return Position(fork.position.0 - 1);
+                return Some(Position(fork.position.0 - 1));
             }
             previous = fork.incarnation;
         }
-        Position(0)
+        None
     }
 
     /// Applies the [`Restored`] entry at `position`, which closes the ledger.
     pub(crate) fn restore(&mut self, position: Position, restored: Restored) {
+        let previous = self.incarnation();
+        let mut limits = Vec::new();
+        if restored.cursors.unproven > 0 {
+            let unproven = u64::from(restored.cursors.unproven);
+            let proven = Position(position.0.saturating_sub(1 + unproven));
+            limits.extend([previous, restored.parent].map(|it| (it, proven)));
+        }
+        let abandoned = restored.cursors.abandoned.into_iter();
+        limits.extend(abandoned.filter(|it| ![0, previous, restored.parent].contains(&it.0)));
+        for (incarnation, limit) in limits {
+            if self.shared_with(incarnation).is_none() {
+                self.limits.push((incarnation, limit));
+            }
+        }
         self.forks.push(Fork {
             position,
             incarnation: restored.incarnation,
@@ -116,13 +136,20 @@ impl Restores {
     }
 
     /// Appends the last part of a snapshot: the number of restores with the `closed` flag in the
-    /// low bit, and then each restore. Appends nothing if the ledger has never been restored.
+    /// low bit, and then each restore. Each limit follows, and is counted, as a restore to
+    /// incarnation 0. Appends nothing if the ledger has never been restored.
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
         if self.forks.is_empty() {
             return;
         }
-        varint::put(out, (self.forks.len() as u64) << 1 | u64::from(self.closed));
-        for fork in &self.forks {
+        let rows = (self.forks.len() + self.limits.len()) as u64;
+        varint::put(out, rows << 1 | u64::from(self.closed));
+        let limits = self.limits.iter().map(|&(parent, position)| Fork {
+            position,
+            incarnation: 0,
+            parent,
+        });
+        for fork in self.forks.iter().copied().chain(limits) {
             for number in [fork.position.0, fork.incarnation, fork.parent] {
                 varint::put(out, number);
             }
@@ -156,6 +183,7 @@ mod tests {
                     incarnation,
                     parent,
                     parent_hash: Hash::ZERO,
+                    cursors: crate::CursorLimits::NONE,
                 },
             );
         }
@@ -190,6 +218,12 @@ mod tests {
             [0, 7].map(|it| accepted_through(&restored(&[]), it)),
             [1000, 0]
         );
+    }
+
+    #[test]
+    fn a_cursor_of_an_unknown_incarnation_is_given_no_position_to_go_back_to() {
+        let stale = restored(&[(91, 8, 0)]).check_cursor(7, Position(60));
+        assert_eq!(stale.unwrap_err().shared_through, None);
     }
 
     #[test]

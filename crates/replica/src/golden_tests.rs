@@ -437,6 +437,19 @@ fn operations() -> Vec<(&'static str, Operation)> {
                 incarnation: 1,
                 parent: 2,
                 parent_hash: head(1).hash,
+                cursors: mendlog_ledger::CursorLimits::NONE,
+            }),
+        ),
+        (
+            "restored-with-limits",
+            Control::Restored(Restored {
+                incarnation: 1,
+                parent: 2,
+                parent_hash: head(1).hash,
+                cursors: mendlog_ledger::CursorLimits {
+                    unproven: 3,
+                    abandoned: [(4, Position(5)), (6, Position(7))],
+                },
             }),
         ),
         ("open", Control::Open { incarnation: 1 }),

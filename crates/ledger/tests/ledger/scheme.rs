@@ -199,6 +199,7 @@ fn a_payment_that_a_restore_gave_up_cannot_be_returned() {
         incarnation: 1,
         parent: 0,
         parent_hash: Hash([0; _]),
+        cursors: mendlog_ledger::CursorLimits::NONE,
     }));
     world.control(Control::Open { incarnation: 1 });
     assert_eq!(
@@ -227,6 +228,7 @@ fn after_several_restores_only_the_payments_that_were_kept_can_be_returned() {
             incarnation,
             parent: incarnation - 1,
             parent_hash: Hash([0; _]),
+            cursors: mendlog_ledger::CursorLimits::NONE,
         }));
         world.control(Control::Open { incarnation });
         reload(&mut world);

@@ -136,6 +136,8 @@ pub(crate) struct CheckpointSet {
     /// The *prune floor*: history before this point has been pruned, and is only in the archive.
     /// The floor is never later than `current` or `previous`.
     pub floor: PruneFloor,
+    /// Whether this is a restored ledger that runs without an archive. See [`Self::old_runs`].
+    pub is_self_contained: bool,
     /// The current manifest without its list of segments. It is set only while the manifest is
     /// intact and an epoch table is missing or damaged. See [`Unread::listing`].
     listing: Option<Manifest>,
@@ -159,6 +161,7 @@ impl CheckpointSet {
             previous,
             gap,
             floor,
+            is_self_contained: false,
             listing: None,
             manifests: None,
             state_machine: None,
@@ -259,7 +262,18 @@ impl CheckpointSet {
                 .is_some_and(|state_machine| state_machine.needs(name))
                 && self.epochs().iter().rev().any(is_it)
         };
-        self.floor.covers(address) || matches!(address, Address::Table(name, _) if is_old_run(name))
+        let is_kept = |name: TableName| self.old_runs().any(|run| run.name == name);
+        self.floor.covers(address)
+            || matches!(address, Address::Table(name, _) if is_old_run(name) && !is_kept(name))
+    }
+
+    /// The index runs that must stay on the disk even after their IDs have left the ID window. A
+    /// ledger that was restored with all its history may have no archive to keep them, so it
+    /// keeps, scrubs and repairs them like any other table.
+    fn old_runs(&self) -> impl Iterator<Item = Table> {
+        let has_all = self.is_self_contained && self.floor == PruneFloor::default();
+        let epochs = if has_all { self.epochs() } else { &[] };
+        epochs.iter().filter_map(|epoch| epoch.run)
     }
 
     fn raise_floor(&mut self, floor: PruneFloor) {
@@ -324,6 +338,7 @@ impl CheckpointSet {
         self.current
             .is_some_and(|checkpoint| checkpoint.manifest.name == name)
             || name.kind == TableKind::Epoch && name.end <= self.segments()
+            || name.kind == TableKind::Run && self.old_runs().any(|run| run.name == name)
             || self
                 .manifest()
                 .is_some_and(|manifest| lists(manifest, name))
@@ -452,6 +467,7 @@ impl CheckpointSet {
     fn other_tables(&self) -> Vec<Table> {
         let whole = self.manifest().filter(|_| self.has_whole_checkpoint());
         let mut tables: Vec<Table> = whole.into_iter().flat_map(tables_of).collect();
+        tables.extend(self.old_runs().filter(|_| whole.is_some()));
         if let Some((segments, others)) = self.state_machine().map(StateMachine::tables) {
             tables.extend(
                 segments

@@ -127,7 +127,8 @@ impl ProbeRequest {
         let ours = listed
             .iter()
             .find(|it| (it.ledger, it.incarnation) == (found.ledger, self.incarnation));
-        match ours {
+        let has_origin = !self.may_write || self.incarnation == 0 || archive.mend_origin()?;
+        match ours.filter(|_| has_origin) {
             None if self.may_write => {
                 let parent = self.find_parent(archive, &listed)?;
                 let identity = found.clone();

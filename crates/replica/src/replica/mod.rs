@@ -381,6 +381,8 @@ impl Replica {
     }
 
     fn poll_archive(&mut self) {
+        let is_restored = self.cx.founding.is_some_and(|it| it.incarnation != 0);
+        self.applier.checkpoints.is_self_contained = is_restored && !self.archiver.is_configured();
         let hard_state = self.node.hard_state();
         let replica_context = ReplicaContext {
             log: &self.log,

@@ -91,8 +91,8 @@ pub(super) fn parts(indexes: Range<u64>, part_blocks: u64) -> impl Iterator<Item
 /// The tables and log segments that a restore copies to a disk: those of a checkpoint, and those of
 /// the history before the checkpoint, from a chosen epoch on.
 pub(super) struct Needed {
-    /// The checkpoint's own tables, and the epoch tables and segment indexes of the history to be
-    /// copied.
+    /// The checkpoint's own tables, and the epoch tables, segment indexes and index runs of the
+    /// history to be copied.
     pub tables: Vec<Table>,
     /// The segments whose log blocks are to be copied.
     pub segments: Vec<SegmentIndex>,
@@ -120,9 +120,11 @@ impl Needed {
             .iter()
             .map(|it| it.table)
             .chain(segments.iter().map(|it| it.table));
-        Ok(Self {
-            tables: manifest.tables().chain(indexes).collect(),
-            segments,
-        })
+        // An epoch's run outlives the manifest's list of it. Late retries and look-ups need it.
+        let runs = epochs.iter().filter_map(|it| it.run);
+        let mut tables: Vec<Table> = manifest.tables().chain(indexes).chain(runs).collect();
+        tables.sort_by_key(|it| it.name);
+        tables.dedup();
+        Ok(Self { tables, segments })
     }
 }

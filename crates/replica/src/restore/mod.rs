@@ -18,6 +18,7 @@
 
 mod chain;
 mod extent;
+mod history;
 mod install;
 mod losses;
 mod plan;

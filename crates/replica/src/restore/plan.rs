@@ -4,15 +4,17 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mendlog_base::{Hash, Head, Level};
-use mendlog_ledger::{Caller, ClientId, Control, Operation, Request, RequestId, Restored};
+use mendlog_base::{Hash, Head, Level, Position};
+use mendlog_ledger::{
+    Caller, ClientId, Control, CursorLimits, Operation, Request, RequestId, Restored,
+};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{Batch, Geometry, LogBlock};
 
 use super::chain::{Chain, Run, Target};
 use super::extent::{Extent, Needed};
 use super::salvage::{self, SalvageReport, Surveyed};
-use super::search::{Findings, Found, Search, other_logs};
+use super::search::{Findings, Found, Search, has_block, other_logs};
 use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
 use super::{History, Host, RestoreError, Stage, map_in_waves};
 use crate::{Cluster, Founding};
@@ -91,6 +93,8 @@ struct Parent {
     rivals: Vec<Founding>,
     /// See [`Contents::predecessors`].
     predecessors: Vec<Founding>,
+    /// The archive's other incarnations, apart from rehearsals, newest first.
+    others: Vec<Founding>,
 }
 
 impl Plan {
@@ -212,13 +216,29 @@ impl Plan {
             geometry,
         };
         let identity = (&cluster, parent.founding, parent.next_generation, kept);
-        let identity = Hash::of(&borsh::to_vec(&identity)?).short();
+        let mut identity = borsh::to_vec(&identity)?;
+        let mut cursors = CursorLimits::NONE;
+        if level >= Level::SAFEGUARDS {
+            if !is_end_proven && kept.position > committed.position {
+                let unproven = kept.position.0 - committed.position.0;
+                cursors.unproven = unproven.try_into().unwrap_or(u32::MAX);
+            }
+            let shared = abandoned(sources, &source, &parent.others, &cut, incarnation, kept)?;
+            let slots = cursors.abandoned.iter_mut().zip(shared);
+            slots.for_each(|(slot, shared)| *slot = shared);
+        }
+        // One incarnation must never have two different `Restored` entries.
+        if cursors != CursorLimits::NONE {
+            identity.extend(borsh::to_vec(&(cursors.unproven, cursors.abandoned))?);
+        }
+        let identity = Hash::of(&identity).short();
         let is_copy = settings.is_rehearsal || parent.founding.is_rehearsal();
         let founding = Founding::recovered(ledger, parent.next_generation, identity, is_copy);
         let restored = Restored {
             incarnation: founding.incarnation,
             parent: incarnation,
             parent_hash,
+            cursors,
         };
         Ok(Self {
             cluster,
@@ -320,6 +340,11 @@ impl Parent {
         let mut parent = Self::choose(sources, &contents, wanted)?;
         parent.rivals = contents.rivals(parent.founding);
         parent.predecessors = contents.predecessors(parent.founding);
+        let all = contents.foundings().map(|it| it.0);
+        parent.others = all
+            .filter(|it| *it != parent.founding && !it.is_rehearsal())
+            .collect();
+        parent.others.reverse();
         Ok(parent)
     }
 
@@ -357,6 +382,7 @@ impl Parent {
             disks: None,
             rivals: Vec::new(),
             predecessors: Vec::new(),
+            others: Vec::new(),
         };
         if sources.disks.is_empty() {
             return Ok(archived);
@@ -403,8 +429,46 @@ impl Parent {
             disks: Some(surveyed),
             rivals: Vec::new(),
             predecessors: Vec::new(),
+            others: Vec::new(),
         }
     }
+}
+
+/// For each of `others` that an earlier restore began, the last position that its log shares with
+/// the log that is now kept, if the archive shows it. That log is `chain`, of incarnation `parent`,
+/// and then any batch that was cut short to end at `kept`.
+fn abandoned(
+    sources: &Sources,
+    source: &Source,
+    others: &[Founding],
+    chain: &Chain,
+    parent: u64,
+    kept: Head,
+) -> Result<Vec<(u64, Position)>, RestoreError> {
+    let geometry = source.store().geometry();
+    let mut found = Vec::new();
+    for &other in others {
+        let Some(plan) = Plan::read(sources, other, geometry)? else {
+            continue;
+        };
+        // The ledger remembers an ancestor by itself.
+        if has_block(source, chain, plan.head())? {
+            continue;
+        }
+        let (theirs, ours) = (plan.chain.end(), chain.end());
+        let is_prefix = match theirs.blocks <= ours.blocks {
+            true => has_block(source, chain, theirs)?,
+            false => has_block(&plan.source(sources)?, &Chain::at(theirs), ours)?,
+        };
+        // A batch that was cut short has the same entries as the whole one in the parent's log.
+        let is_from_archive = plan.parent == parent && plan.salvage.is_none();
+        if is_prefix && is_from_archive && theirs.blocks <= ours.blocks {
+            found.push((other.incarnation, plan.kept.position.min(kept.position)));
+        } else if is_prefix {
+            found.push((other.incarnation, theirs.position.min(ours.position)));
+        }
+    }
+    Ok(found)
 }
 
 /// The ledger's level at the end of `chain`, which follows `base`. Fails if this build does not

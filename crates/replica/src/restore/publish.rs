@@ -10,7 +10,7 @@ use mendlog_store::{Block, Geometry};
 
 use super::chain::Run;
 use super::source::{Contents, Sources};
-use super::{Host, Plan, RestoreError, Stage, map_in_waves};
+use super::{Host, Plan, RestoreError, Stage, history, map_in_waves};
 use crate::Founding;
 
 impl Plan {
@@ -137,8 +137,8 @@ impl Plan {
         Ok(earlier)
     }
 
-    /// Uploads the blocks that the parent incarnation's archive lacks (from `self.fork` on), and
-    /// then the plan.
+    /// Uploads the blocks that the parent incarnation's archive lacks (from `self.fork` on, and any
+    /// older history that it has lost), and then the plan.
     fn upload(
         &self,
         sources: &Sources,
@@ -151,6 +151,11 @@ impl Plan {
                 .iter()
                 .try_for_each(|archive| archive.put_and_verify(blocks))?)
         };
+        if let Some(base) = self.base.filter(|_| !sources.disks.is_empty()) {
+            let used = sources.without_unused_stores()?;
+            let parents = self.archives(&used, self.parent);
+            history::upload_unlisted(&self.source(&used)?, host, base, &parents, archives)?;
+        }
         let salvaged = self.runs(self.fork.blocks);
         map_in_waves(host, Stage::Publishing, &salvaged, Run::blocks, |run| {
             put(&run.read(&source)?)

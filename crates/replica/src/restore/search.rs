@@ -187,11 +187,7 @@ pub(super) fn other_logs(
             continue;
         };
         let their_blocks = blocks_at(&theirs, last)?;
-        let our_hashes: Vec<Hash> = match chain.runs(last).first() {
-            None if last >= ours => Vec::new(),
-            Some(run) if run.first == last => vec![run.read(source)?[0].hash()],
-            _ => (blocks_at(source, last)?.iter().map(|it| it.hash)).collect(),
-        };
+        let our_hashes = hashes_at(source, chain, last)?;
         if !their_blocks.iter().any(|it| our_hashes.contains(&it.hash)) {
             found.push(OtherLog {
                 incarnation: other.incarnation,
@@ -200,6 +196,23 @@ pub(super) fn other_logs(
         }
     }
     Ok(found)
+}
+
+/// Whether the log that ends with `chain` is known to begin with the log that ends at `head`.
+pub(super) fn has_block(source: &Source, chain: &Chain, head: Head) -> Result<bool, RestoreError> {
+    let Some(last) = head.blocks.checked_sub(1) else {
+        return Ok(true);
+    };
+    Ok(hashes_at(source, chain, last)?.contains(&head.hash))
+}
+
+/// The hash of block `index` of the log that ends with `chain`, if it can be found.
+fn hashes_at(source: &Source, chain: &Chain, index: u64) -> Result<Vec<Hash>, RestoreError> {
+    Ok(match chain.runs(index).first() {
+        _ if index >= chain.end().blocks => Vec::new(),
+        Some(run) if run.first == index => vec![run.read(source)?[0].hash()],
+        _ => blocks_at(source, index)?.iter().map(|it| it.hash).collect(),
+    })
 }
 
 /// How many log blocks these handles on one incarnation show that it has had.

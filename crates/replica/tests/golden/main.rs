@@ -117,7 +117,24 @@ impl Golden {
 
     /// Restores the archive, and returns a hash of the new disk and of the archive afterwards.
     fn restore(&mut self) -> String {
-        self.disk = host::restore(&self.bucket).1;
+        let plan;
+        (plan, self.disk) = host::restore(&self.bucket);
+        // Leave out the index runs that have left the ID window. The releases that wrote the golden
+        // files did not copy them, and delete them if they find them.
+        let store = mendlog_store::Store::new(
+            self.disk.clone(),
+            plan.founding.ledger,
+            plan.cluster.geometry,
+            0,
+        );
+        let manifest = mendlog_state::Manifest::read_listing(&store, plan.base.unwrap()).unwrap();
+        let old_runs = manifest.epochs.iter().filter_map(|epoch| epoch.run);
+        for run in old_runs.filter(|run| manifest.tables().all(|it| it != *run)) {
+            store
+                .disk()
+                .remove(mendlog_store::FileName::Table(run.name))
+                .unwrap();
+        }
         let written = dump::of_disk(&self.disk) + &dump::of_bucket(&self.bucket);
         Hash::of(written.as_bytes()).to_string()
     }

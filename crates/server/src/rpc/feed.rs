@@ -171,6 +171,14 @@ impl Feed {
             current,
         }) = restores.check_cursor(self.incarnation, after)
         {
+            let Some(shared_through) = shared_through else {
+                return Err(ConnectError::failed_precondition(format!(
+                    "this ledger is in incarnation {current}, and does not know how much of incarnation {} \
+                     it has kept; undo nothing yet, but read the entries that you handled again, in \
+                     incarnation {current}, and reconcile from the first that differs",
+                    self.incarnation
+                )));
+            };
             return Err(ConnectError::failed_precondition(format!(
                 "the ledger has been restored, and position {after} of incarnation {} is not in its log; undo or \
                  reconcile what you read after position {shared_through}, and resume from there in incarnation {current}",

@@ -120,6 +120,7 @@ fn entries() -> Vec<Entry> {
             incarnation: 5,
             parent: 4,
             parent_hash: Hash([3; 16]),
+            cursors: mendlog_ledger::CursorLimits::NONE,
         }),
         Control::Open { incarnation: 5 },
         Control::Archived { epochs: 6 },

@@ -232,7 +232,8 @@ impl World {
             return;
         }
         self.trace(format_args!("r{me} starts"));
-        let buckets = self.buckets.iter().map(|bucket| bucket.link(me)).collect();
+        let buckets = self.buckets.iter().filter(|_| !self.omits_archive);
+        let buckets = buckets.map(|bucket| bucket.link(me)).collect();
         let archive = ArchiveConfig {
             buckets,
             keep: self.setup.keep,

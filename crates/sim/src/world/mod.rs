@@ -93,6 +93,8 @@ pub struct World {
     pub network: Network,
     /// The archive's buckets. A replica uses the buckets that are in this list when it starts.
     pub buckets: Vec<Arc<SimulatedBucket>>,
+    /// Whether replicas that start from now on are given no archive.
+    pub omits_archive: bool,
     /// The source of the world's delays and of scripted tests' random choices.
     pub rng: Rng,
     /// Counts of the faults injected and of the code paths reached so far.
@@ -141,6 +143,7 @@ impl World {
         Self {
             machines,
             network: Network::default(),
+            omits_archive: false,
             buckets: (0..setup.buckets)
                 .map(|number| Arc::new(SimulatedBucket::new(number, setup.seed)))
                 .collect(),

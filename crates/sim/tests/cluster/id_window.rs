@@ -277,3 +277,38 @@ fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
     cluster.jump_clock([C, D], 3 * 3600).run_for(seconds(5));
     assert_eq!(*cluster.write(&request).outcomes, [Outcome::Accepted]);
 }
+
+#[test]
+fn a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archive() {
+    use mendlog_replica::restore::{History, Plan, Sequential, Settings};
+
+    let mut cluster = Cluster::led_by(A, with_window());
+    let request = cluster.request(transfer(1, 2, 1));
+    let receipt = Reply::Written(cluster.write(&request));
+    forget(&mut cluster);
+    cluster.assert_archived().destroy_all_disks();
+    let sources = cluster.restore_sources([]);
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    (cluster.carry_out_restore(&plan, &sources, [A, B, C], History::All)).unwrap();
+    cluster.accept_restore(&plan, replicas([A, B, C]), &[]);
+
+    cluster.world.omits_archive = true;
+    cluster.start([A, B, C]).open(&plan);
+    pay_for(&mut cluster, seconds(2));
+    // A replica that is rebuilt gets the old runs from its peers.
+    cluster.stop([C]).wipe([C]).start([C]).assert_converges();
+    cluster.scrub(C);
+    let oldest = mendlog_store::TableName {
+        kind: TableKind::Run,
+        first: 0,
+        end: cluster.world.setup.geometry.epoch_segments(),
+    };
+    assert!(cluster.files(C).contains(&FileName::Table(oldest)));
+    for replica in [A, B, C] {
+        let retry = Call::Write(request.clone());
+        assert_eq!(
+            cluster.call_until_answered(replicas([replica]), &retry),
+            receipt
+        );
+    }
+}

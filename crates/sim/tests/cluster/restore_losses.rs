@@ -5,15 +5,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use mendlog_archive::{Bucket, OutageCause, PutMode};
 use mendlog_base::{Position, Timestamp};
-use mendlog_replica::ROLL_CALL_WAIT;
 use mendlog_replica::restore::{
     ArchiveCheck, Assessment, Destination, History, Lost, Plan, RestoreError, RollCall, Sequential,
     Settings, Sources, Target, Warning,
 };
+use mendlog_replica::{Founding, ROLL_CALL_WAIT};
 use mendlog_sim::{Cluster, Image, Paid, Setup, millis, seconds, transfer};
+use mendlog_state::{Found, Query};
 use mendlog_store::{Disk, FileName, MemoryDisk};
 
 use crate::fixtures::*;
+use crate::pruning::{pass_epochs, prune};
 
 fn with_bucket() -> Cluster {
     let setup = Setup {
@@ -419,4 +421,111 @@ fn a_stray_key_far_beyond_the_log_costs_a_restore_nothing() {
     assert_eq!(plan.kept, whole.kept);
     assert!(matches!(assessment.warnings[..], [Warning::Hole { .. }]));
     assert!(!is_intact(&cluster));
+}
+
+fn restores(cluster: &mut Cluster) -> Arc<mendlog_ledger::Restores> {
+    match cluster.read(Query::Restores) {
+        Found::Restores(restores) => restores,
+        _ => panic!("it asked for restores"),
+    }
+}
+
+/// Restores from a deposed primary's disk alone, and returns whether the restored ledger accepts a
+/// cursor from the position where that disk has another entry than the one that was committed.
+fn accepts_cursor_at_uncommitted_entry(setup: Setup) -> bool {
+    let mut cluster = Cluster::led_by(A, setup);
+    let replaced = depose_primary(&mut cluster)[0].position;
+    let old = cluster.destroy_all_disks();
+
+    let plan = cluster.restore(&Settings::default(), &old[..1]);
+    assert_eq!(plan.kept.position, replaced);
+    let restores = restores(cluster.start(ALL));
+    assert!(restores.check_cursor(0, Position(replaced.0 - 1)).is_ok());
+    restores.check_cursor(0, replaced).is_ok()
+}
+
+#[test]
+fn a_cursor_is_refused_among_restored_entries_that_may_never_have_been_committed() {
+    assert!(!accepts_cursor_at_uncommitted_entry(Setup::of(6)));
+}
+
+#[test]
+fn a_cursor_from_a_restore_that_was_redone_stands_as_far_as_the_logs_are_the_same() {
+    for (first, second) in [(2, 5), (5, 2)] {
+        let mut cluster = with_epochs(0);
+        let paid = pay(&mut cluster, 8);
+        cluster.assert_archived().destroy_all_disks();
+        let to = |nth: usize| Settings {
+            target: Target::Position(paid[nth].position),
+            from: Some(0),
+            ..Settings::default()
+        };
+        let sources = cluster.restore_sources([]);
+        let abandoned = Plan::new(&sources, &to(first), &Sequential).unwrap();
+        cluster
+            .carry_out_restore(&abandoned, &sources, [], History::Recent)
+            .unwrap();
+        let plan = cluster.restore(&to(second), &[]);
+        // Load the answer from a snapshot.
+        pay(cluster.start(ALL).open(&plan), 12);
+        let restores = restores(cluster.crash(ALL).start(ALL));
+
+        let shared = paid[2].position;
+        let check = |after| restores.check_cursor(abandoned.founding.incarnation, after);
+        assert_eq!(check(shared), Ok(()));
+        assert_eq!(check(shared + 1).unwrap_err().shared_through, Some(shared));
+    }
+}
+
+#[test]
+fn a_salvage_puts_back_the_history_that_only_the_old_disks_have() {
+    let mut cluster = with_epochs(3600);
+    let paid = pay(&mut cluster, 1);
+    pass_epochs(&mut cluster, 4);
+    let old = cluster.assert_archived().destroy_all_disks();
+    assert!(!cluster.bucket(0).remove("/log/0000000000/000/").is_empty());
+
+    let plan = cluster.restore(&Settings::default(), &old[..3]);
+    assert!(!cluster.files(A).contains(&FileName::LogFile(0)));
+    assert_eq!(cluster.verify_archive(0), []);
+    cluster.start(ALL).open(&plan).assert_holds(paid[0]);
+}
+
+#[test]
+fn history_is_found_under_an_ancestor_that_has_lost_its_origin() {
+    let mut cluster = with_epochs(0);
+    let paid = pay(&mut cluster, 1);
+    prune(&mut cluster, ALL, paid[0].position)
+        .assert_archived()
+        .stop(ALL);
+    recover_and_run(&mut cluster, 1);
+    let origin = cluster.bucket(0).keys("incarnations/").remove(0);
+    assert_eq!(cluster.bucket(0).remove(&origin).len(), 1);
+
+    cluster.start(ALL).assert_holds(paid[0]);
+}
+
+#[test]
+fn a_damaged_origin_hides_nothing_from_a_restore_and_is_mended_by_its_cluster() {
+    let mut cluster = with_epochs(0);
+    pass_epochs(&mut cluster, 2);
+    cluster.assert_archived().destroy_all_disks();
+    let first = cluster.restore(&Settings::default(), &[]);
+    let last = pay(cluster.start(ALL).open(&first), 1)[0];
+    cluster.assert_archived().stop(ALL);
+    let Founding {
+        ledger,
+        incarnation,
+    } = first.founding;
+    let key = format!("incarnations/{ledger}-{incarnation:016x}");
+    let objects = cluster.bucket(0).objects.clone();
+    let intact = objects.get(&key, None).unwrap();
+    objects
+        .put(&key, intact.slice(1..), PutMode::Overwrite)
+        .unwrap();
+
+    let (plan, assessment) = assess(&cluster, Target::End, &[]);
+    assert!(plan.kept.position >= last.position && assessment.warnings.is_empty());
+    cluster.start(ALL).run_for(seconds(4));
+    assert_eq!(objects.get(&key, None).unwrap(), intact);
 }

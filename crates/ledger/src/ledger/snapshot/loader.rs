@@ -168,8 +168,13 @@ impl Reader {
         };
         *left = left.checked_sub(1).ok_or(BadSnapshot::TOO_LONG)?;
         let fork = Fork::take(bytes).ok_or(BadSnapshot::UNREADABLE)?;
+        if fork.incarnation == 0 {
+            restores.limits.push((fork.parent, fork.position));
+            return Ok(());
+        }
         require(
-            fork.position > restores.restored_at().unwrap_or_default(),
+            restores.limits.is_empty()
+                && fork.position > restores.restored_at().unwrap_or_default(),
             "the restores are out of order",
         )?;
         restores.forks.push(fork);

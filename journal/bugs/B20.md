@@ -1,0 +1,16 @@
+# B20: `--history all` leaves out old ID indexes
+
+**Status:** fixed
+
+**How it showed.** On a ledger restored with all its history and started without the archive, late retries and look-ups got
+`UNAVAILABLE` for good.
+
+**Cause.** The restore did not copy the index runs that had left the ID window, and a replica would have deleted them.
+
+**Fix.** The restore copies them. A restored ledger that has all its history and no archive keeps, scrubs and repairs them
+like any other table, so a rebuilt replica gets them too.
+
+**Test.** `a_ledger_restored_with_all_its_history_answers_late_retries_without_an_archive`
+
+**Cost.** Disk: those runs. A restored cluster that has run with an archive, has pruned nothing, and is then started without
+it, recomputes the runs that it deleted by a replay.
