@@ -26,6 +26,7 @@ mod limits;
 mod lost_entries;
 mod offline_tools;
 mod old_reads;
+mod operator_steps;
 mod pruning;
 mod receipts;
 mod recompute;

@@ -1,0 +1,228 @@
+//! Random sequences of an operator's steps: restore, recover, interrupt a restore, run it again,
+//! and start the old cluster again, while the store lags or loses objects.
+//!
+//! Two things are checked against the truth. A plan with no warning keeps every acknowledged entry
+//! within its target that the store or a given disk holds. And a replica that has seen itself
+//! superseded never starts again.
+//!
+//! The simulator runs one cluster at a time, so no step yet starts a copy beside the real cluster,
+//! or goes back to disks that a recovery left out. `OPERATOR_SEEDS=FIRST..END` runs other seeds.
+
+use std::sync::Arc;
+
+use mendlog_archive::OutageCause;
+use mendlog_base::{Position, ReplicaId};
+use mendlog_replica::restore::{
+    Destination, History, Lost, Plan, RestoreError, Sequential, Settings, Sources, Target,
+};
+use mendlog_sim::{Cluster, Image, Rng, Setup, millis, replicas, seconds, transfer};
+use mendlog_store::MemoryDisk;
+
+use crate::fixtures::*;
+
+/// A cluster that is stopped between the steps, and its operator.
+struct Operator {
+    cluster: Cluster,
+    rng: Rng,
+    /// The positions of the acknowledged payments that no restore has given up.
+    acknowledged: Vec<Position>,
+    /// A plan that was written to a new disk and never published, and the disks that it read.
+    begun: Option<(Plan, Vec<u8>)>,
+}
+
+impl Operator {
+    /// Starts the cluster, makes some payments, and stops it.
+    fn run_cluster(&mut self) {
+        let cluster = &mut self.cluster;
+        cluster.start(ALL).assert_converges();
+        for _ in 0..self.rng.within(1..=3) {
+            let outage = self.rng.one_in(3).then_some(OutageCause::Full);
+            cluster.bucket(0).service().outage = outage;
+            for _ in 0..self.rng.below(8) {
+                let paid = cluster.commit(transfer(1, 2, 1));
+                self.acknowledged.push(paid.position);
+            }
+            cluster.run_for(self.rng.span(millis(1), seconds(2)));
+        }
+        cluster.stop(ALL).bucket(0).heal();
+    }
+
+    fn images(&self, salvaged: &[u8]) -> Vec<Image> {
+        salvaged
+            .iter()
+            .map(|&it| self.cluster.disk_image(it))
+            .collect()
+    }
+
+    fn sources(&self, salvaged: &[u8]) -> Sources {
+        self.cluster.restore_sources(&self.images(salvaged))
+    }
+
+    /// Makes a plan to any target from any disks, and checks it.
+    fn plan(&mut self) -> Option<(Plan, Vec<u8>)> {
+        let count = self.rng.of(&[0, 0, 1, 2, 3, 6]);
+        let salvaged = self.rng.several(count, ALL);
+        let log = self.cluster.world.truth.committed();
+        let block = &log[self.rng.below(log.len())];
+        let targets = [
+            Target::End,
+            Target::End,
+            Target::Position(block.last()),
+            Target::Time(block.stamp().time),
+        ];
+        let settings = Settings {
+            target: self.rng.of(&targets),
+            ..Settings::default()
+        };
+        match Plan::new(&self.sources(&salvaged), &settings, &Sequential) {
+            Ok(plan) => {
+                self.check(&plan, &salvaged);
+                Some((plan, salvaged))
+            }
+            Err(RestoreError::BeyondEnd(_)) => None,
+            Err(error) => panic!("no plan for {settings:?} from {salvaged:?}: {error}"),
+        }
+    }
+
+    fn check(&self, plan: &Plan, salvaged: &[u8]) {
+        let assessment = plan.assess(&self.sources(salvaged)).unwrap();
+        if !assessment.warnings.is_empty() {
+            return;
+        }
+        let log = self.cluster.world.truth.committed();
+        let keys = self.cluster.bucket(0).keys("/log/");
+        let is_archived = |hash: String| keys.iter().any(|key| key.ends_with(&hash));
+        let last_archived = log
+            .iter()
+            .rfind(|it| is_archived(it.block().hash().to_string()));
+        for &position in self
+            .acknowledged
+            .iter()
+            .filter(|&&it| it > plan.kept.position)
+        {
+            let block = log.iter().find(|it| it.last() >= position).unwrap();
+            let is_wanted = match plan.target {
+                Target::End => true,
+                Target::Position(last) => position <= last,
+                Target::Time(last) => block.stamp().time <= last,
+            };
+            let is_on = |&disk: &u8| self.cluster.inspect(disk, position).is_some();
+            let is_held =
+                last_archived.is_some_and(|it| it.last() >= position) || salvaged.iter().any(is_on);
+            assert!(
+                !is_wanted || !is_held && assessment.lost == Lost::Unarchived,
+                "{assessment:?} for {:?} from {salvaged:?} lacks position {position}",
+                plan.target
+            );
+        }
+    }
+
+    /// Carries out a plan on the cluster's own machines, and opens the ledger.
+    fn finish(&mut self, plan: &Plan, salvaged: &[u8]) {
+        let old = self.images(salvaged);
+        let sources = self.sources(salvaged);
+        if self.rng.one_in(2) {
+            let published = self
+                .cluster
+                .carry_out_restore(plan, &sources, [], History::Recent);
+            published.unwrap();
+            self.restart_replaced_cluster();
+        }
+        let cluster = self.cluster.wipe(ALL);
+        let installed = cluster.carry_out_restore(plan, &sources, ALL, History::Recent);
+        assert_eq!(installed.unwrap().lost_blocks, []);
+        cluster.accept_restore(plan, replicas(ALL), &old);
+        cluster.start(ALL).open(plan).stop(ALL);
+        self.acknowledged.retain(|&it| it <= plan.kept.position);
+    }
+
+    /// Starts the replaced cluster, and then starts it again while the store is down.
+    fn restart_replaced_cluster(&mut self) {
+        let cluster = self.cluster.start(ALL).run_for(seconds(4));
+        let mut saw_it = ALL.to_vec();
+        saw_it.retain(|&it| cluster.status(it).stopped.is_some());
+        assert!(saw_it.len() >= 3, "only {saw_it:?} have stopped");
+        cluster.crash(ALL).bucket(0).service().outage = Some(OutageCause::Unreachable);
+        cluster.start(ALL).assert_refuses_writes();
+        for replica in saw_it {
+            assert!(!cluster.world.machines[usize::from(replica)].is_up());
+            assert!(cluster.survey(replica).is_err());
+        }
+        cluster.crash(ALL).bucket(0).heal();
+    }
+
+    /// Plans a restore while the store lacks one of its objects, which is then put back.
+    fn plan_without_an_object(&mut self) {
+        let keys = self.cluster.bucket(0).keys("/");
+        let key = &keys[self.rng.below(keys.len())];
+        let objects = self.cluster.bucket(0).objects.clone();
+        let lost = objects.with_objects(|it| it.remove_entry(key));
+        if !key.starts_with("incarnations/") {
+            self.plan();
+        }
+        objects.with_objects(|it| it.extend(lost));
+    }
+
+    fn step(&mut self) {
+        match self.rng.below(7) {
+            0 | 1 => self.run_cluster(),
+            2 => {
+                self.cluster.recover(ALL);
+                self.run_cluster();
+            }
+            3 => (0..4).for_each(|_| self.plan_without_an_object()),
+            4 => {
+                self.begun = self
+                    .plan()
+                    .filter(|(plan, salvaged)| self.claim(plan, salvaged))
+            }
+            5 => {
+                let Some((begun, salvaged)) = self.begun.take() else {
+                    return;
+                };
+                if let Ok(Some(plan)) = begun.renew(&self.sources(&salvaged), None, &Sequential) {
+                    self.check(&plan, &salvaged);
+                    self.finish(&plan, &salvaged);
+                }
+            }
+            _ => {
+                if let Some((plan, salvaged)) = self.plan() {
+                    self.finish(&plan, &salvaged);
+                }
+            }
+        }
+    }
+
+    fn claim(&self, plan: &Plan, salvaged: &[u8]) -> bool {
+        let destination = Destination {
+            disk: Arc::new(MemoryDisk::default()),
+            replica: ReplicaId(0),
+            seed: 1,
+        };
+        plan.claim(&self.sources(salvaged), &[destination]).is_ok()
+    }
+}
+
+#[test]
+fn no_sequence_of_an_operators_steps_loses_an_entry_without_a_warning() {
+    let range = std::env::var("OPERATOR_SEEDS").unwrap_or("0..25".into());
+    let (first, end) = range.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        let setup = Setup {
+            seed,
+            buckets: 1,
+            keep: seconds(0),
+            ..Setup::of(6).tiny()
+        };
+        let mut operator = Operator {
+            cluster: Cluster::with(setup),
+            rng: Rng::new(seed),
+            acknowledged: Vec::new(),
+            begun: None,
+        };
+        operator.cluster.commit(transfer(1, 2, 1));
+        operator.cluster.assert_archived().stop(ALL);
+        (0..10).for_each(|_| operator.step());
+    }
+}
