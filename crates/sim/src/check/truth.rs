@@ -185,6 +185,8 @@ impl GroundTruth {
             .count();
         self.committed = log;
         self.starts.clear();
+        // A restore reuses the view numbers of a recovery that never reached the archive.
+        self.recorded.clear();
         self.commits = BTreeMap::from([(View(0), kept)]);
         shared
     }
