@@ -67,6 +67,24 @@ tests:
         exp_samples:
           - {labels: '{alertname="MendlogNoReplicaToSpare"}', value: 1}
 
+  - name: Three of six think that they are ready, and a fourth that is cut off reports no lag of the archive
+    interval: 1m
+    input_series:
+      - {series: 'up{job="mendlog",instance="a"}', values: 1x1000}
+      - {series: 'mendlog_ready{cluster="h",replica="0"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="1"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="2"}', values: 1x30}
+      - {series: 'mendlog_ready{cluster="h",replica="3"}', values: 0x30}
+      - {series: 'mendlog_replicas{cluster="h",replica="0"}', values: 6x30}
+      - {series: 'mendlog_archive_lag_seconds{cluster="h",replica="0",store="0"}', values: 35+60x30}
+      - {series: 'mendlog_archive_lag_seconds{cluster="h",replica="3",store="0"}', values: 0x30}
+    promql_expr_test:
+      - expr: group by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="MendlogNoReplicaToSpare"}', value: 1}
+          - {labels: '{alertname="MendlogArchiveLagging"}', value: 1}
+
   - name: Three of six refuse writes
     interval: 1m
     input_series:

@@ -27,11 +27,11 @@ groups:
           runbook: docs/operations.md#an-entry-with-no-intact-copy
 
       - alert: MendlogNoReplicaToSpare
-        expr: sum by (cluster) (mendlog_ready) == floor(max by (cluster) (mendlog_replicas > 2) / 2) + 1
+        expr: (sum by (cluster) (mendlog_ready) > 0) <= floor(max by (cluster) (mendlog_replicas > 2) / 2) + 1
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "One more failure will stop {{ $labels.cluster }}."
+          summary: "{{ $labels.cluster }} has no ready replica to spare. One more failure will stop it, if it has not stopped."
           runbook: docs/operations.md#a-lost-site
 
       - alert: MendlogReplicaDown
@@ -121,9 +121,12 @@ groups:
           summary: "The log has used half of its positions. Plan the move to a new ledger."
           runbook: docs/sizing.md#the-end-of-the-log
 
-      # Replicas take turns to upload, so the smallest lag that any of them reports is the true one.
+      # Replicas take turns to upload, so the smallest lag that a ready one reports is the true one. A replica that commits
+      # nothing has nothing to upload, and reports no lag. If none is ready, they all count.
       - alert: MendlogArchiveLagging
-        expr: min by (cluster, store) (mendlog_archive_lag_seconds) > 30
+        expr: >
+          (min by (cluster, store) (mendlog_archive_lag_seconds and on (cluster, replica) mendlog_ready == 1)
+          or min by (cluster, store) (mendlog_archive_lag_seconds)) > 30
         for: 2m
         labels: {severity: page}
         annotations:

@@ -453,6 +453,18 @@ impl Tuning {
     pub(crate) fn hard_reserve_bytes(&self) -> u64 {
         self.reserve_bytes / 2
     }
+
+    /// With less free space than this, the log does not even take the entry that lets history be
+    /// pruned. A batch that cannot be written would block reads after the next view change.
+    pub(crate) fn last_reserve_bytes(&self) -> u64 {
+        self.reserve_bytes / 32
+    }
+
+    /// How long a replica's disk may complete no write, or its primary may not hear it, before its
+    /// status says that it acknowledges nothing.
+    pub(crate) fn ack_trouble_delay(&self) -> Duration {
+        self.outage_threshold()
+    }
 }
 
 /// Timeouts for the archive. See `docs/design/archive.md`.
@@ -734,6 +746,9 @@ pub(crate) const LOSSY_LINK_MEMORY_PERIODS: u32 = 1024;
 pub(crate) const MAX_CLOCK_UNCERTAINTY: Duration = Duration::from_secs(2);
 /// Correct clocks are assumed to differ by less than this.
 pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(1);
+/// A replica believes a larger forward step of its own clock only once other clocks confirm it. A
+/// step that is believed can expire holds this much early, and stop the log's time for as long.
+pub(crate) const MAX_CLOCK_STEP: Duration = Duration::from_secs(60);
 /// If the wall clock jumps this far against the monotonic clock, in either direction, the monotonic
 /// clock may have been suspended.
 pub(crate) const CLOCK_JUMP_THRESHOLD: Duration = Duration::from_millis(50);

@@ -741,6 +741,7 @@ fn bodies() -> Vec<Body> {
             root: [2; 32],
             signature: Some(([3; 32], [4; 64])),
         })),
+        Body::Archived { epochs: 1 },
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies

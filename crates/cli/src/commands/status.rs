@@ -24,6 +24,9 @@ const WAIT_PERIOD: Duration = Duration::from_millis(200);
 /// that is further behind would delay payments if it had to take over as primary.
 const MAX_LAG: u64 = 20_000;
 
+/// For `--wait`, the primary must have heard from every replica this recently.
+const MAX_SILENCE: Duration = Duration::from_millis(500);
+
 const MISMATCH_SECTION: &str = "A disk with another ledger";
 
 /// Show each replica's role, progress and health
@@ -64,13 +67,21 @@ pub async fn run(args: Args) -> Result {
     let replicas = args.cluster.replicas()?;
     let deadline = Instant::now() + args.wait.unwrap_or_default();
     let mut reports = ask(&replicas).await;
-    while Instant::now() < deadline && reason_not_to_stop(&reports).is_some() {
+    let mut committed = commit_position(&reports);
+    // Under load some replica always trails the primary, so each answer is compared with what had
+    // been committed at the previous one. That takes at least two answers.
+    let mut is_first = args.wait.is_some();
+    while (is_first || Instant::now() < deadline)
+        && reason_not_to_stop(&reports, committed).is_some()
+    {
+        is_first = false;
+        committed = commit_position(&reports);
         tokio::time::sleep(WAIT_PERIOD).await;
         reports = ask(&replicas).await;
     }
     drop_surplus(&mut reports);
     args.format.print(&reports, describe)?;
-    if let Some(reason) = args.wait.and(reason_not_to_stop(&reports)) {
+    if let Some(reason) = args.wait.and(reason_not_to_stop(&reports, committed)) {
         let error = Error::new(format!("it is not safe to stop a replica: {reason}"));
         return Err(error
             .help("stop no replica until this succeeds; --addresses must give all of them")
@@ -105,8 +116,16 @@ pub async fn run(args: Args) -> Result {
     Err(error.exit(Exit::NoAnswer))
 }
 
-/// Why stopping a replica now could interrupt payments, if it could.
-fn reason_not_to_stop(reports: &[Report]) -> Option<String> {
+/// The highest position that any replica knows to be committed.
+fn commit_position(reports: &[Report]) -> u64 {
+    let statuses = reports.iter().flat_map(|report| &report.status);
+    statuses.map(|it| it.commit_position).max().unwrap_or(0)
+}
+
+/// Why stopping a replica now could interrupt payments, if it could. A replica can stand in for
+/// another only if the primary gets its durable acks. So it must have flushed the log up to
+/// `committed`, and the primary must hear it.
+fn reason_not_to_stop(reports: &[Report], committed: u64) -> Option<String> {
     let statuses = reports.iter().flat_map(|report| &report.status);
     let Some(primary) = statuses.clone().find(|it| it.role == Role::ROLE_PRIMARY) else {
         return Some("there is no primary".into());
@@ -119,6 +138,11 @@ fn reason_not_to_stop(reports: &[Report]) -> Option<String> {
         let lag = primary
             .applied_position
             .saturating_sub(status.applied_position);
+        let is_heard = replica == primary.replica
+            || primary.peers.iter().any(|peer| {
+                peer.replica == replica
+                    && peer.silent_milliseconds <= MAX_SILENCE.as_millis() as u64
+            });
         let problem =
             if !is_serving || status.view != primary.view || status.founding != primary.founding {
                 "is not serving"
@@ -126,6 +150,12 @@ fn reason_not_to_stop(reports: &[Report]) -> Option<String> {
                 "is catching up"
             } else if status.damaged_blocks > 0 || !status.trouble.is_empty() {
                 "is damaged or in trouble"
+            } else if status.durable_position < committed {
+                "has not flushed the committed log"
+            } else if !is_heard {
+                "is not heard by the primary"
+            } else if !status.warnings.is_empty() {
+                "has a warning"
             } else {
                 return None;
             };
@@ -434,7 +464,55 @@ fn remarks(status: &GetStatusResponse) -> Vec<String> {
     catch_up
         .into_iter()
         .chain(trouble)
+        .chain(status.warnings.iter().cloned())
         .chain(key_error)
         .map(|remark| format!("replica {}: {remark}", status.replica))
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use mendlog_client::api::PeerStatus;
+
+    use super::*;
+
+    /// The reports of three replicas that have all applied position 9. Replica 0 is the primary.
+    fn reports(durable_at_2: u64, silence_of_2: u64) -> Vec<Report> {
+        let peer = |replica, silent_milliseconds| PeerStatus {
+            replica,
+            silent_milliseconds,
+            ..Default::default()
+        };
+        let report = |replica, role: Role, durable_position| Report {
+            address: String::new(),
+            error: None,
+            status: Some(GetStatusResponse {
+                replica,
+                replicas: 3,
+                role: role.into(),
+                applied_position: 9,
+                durable_position,
+                peers: vec![peer(1, 0), peer(2, silence_of_2)],
+                ..Default::default()
+            }),
+        };
+        vec![
+            report(0, Role::ROLE_PRIMARY, 9),
+            report(1, Role::ROLE_BACKUP, 9),
+            report(2, Role::ROLE_BACKUP, durable_at_2),
+        ]
+    }
+
+    #[test]
+    fn no_replica_can_be_spared_unless_the_primary_gets_every_durable_ack() {
+        assert_eq!(reason_not_to_stop(&reports(9, 0), 9), None);
+        assert_eq!(
+            reason_not_to_stop(&reports(8, 0), 9).unwrap(),
+            "replica 2 has not flushed the committed log"
+        );
+        assert_eq!(
+            reason_not_to_stop(&reports(9, 1000), 9).unwrap(),
+            "replica 2 is not heard by the primary"
+        );
+    }
 }

@@ -288,6 +288,29 @@ impl Applier {
         }
     }
 
+    /// On a full disk, advances only the maintenance tasks that keep the log up to `commit` from
+    /// being applied. Reads wait for that. After a restart most of these tables are on the disk
+    /// already, so writing them again takes no room.
+    pub fn poll_stalling_tasks(
+        &mut self,
+        cx: &mut Context,
+        repairer: &Repairer,
+        budget: &mut Budget,
+        commit: Head,
+    ) {
+        if let Stage::Open(open) = &mut self.stage
+            && open.pipeline.applied().blocks < commit.blocks
+        {
+            open.maintenance.poll_stalling(
+                cx,
+                &open.state_machine,
+                self.generation,
+                repairer,
+                budget,
+            );
+        }
+    }
+
     /// Advances the hashing of the receipt tree. Hashing writes nothing, so it continues when the
     /// disk is full.
     pub fn poll_receipt_tree(&mut self, cx: &mut Context, repairer: &Repairer) {

@@ -57,6 +57,41 @@ impl MaintenanceRunner {
         repairer: &Repairer,
         budget: &mut Budget,
     ) {
+        self.poll_kinds(cx, state_machine, generation, repairer, budget, |_| true);
+    }
+
+    /// Like [`Self::poll`], but only while applying is stalled, and only for the tasks that can end
+    /// the stall. Flushes go first, since they are usually enough.
+    pub fn poll_stalling(
+        &mut self,
+        cx: &mut Context,
+        state_machine: &StateMachine,
+        generation: Generation,
+        repairer: &Repairer,
+        budget: &mut Budget,
+    ) {
+        if state_machine.backlog() < MAX_UNFLUSHED_SEGMENTS {
+            return;
+        }
+        let mut kinds = self.running.values().map(|(kind, _)| *kind);
+        let is_flushing = kinds.any(|kind| kind == MaintenanceKind::SegmentIndex);
+        let ends_stall = |kind| match kind {
+            MaintenanceKind::SegmentIndex => true,
+            MaintenanceKind::ClientTable | MaintenanceKind::Checkpoint => !is_flushing,
+            _ => false,
+        };
+        self.poll_kinds(cx, state_machine, generation, repairer, budget, ends_stall);
+    }
+
+    fn poll_kinds(
+        &mut self,
+        cx: &mut Context,
+        state_machine: &StateMachine,
+        generation: Generation,
+        repairer: &Repairer,
+        budget: &mut Budget,
+        is_wanted: impl Fn(MaintenanceKind) -> bool,
+    ) {
         if self.running.is_empty() {
             return;
         }
@@ -76,6 +111,9 @@ impl MaintenanceRunner {
             let Some((kind, stepper)) = self.running.get_mut(&number) else {
                 continue;
             };
+            if !is_wanted(*kind) {
+                continue;
+            }
             let (pacer, cost) = match kind {
                 MaintenanceKind::SegmentIndex
                 | MaintenanceKind::AccountTable

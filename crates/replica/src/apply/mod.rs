@@ -138,6 +138,9 @@ pub(crate) struct CheckpointSet {
     pub floor: PruneFloor,
     /// Whether this is a restored ledger that runs without an archive. See [`Self::old_runs`].
     pub is_self_contained: bool,
+    /// How many epochs the committed log marks as archived, as a primary last reported. The local
+    /// log may not reach that entry.
+    pub archived_at_primary: u32,
     /// The current manifest without its list of segments. It is set only while the manifest is
     /// intact and an epoch table is missing or damaged. See [`Unread::listing`].
     listing: Option<Manifest>,
@@ -160,6 +163,7 @@ impl CheckpointSet {
             current,
             previous,
             gap,
+            archived_at_primary: 0,
             floor,
             is_self_contained: false,
             listing: None,

@@ -161,6 +161,7 @@ fn safe_epochs(checkpoints: &CheckpointSet, verified_epochs: u32) -> &[Epoch] {
     let logged = checkpoints.state_machine().map_or(0, |state_machine| {
         state_machine.stats().archive.archived_epochs
     });
+    let logged = logged.max(checkpoints.archived_at_primary);
     let safe = logged.min(verified_epochs) as usize;
     let epochs = checkpoints.epochs();
     &epochs[..safe.min(epochs.len())]

@@ -12,13 +12,18 @@
 //! With five clocks known, the two bounds meet. With four, the bounds are apart if two clocks are
 //! wrong in the same direction, and there may be no way to tell which two. Stamping with the upper
 //! bound could then move the log's time permanently into the future. So in that case holds wait,
-//! and other entries are stamped with the lower bound. See `docs/design/time.md`.
+//! and other entries are stamped with the lower bound.
+//!
+//! The log's time never goes back, so a lower bound that is too late does lasting harm. Two rules
+//! guard against that. Only recent readings count, since different clocks may be wrong at different
+//! times. And a replica does not vouch for a large forward step of its own clock until other clocks
+//! confirm it, since one bad time source can step many clocks at once. See `docs/design/time.md`.
 
 use std::time::Duration;
 
 use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 
-use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_UNCERTAINTY};
+use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_STEP, MAX_CLOCK_UNCERTAINTY};
 use crate::context::Context;
 use crate::message::{ClockSample, Ping};
 use crate::{ClockBounds, Now, PeerClockStatus};
@@ -41,6 +46,12 @@ pub(crate) struct Clocks {
     /// When the wall clock last jumped relative to the monotonic clock, which may mean that the
     /// machine was suspended. Replies to pings sent before this time are ignored.
     steady_since: Instant,
+    /// The sum of the wall clock's jumps that no other clocks have confirmed, in nanoseconds. It is
+    /// negative if the clock has been set back, so that correcting it is not taken for a step.
+    stepped: i128,
+    /// The best lower bound that the clocks have given, and when. It stays true as time passes,
+    /// whichever clocks go wrong or fall silent afterwards.
+    proven: Option<Now>,
     peers: [PeerClock; REPLICAS],
 }
 
@@ -58,6 +69,9 @@ struct PeerClock {
     /// Lower bounds: the peer's wall time in a message, and the local instant at which that message
     /// arrived.
     at_least: [Option<Now>; 8],
+    /// For each of those, a local instant at which the message had not been sent yet: that of the
+    /// ping that it echoed. A message with no echo may have been delayed for any time.
+    read_after: [Option<Instant>; 8],
     /// Upper bounds: the peer's wall time when it received a ping, and the local instant at which
     /// that ping was sent.
     at_most: [Option<Now>; 8],
@@ -71,6 +85,8 @@ impl Clocks {
         Self {
             own,
             steady_since: own.instant,
+            stepped: 0,
+            proven: None,
             peers: Default::default(),
         }
     }
@@ -82,11 +98,66 @@ impl Clocks {
         if now.wall - expected > CLOCK_JUMP_THRESHOLD || expected - now.wall > CLOCK_JUMP_THRESHOLD
         {
             self.steady_since = now.instant;
+            self.stepped += i128::from(now.wall.0) - i128::from(expected.0);
             self.peers
                 .iter_mut()
                 .for_each(|peer| peer.at_most.fill(None));
         }
         self.own = now;
+    }
+
+    /// Remembers the present lower bound, and accepts a step of the own clock that enough peers
+    /// confirm. Call it in every gossip period.
+    pub fn poll(&mut self, cx: &Context, reachable: ReplicaSet) {
+        let wrong = cx.quorums.witnesses() - 1;
+        let confirming = self
+            .recent_peer_clocks(cx, reachable)
+            .filter(|clock| self.own.wall - clock.earliest <= MAX_CLOCK_STEP);
+        if confirming.count() >= wrong {
+            self.stepped = self.stepped.min(0);
+        }
+        self.proven = self.combine(cx, reachable, Timestamp(0)).map(|time| Now {
+            instant: cx.now,
+            wall: time.earliest,
+        });
+    }
+
+    /// How far the own clock has stepped forward, if that is too far to believe unconfirmed.
+    fn doubted_step(&self) -> Option<Duration> {
+        let step = Duration::from_nanos(self.stepped.try_into().ok()?);
+        (step > MAX_CLOCK_STEP).then_some(step)
+    }
+
+    /// The own wall clock, less any step that is in doubt. Either this or the clock itself may be
+    /// right, so this serves as a lower reading, and the clock itself as an upper one.
+    fn own_earliest(&self) -> Timestamp {
+        let step = self.doubted_step().unwrap_or_default();
+        Timestamp(self.own.wall.0.saturating_sub(step.as_nanos() as u64))
+    }
+
+    /// What the operator must be told about the clocks, if anything. `logged` is the timestamp at
+    /// the end of the log.
+    pub fn warning(
+        &self,
+        cx: &Context,
+        reachable: ReplicaSet,
+        logged: Timestamp,
+    ) -> Option<String> {
+        if let Some(step) = self.doubted_step() {
+            return Some(format!(
+                "its clock has jumped forward by {} s, which no other clocks confirm; set it right, or if it is right, \
+                 restart this replica",
+                step.as_secs()
+            ));
+        }
+        let lead = logged - self.time(cx, reachable, Timestamp(0))?.latest?;
+        (lead > MAX_CLOCK_STEP).then(|| {
+            format!(
+                "the log's time is {} s ahead of the clocks, so no hold expires until they reach it; if they are \
+                 right, see \"A wrong clock\" in docs/operations.md",
+                lead.as_secs()
+            )
+        })
     }
 
     /// What this replica's own wall clock says, right or wrong.
@@ -102,7 +173,7 @@ impl Clocks {
         };
         ClockSample {
             ping,
-            wall: self.own.wall,
+            wall: self.own_earliest(),
             echoes: self.peers.each_ref().map(|peer| peer.echo),
         }
     }
@@ -116,15 +187,18 @@ impl Clocks {
         let peer = &mut self.peers[from.index()];
         peer.echo = Some((clock_sample.ping, self.own.wall));
         keep(&mut peer.at_least, cx.now, clock_sample.wall);
-        if let Some((Ping { boot, sent }, wall)) = clock_sample.echoes[cx.me.index()]
-            && boot == cx.boot
+        let echo = clock_sample.echoes[cx.me.index()].filter(|(ping, _)| ping.boot == cx.boot);
+        peer.read_after.rotate_right(1);
+        peer.read_after[0] = echo.map(|(ping, _)| Instant(ping.sent));
+        if let Some((Ping { sent, .. }, wall)) = echo
             && Instant(sent) >= self.steady_since
         {
             keep(&mut peer.at_most, Instant(sent), wall);
             // As in NTP, the time for which the peer held the ping is not part of the round trip.
             let round_trip = (cx.now - Instant(sent)).saturating_sub(clock_sample.wall - wall);
-            let offset =
-                seconds_ahead(clock_sample.wall, self.own.wall) + round_trip.as_secs_f64() / 2.0;
+            // The echo has the peer's actual clock, even if its sample leaves out a step.
+            let actual = clock_sample.wall.max(wall);
+            let offset = seconds_ahead(actual, self.own.wall) + round_trip.as_secs_f64() / 2.0;
             peer.status = Some(PeerClockStatus {
                 replica: from,
                 round_trip,
@@ -161,44 +235,66 @@ impl Clocks {
         if reachable.iter().filter(is_known).count() + 1 < cx.quorums.majority() {
             return None;
         }
+        self.combine(cx, reachable, logged)
+    }
+
+    /// The bounds that follow from the recent readings, the remembered bound and the log. Returns
+    /// `None` if too few clocks have been read to give a lower bound.
+    fn combine(&self, cx: &Context, reachable: ReplicaSet, logged: Timestamp) -> Option<Time> {
         let own = Time {
-            earliest: self.own.wall,
+            earliest: self.own_earliest(),
             latest: Some(self.own.wall),
         };
-        let read = |peer: ReplicaId| self.peers[peer.index()].read(cx, reachable.contains(peer));
-        let clocks = cx.peers().iter().filter_map(read).chain([own]).collect();
-        Some(bound(clocks, cx.quorums.witnesses() - 1, logged))
+        let clocks = self
+            .recent_peer_clocks(cx, reachable)
+            .chain([own])
+            .collect();
+        let proven = self.proven.map(|it| run_on(cx, &it, u64::saturating_sub));
+        bound(clocks, cx.quorums.witnesses() - 1, proven, logged)
+    }
+
+    /// Bounds on the clock of each reachable peer that has been read recently.
+    fn recent_peer_clocks(
+        &self,
+        cx: &Context,
+        reachable: ReplicaSet,
+    ) -> impl Iterator<Item = Time> {
+        let peers = reachable.iter().map(|peer| &self.peers[peer.index()]);
+        peers.filter_map(|peer| peer.read(cx))
     }
 }
 
 impl PeerClock {
-    /// Bounds on the peer's clock at the present moment. Each reading is advanced by the local
-    /// monotonic time that has passed since, with an allowance for drift.
-    fn read(&self, cx: &Context, reachable: bool) -> Option<Time> {
-        let run_on = |reading: &Now, drift: fn(u64, u64) -> u64| {
-            let age = cx.now.0.saturating_sub(reading.instant.0);
-            reading.wall + Duration::from_nanos(drift(age, age / cx.tuning.clock_accuracy))
-        };
-        let earliest = self
-            .at_least
-            .iter()
-            .flatten()
-            .map(|it| run_on(it, u64::saturating_sub))
+    /// Bounds on the peer's clock at the present moment, or `None` if it has not been read
+    /// recently. An old reading may be from a time when that clock was wrong. Counting it beside
+    /// the clocks that are wrong now could exceed the number that the bounds allow for.
+    fn read(&self, cx: &Context) -> Option<Time> {
+        let is_new = |instant: Instant| cx.now - instant < cx.tuning.outage_threshold();
+        let lowers = self.at_least.iter().zip(self.read_after);
+        let earliest = lowers
+            .filter_map(|(reading, after)| reading.filter(|_| after.is_some_and(is_new)))
+            .map(|it| run_on(cx, &it, u64::saturating_sub))
             .max()?;
-        let is_new = |reading: &&Now| cx.now - reading.instant < cx.tuning.outage_threshold();
         let uppers = self
             .at_most
             .iter()
             .flatten()
-            .filter(is_new)
-            .map(|it| run_on(it, u64::saturating_add));
+            .filter(|it| is_new(it.instant))
+            .map(|it| run_on(cx, it, u64::saturating_add));
         Some(Time {
             earliest,
             latest: uppers
-                .filter(|&latest| reachable && earliest - latest <= CLOCK_JUMP_THRESHOLD)
+                .filter(|&latest| earliest - latest <= CLOCK_JUMP_THRESHOLD)
                 .min(),
         })
     }
+}
+
+/// Advances a reading by the local monotonic time that has passed since. `drift` adds or subtracts
+/// the allowance for that clock's inaccuracy.
+fn run_on(cx: &Context, reading: &Now, drift: fn(u64, u64) -> u64) -> Timestamp {
+    let age = cx.now.0.saturating_sub(reading.instant.0);
+    reading.wall + Duration::from_nanos(drift(age, age / cx.tuning.clock_accuracy))
 }
 
 /// How many seconds `time` is ahead of `reference`. It is negative if `time` is behind.
@@ -207,8 +303,14 @@ fn seconds_ahead(time: Timestamp, reference: Timestamp) -> f64 {
 }
 
 /// Combines the bounds of several `clocks`, of which at most `wrong` are wrong, into bounds on the
-/// true time. `clocks` must have more than `wrong` elements.
-fn bound(mut clocks: Vec<Time>, wrong: usize, logged: Timestamp) -> Time {
+/// true time. `proven` is a lower bound that was found earlier.
+fn bound(
+    mut clocks: Vec<Time>,
+    wrong: usize,
+    proven: Option<Timestamp>,
+    logged: Timestamp,
+) -> Option<Time> {
+    let includes_a_right_clock = clocks.len() > wrong;
     let mut latest: Vec<_> = clocks.iter().filter_map(|clock| clock.latest).collect();
     latest.sort_unstable();
 
@@ -226,14 +328,27 @@ fn bound(mut clocks: Vec<Time>, wrong: usize, logged: Timestamp) -> Time {
     }
     clocks.sort_unstable_by_key(|clock| clock.earliest);
 
-    let earliest = clocks[clocks.len().saturating_sub(wrong + 1)]
-        .earliest
-        .max(floor);
+    let by_clocks =
+        includes_a_right_clock.then(|| clocks[clocks.len().saturating_sub(wrong + 1)].earliest);
+
+    // A lower bound that is above the upper one shows that too many clocks are wrong, or were.
+    let upper = latest.get(wrong).copied();
+    if let Some((lower, upper)) = by_clocks.zip(upper)
+        && lower - upper > MAX_CLOCK_STEP
+    {
+        return Some(Time {
+            earliest: upper.max(floor),
+            latest: None,
+        });
+    }
+    let proven = proven.filter(|&it| upper.is_none_or(|upper| it - upper <= MAX_CLOCK_SKEW));
+
+    let earliest = by_clocks.max(proven)?.max(floor);
     let latest = latest
         .get(wrong)
         .filter(|&&latest| latest - earliest <= MAX_CLOCK_UNCERTAINTY);
-    Time {
+    Some(Time {
         earliest,
         latest: latest.map(|&latest| latest.max(earliest)),
-    }
+    })
 }

@@ -84,4 +84,10 @@ impl Health {
         self.free_bytes
             .is_some_and(|free| free < cx.tuning.hard_reserve_bytes())
     }
+
+    /// Whether there is room for a few more log blocks, even if the log must not otherwise grow.
+    pub fn has_room_for_controls(&self, cx: &Context) -> bool {
+        self.free_bytes
+            .is_none_or(|free| free >= cx.tuning.last_reserve_bytes())
+    }
 }

@@ -1,6 +1,7 @@
 //! What a replica knows about its cluster: which ledger each member holds, which members are alive
 //! and healthy, whether this one is fit to lead, and what time it is.
 
+pub(crate) mod acks;
 pub(crate) mod clock;
 pub(crate) mod failure_detector;
 pub(crate) mod fitness;

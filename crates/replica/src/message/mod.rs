@@ -116,6 +116,10 @@ pub(crate) enum Body {
 
     /// The root of the sender's receipt tree at one size, and perhaps its signature of that root.
     TreeRoot(Box<TreeRoot>) = 14,
+
+    /// From the primary: how many epochs the committed log marks as archived. A backup whose disk is
+    /// too full to follow the log needs this in order to prune.
+    Archived { epochs: u32 } = 15,
 }
 
 impl Body {
@@ -137,6 +141,7 @@ impl Body {
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
+            Self::Archived { .. } => WireVersion::SAFEGUARDS,
         }
     }
 
@@ -302,6 +307,7 @@ impl Message {
             Body::Announce(_) => "announce",
             Body::CommitHash(_) => "commit-hash",
             Body::TreeRoot(_) => "tree-root",
+            Body::Archived { .. } => "archived",
         }
     }
 }

@@ -11,8 +11,9 @@ use mendlog_vsr::RoleInfo;
 use super::Replica;
 use crate::apply::{ReloadAction, ReloadActions, Situation};
 use crate::archive::Conditions;
+use crate::cluster::acks::Written;
 use crate::cluster::fitness::Condition;
-use crate::message::{Alarms, Gossip};
+use crate::message::{Alarms, Body, Gossip};
 use crate::{Event, FlowStatus, MemoryStatus, PruneReason, Rejection, Role, Status};
 
 impl Replica {
@@ -48,6 +49,7 @@ impl Replica {
             damaged_blocks: self.damaged_blocks(),
             missing_blocks: self.missing_blocks(),
             trouble: self.trouble().unwrap_or_default(),
+            warnings: self.warnings(),
             maintenance: self.applier.maintenance(),
             catch_up: self.applier.catch_up(&self.cx),
             scrub_progress: self.scrubber.progress(checkpoints),
@@ -221,6 +223,8 @@ impl Replica {
         self.fitness
             .observe_disk_full(cx, full || self.is_cluster_full());
         if self.peers.is_gossip_due(&mut self.cx, self.alarms) {
+            let cx = &self.cx;
+            self.clocks.poll(cx, self.peers.detector.reachable(cx));
             self.gossip();
             self.run_periodic_checks();
         }
@@ -323,6 +327,8 @@ impl Replica {
     /// pruning, what to do about lost or diverged tables, and whether to resign.
     fn run_periodic_checks(&mut self) {
         self.adjust_extra_timeout();
+        self.observe_acks();
+        self.report_archived_epochs();
         self.prune();
         if self.has_working_state_machine()
             && let Some(account_table) = self
@@ -386,6 +392,35 @@ impl Replica {
             )
         {
             self.node.resign(reason);
+        }
+    }
+
+    /// Records whether this replica's writes finish, and whether its primary hears it.
+    fn observe_acks(&mut self) {
+        let cx = &self.cx;
+        let durable = self.superblock_writer.durable();
+        let written = Written {
+            log: self.log.flushed(),
+            superblock: (durable.head, durable.hard_state),
+        };
+        let has_more_to_write = self.log.unwritten_blocks() > 0
+            || written.superblock != (self.log.recordable(), self.node.hard_state());
+        self.acks.observe_disk(cx, written, has_more_to_write);
+
+        let is_unheard = self
+            .peers
+            .gossip(cx)
+            .any(|(_, gossip)| gossip.role == Role::Primary && !gossip.hears.contains(cx.me));
+        self.acks.observe_primary(cx, is_unheard);
+    }
+
+    /// On the primary, tells the backups how many epochs the log marks as archived.
+    fn report_archived_epochs(&mut self) {
+        let state_machine = self.applier.checkpoints.state_machine();
+        let epochs = state_machine.map_or(0, |it| it.stats().archive.archived_epochs);
+        if epochs > 0 && self.role() == Role::Primary {
+            self.cx
+                .broadcast(self.cx.peers(), Body::Archived { epochs });
         }
     }
 

@@ -315,6 +315,7 @@ impl Replica {
                 let state_machine = self.applier.checkpoints.state_machine();
                 self.notary.on_root(cx, from, *root, state_machine);
             }
+            Body::Archived { epochs } => self.applier.checkpoints.archived_at_primary = epochs,
             Body::RequestBlocks(request) => self.on_request_blocks(from, request),
             Body::Blocks(response) if response.asker == cx.boot => {
                 self.repairer

@@ -28,6 +28,7 @@ use unreadable::Unreadable;
 use crate::apply::{Applier, Need, ReloadAction, ReloadActions};
 use crate::archive::{Archiver, Pruner, ReplicaContext, removable};
 use crate::budget::Budget;
+use crate::cluster::acks::AckMonitor;
 use crate::cluster::clock::Clocks;
 use crate::cluster::fitness::Fitness;
 use crate::cluster::founder::Founder;
@@ -98,6 +99,7 @@ pub struct Replica {
     peers: Peers,
     health: Health,
     fitness: Fitness,
+    acks: AckMonitor,
     alarms: Alarms,
     /// Why writes are halted, if they are.
     halt: Option<Rejection>,
@@ -294,6 +296,7 @@ impl Replica {
             peers: Peers::default(),
             health: Health::default(),
             fitness: Fitness::default(),
+            acks: AckMonitor::default(),
             alarms: Alarms::default(),
             halt: None,
             active: None,
@@ -429,7 +432,12 @@ impl Replica {
         // Stop copying the log if the disk is nearly full, unless only a few blocks are needed to
         // join the view. Joining the view lets reads continue.
         let joining = (1..=self.cx.tuning.window_blocks).contains(&self.log.short_of_start());
-        if self.health.must_not_grow(&self.cx) && !joining {
+        // While full disks halt writes, the log grows only by the entry that lets history be pruned.
+        // Take that too, or it could not commit, and the disks would stay full.
+        let finishing = self.is_cluster_full()
+            && self.health.has_room_for_controls(&self.cx)
+            && target.blocks <= self.log.head().blocks + self.cx.tuning.window_blocks;
+        if self.health.must_not_grow(&self.cx) && !joining && !finishing {
             return;
         }
         let starved = self.puller.is_starved(&self.cx);
@@ -764,7 +772,8 @@ impl Replica {
             sequencer.refuse(cx, rejection);
             // Log an `Archived` entry even when the disks are full. History can be pruned only
             // after such an entry, so refusing it would keep the disks full.
-            let can_log = rejection == Rejection::DisksFull && !self.health.must_not_grow(cx);
+            let can_log =
+                rejection == Rejection::DisksFull && self.health.has_room_for_controls(cx);
             if !can_log || control.is_none() {
                 return;
             }
@@ -876,6 +885,8 @@ impl Replica {
             && self.superblock_writer.state().critical.truncations != self.log.truncations();
         if !self.health.must_not_grow(cx) && !is_skip_unrecorded {
             applier.poll_growth(cx, &self.repairer, &mut self.budget);
+        } else if !is_skip_unrecorded {
+            applier.poll_stalling_tasks(cx, &self.repairer, &mut self.budget, self.log.commit());
         }
         let removable = removable(&applier.checkpoints, self.archiver.removable_epochs());
         applier.poll_file_gc(cx, self.superblock_writer.critical(), removable);

@@ -3,9 +3,11 @@
 
 use mendlog_base::{Position, ReplicaSet};
 use mendlog_store::{BLOCK_SIZE, BlockRef};
+use mendlog_vsr::TrustLevel;
 
 use super::Replica;
 use crate::Rejection;
+use crate::cluster::acks::AckFailure;
 use crate::message::Alarms;
 
 const BRING_BACK: &str = "start a replica that has it, or put the bytes back from a backup";
@@ -18,6 +20,10 @@ const ARCHIVE_GOES_FURTHER: &str = "has later entries than the disks that the cl
     copies, stop every replica and start on the current disks; if a copy of the cluster wrote those entries, stop the \
     copy, and restart the replicas one at a time";
 const OWN_DISK_FULL: &str = "this replica's disk is full, and the others go on without it; it catches up when there is room";
+const DISK_STALLED: &str = "this replica acknowledges nothing, because writes to its disk fail or do not finish; its \
+    log has any errors; repair or replace the disk";
+const UNHEARD: &str = "this replica acknowledges nothing, because the primary does not hear it; check its connections \
+    to its peers";
 
 impl Replica {
     /// The text for the status's `trouble` field, or `None` if nothing is wrong.
@@ -42,7 +48,13 @@ impl Replica {
                      needs it waits until the archive does"
                 ));
             }
-            None if self.health.must_not_grow(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None if self.health.is_full(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None if let Some(failure) = self.acks.failure(&self.cx) => {
+                return Some(match failure {
+                    AckFailure::DiskStalled => DISK_STALLED.into(),
+                    AckFailure::Unheard => UNHEARD.into(),
+                });
+            }
             None if self.active.is_some() && self.is_closed() => CLOSED.into(),
             None if !loaders.is_empty() && self.cx.now - self.cx.started > self.cx.tuning.grace => {
                 format!(
@@ -52,9 +64,18 @@ impl Replica {
             None if self.founder.has_only_a_log() => {
                 format!("{}; {SUPERBLOCK_LOST}", self.why_no_view()?)
             }
-            None => format!("{}; {LAST_RESORT}", self.why_no_view()?),
+            None if let Some(why) = self.why_no_view() => format!("{why}; {LAST_RESORT}"),
+            None => self.why_no_commits()?,
         };
         Some(format!("writes are refused: {why}"))
+    }
+
+    /// What the operator must put right, although this replica may still serve.
+    pub(super) fn warnings(&self) -> Vec<String> {
+        let reachable = self.peers.detector.reachable(&self.cx);
+        let logged = self.log.head().time;
+        let clocks = self.clocks.warning(&self.cx, reachable, logged);
+        clocks.into_iter().collect()
     }
 
     fn is_closed(&self) -> bool {
@@ -163,6 +184,35 @@ impl Replica {
             format!(
                 "replicas {reachable:?} have not been able to form a view; it takes {needed} whose disks are not \
                  empty, and hold between them all that may have been acknowledged; {advice}"
+            )
+        })
+    }
+
+    /// Why nothing can commit although views form, if that is so: the majority includes a replica
+    /// that is still rebuilding, whose acks do not count yet.
+    fn why_no_commits(&self) -> Option<String> {
+        let cx = &self.cx;
+        let is_rebuilding = |trust_level, alarms: Alarms| {
+            trust_level != TrustLevel::CaughtUp && alarms.fetching.is_some()
+        };
+        let mut in_touch = self.peers.detector.reachable(cx).with(cx.me);
+        let mut rebuilding = ReplicaSet::NONE;
+        if is_rebuilding(self.node.trust_level(), self.alarms) {
+            rebuilding.insert(cx.me);
+        }
+        for (peer, gossip) in self.peers.gossip(cx) {
+            // The primary may hear replicas that this one does not.
+            in_touch = in_touch.iter().chain(gossip.hears.iter()).collect();
+            if is_rebuilding(gossip.trust_level, gossip.alarms) {
+                rebuilding.insert(peer);
+            }
+        }
+        let counting = in_touch.minus(rebuilding);
+        let needed = cx.quorums.majority();
+        (!rebuilding.is_empty() && counting.len() < needed).then(|| {
+            format!(
+                "only replicas {counting:?} can acknowledge, and it takes {needed}; wait for replicas {rebuilding:?} \
+                 to rebuild, or start the others"
             )
         })
     }

@@ -69,6 +69,8 @@ pub struct Status {
     /// Why writes are being refused, and what the operator can do about it. It is empty if nothing
     /// is wrong.
     pub trouble: String,
+    /// What the operator must put right, although it does not keep this replica from serving.
+    pub warnings: Vec<String>,
     /// How many maintenance tasks are running: flushes, compactions and checkpoints.
     pub maintenance: usize,
     /// The progress of a state transfer, if one is under way.

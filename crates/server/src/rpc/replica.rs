@@ -122,6 +122,7 @@ fn status(shared: &Shared, status: Status) -> api::GetStatusResponse {
         repair_bytes: status.counters.repair_bytes,
         catch_up_bytes: status.counters.catch_up_bytes,
         trouble: status.trouble,
+        warnings: status.warnings,
         incarnation: status.incarnation,
         restored_position: status.restored_at.unwrap_or_default().0,
         closed: status.closed,

@@ -2,8 +2,8 @@
 //!
 //! A hold can last its full timeout by the log's timestamps and still expire early in real time, if
 //! the log's time stood still and then jumped. This checker detects such early expiries. The
-//! guarantee requires a quorum of replicas whose clocks have always been right (four of six), so
-//! the checker stops once too many clocks have been wrong.
+//! guarantee requires a quorum of replicas whose clocks are right (four of six), so the checker
+//! stops once too many clocks have been wrong at one time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,8 +28,12 @@ const MAX_AHEAD: Duration = seconds(2);
 /// Records when requests were really sent and committed, and which clocks have been wrong.
 #[derive(Default)]
 pub(crate) struct RealTimeChecker {
-    /// The replicas that have ever run with a wrong clock.
+    /// The replicas that are running with a wrong clock, or recently were.
     pub(crate) wrong: ReplicaSet,
+    /// When each replica last ran with a wrong clock.
+    wrong_at: BTreeMap<ReplicaId, Duration>,
+    /// The most clocks that have been wrong at one time.
+    most_wrong: usize,
     /// The largest error seen on any clock that counts as right. A clock counts as right if its
     /// error is within [`MAX_RIGHT_ERROR`].
     error: Duration,
@@ -42,14 +46,32 @@ pub(crate) struct RealTimeChecker {
 impl RealTimeChecker {
     /// Whether few enough clocks have been wrong for the guarantee on expiry to apply.
     pub(crate) fn is_running(&self, setup: &Setup) -> bool {
-        setup.everyone().minus(self.wrong).len() >= setup.quorum()
+        setup.everyone().len() - self.most_wrong >= setup.quorum()
     }
 
-    pub(crate) fn observe_clock(&mut self, replica: ReplicaId, clock: Clock) {
-        match Duration::from_nanos(clock.skew.unsigned_abs()) {
-            error if error > MAX_RIGHT_ERROR => self.wrong.insert(replica),
-            error => self.error = self.error.max(error),
+    /// A clock that has been corrected still counts as wrong for this long, since its peers use their
+    /// readings of it for sixteen timeouts.
+    pub(crate) fn correction_delay(setup: &Setup) -> Duration {
+        setup.tuning.timeout * 17
+    }
+
+    pub(crate) fn observe_clock(
+        &mut self,
+        setup: &Setup,
+        replica: ReplicaId,
+        clock: Clock,
+        now: Duration,
+    ) {
+        let error = Duration::from_nanos(clock.skew.unsigned_abs());
+        if error > MAX_RIGHT_ERROR {
+            self.wrong_at.insert(replica, now);
+        } else {
+            self.error = self.error.max(error);
         }
+        self.wrong_at
+            .retain(|_, at| now - *at < Self::correction_delay(setup));
+        self.wrong = self.wrong_at.keys().copied().collect();
+        self.most_wrong = self.most_wrong.max(self.wrong.len());
     }
 
     pub(crate) fn observe_sent(&mut self, request: RequestId, now: Duration) {

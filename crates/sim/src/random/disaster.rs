@@ -281,6 +281,7 @@ impl Nemesis {
             let everyone = cluster.all();
             let refused = cluster.world.those(|machine| machine.foreign);
             cluster.wipe(numbers(refused)).start(everyone.clone());
+            self.correct_too_many_wrong_clocks(cluster);
             cluster.run_until("all replicas count", |cluster| {
                 everyone.iter().all(|&it| cluster.is_caught_up(it))
             });

@@ -151,6 +151,10 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     if rng.one_in(4) {
         nemesis.split_clocks(&mut cluster);
     }
+    // Seeds below 1,000 keep their workloads, since regression tests use them.
+    if seed >= 1000 && seed.is_multiple_of(13) {
+        nemesis.mislead_clocks_in_turn(&mut cluster);
+    }
     // Draw the number of restores only if there is an archive. This is the last draw from `rng`, so
     // whether it happens does not affect the seed's other choices.
     let restores = if setup.buckets > 0 {
@@ -289,6 +293,7 @@ impl Nemesis {
     fn finish(&mut self, cluster: &mut Cluster) {
         self.prepare_core(cluster, cluster.world.setup.everyone());
         heal_buckets(&mut cluster.world);
+        self.correct_too_many_wrong_clocks(cluster);
         cluster.clients.iter_mut().for_each(Clients::wind_down);
         let done = |cluster: &Cluster| cluster.clients.as_ref().is_none_or(Clients::are_done);
         let served = cluster.wait(Cluster::RECOVERY * 2, millis(100), done);

@@ -11,6 +11,7 @@ use mendlog_store::BLOCK_SIZE;
 
 use super::archive::{await_healthy_buckets, heal_buckets_if_needed, scrub_despite_bucket_faults};
 use super::nemesis::Nemesis;
+use crate::check::RealTimeChecker;
 use crate::check::{Guarantee, ensure};
 use crate::{
     Cluster, Corruption, DiskCondition, Mark, SimulatedDisk, millis, numbers, seconds, transfer,
@@ -159,6 +160,55 @@ impl Nemesis {
             .run_for(self.rng.about(seconds(2)));
         self.prepare_core(cluster, everyone);
         set_right(cluster.run_for(seconds(3)));
+    }
+
+    /// Sets different clocks wrong one after another, never more at once than the guarantee allows.
+    /// Some of the replicas stay silent after their clocks have been corrected, so that their peers
+    /// are left with the wrong readings.
+    pub(super) fn mislead_clocks_in_turn(&mut self, cluster: &mut Cluster) {
+        let everyone = cluster.world.setup.everyone();
+        let minority = everyone.len() - cluster.world.setup.quorum();
+        self.prepare_core(cluster, everyone);
+        await_health(cluster);
+        let most = self.rng.of(&[50, 50, 100_000]);
+        let error = self.rng.scale(1..=most) as i64 * self.rng.of(&[-1, 1, 1]);
+        let mut silent = Vec::new();
+        for turn in 0..3 {
+            for machine in &mut cluster.world.machines {
+                machine.clock.skew = 0;
+            }
+            cluster.run_for(RealTimeChecker::correction_delay(&cluster.world.setup) + millis(10));
+            let heard = numbers(everyone)
+                .into_iter()
+                .filter(|it| !silent.contains(it));
+            let wrong = self.rng.several(minority, heard);
+            if turn < 2 {
+                cluster.jump_clock(wrong.clone(), error).run_for(seconds(1));
+            }
+            if turn == 0 {
+                silent = wrong;
+                cluster.stop(silent.clone());
+            }
+        }
+        self.prepare_core(cluster, everyone);
+    }
+
+    /// If more clocks are far off than the guarantee allows, the replicas may refuse holds until the
+    /// operator acts. This does what their status then asks: it corrects the clocks, and restarts the
+    /// replicas.
+    pub(super) fn correct_too_many_wrong_clocks(&mut self, cluster: &mut Cluster) {
+        let everyone = cluster.world.setup.everyone();
+        let far_off = cluster
+            .world
+            .those(|machine| machine.clock.skew.unsigned_abs() > 10_000_000_000);
+        if everyone.minus(far_off).len() >= cluster.world.setup.quorum() {
+            return;
+        }
+        cluster.stop(numbers(far_off));
+        for replica in far_off.iter() {
+            cluster.world.machine(replica).clock.skew = 0;
+        }
+        cluster.start(numbers(far_off));
     }
 
     /// Commits writes on a subset of the replicas, often a bare quorum and sometimes in a new view,

@@ -362,7 +362,8 @@ impl World {
             return;
         };
         let now = process.now(machine.clock, self.now);
-        self.real_time.observe_clock(me, machine.clock);
+        self.real_time
+            .observe_clock(&self.setup, me, machine.clock, self.now);
         let ticks = process
             .replica
             .poll(now, &mut effects)

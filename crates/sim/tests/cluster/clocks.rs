@@ -2,9 +2,9 @@
 //! `assert_guarantees_hold` checks each expiry against real time.
 
 use mendlog_base::ReplicaId;
-use mendlog_ledger::Outcome;
+use mendlog_ledger::{Operation, Outcome, Transfer};
 use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability};
-use mendlog_sim::{Cluster, Messages, RuleAction, hold, millis, seconds, transfer};
+use mendlog_sim::{Clock, Cluster, Messages, RuleAction, hold, millis, seconds, transfer};
 
 use crate::fixtures::*;
 
@@ -209,13 +209,16 @@ fn case_13_silent_peers_clock_samples_are_not_trusted_after_a_suspension_even_if
 #[test]
 fn case_13_clock_samples_from_before_a_suspension_are_not_trusted_when_their_peers_return() {
     let mut cluster = six();
+    // Set C's clock back before the pause. Otherwise its gossip from during the pause would prove
+    // the right time to B, and there would be no doubt.
     cluster
         .run_for(seconds(1))
         .cut([E, F], [B])
         .pause([B])
+        .jump_clock([C], -10)
         .run_for(seconds(10));
     cluster
-        .jump_clock([B, C], -10)
+        .jump_clock([B], -10)
         .world
         .resume(ReplicaId(B), true);
     cluster
@@ -322,8 +325,10 @@ fn case_13_two_slow_clocks_expire_no_hold_early_when_two_right_ones_fall_silent(
     // log's last timestamp. The log then cannot show that they are slow. Only the last clock
     // readings from E and F, which then stop, can show it.
     cluster
+        .stop(ALL)
         .jump_clock(ALL, 86_400)
         .jump_clock([C, D], -3600)
+        .start(ALL)
         .run_for(seconds(2));
     cluster.stop([E, F]).run_for(seconds(10));
 
@@ -375,4 +380,131 @@ fn case_13_two_fast_clocks_among_four_expire_no_hold() {
         cluster.commit(transfer(1, 2, 100)).position,
         held.position + 1
     );
+}
+
+const DAY: i64 = 86_400;
+
+#[test]
+fn a_silent_peers_clock_that_was_wrong_does_not_count_beside_one_that_is_wrong_now() {
+    // The smaller error is below the size of step that a replica doubts by itself.
+    for error in [50, DAY] {
+        let mut cluster = six();
+        cluster.commit(hold(1, 2, 100, 40));
+        for replica in [E, F] {
+            cluster.jump_clock([replica], error).reboot([replica]);
+        }
+        cluster.run_for(seconds(1)).stop([E, F]);
+        cluster.jump_clock([E, F], -error).run_for(seconds(5));
+
+        cluster.jump_clock([D], error).reboot([D]);
+        cluster.run_for(seconds(3)).commit(transfer(1, 2, 1));
+        assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+    }
+}
+
+#[test]
+fn gossip_that_was_delayed_from_when_a_clock_was_wrong_does_not_count() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 40));
+    let gossip = Messages::of("gossip").from([E, F]).to([A]);
+    cluster.hold(gossip.clone()).jump_clock([E, F], 50);
+    cluster.run_for(seconds(1)).jump_clock([E, F], -50);
+    let delayed = cluster.take_held(gossip);
+    cluster.heal().run_for(seconds(5));
+
+    cluster.jump_clock([D], 50).run_for(seconds(1));
+    cluster.deliver(delayed).run_for(seconds(1));
+    assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+}
+
+#[test]
+fn clocks_that_step_forward_together_do_not_move_the_logs_time() {
+    for wrong in 3..=6 {
+        let mut cluster = six();
+        cluster.commit(hold(1, 2, 100, 3600));
+        let wrong = &ALL[..wrong];
+        cluster.jump_clock(wrong.to_vec(), 40 * DAY);
+        cluster.run_for(seconds(4)).commit(transfer(1, 2, 1));
+        assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+        assert!(cluster.status(A).warnings[0].contains("jumped forward by 3456000 s"));
+
+        cluster.jump_clock(wrong.to_vec(), -40 * DAY);
+        cluster.run_for(seconds(1)).commit(hold(1, 2, 100, 2));
+        assert_eq!(cluster.run_for(seconds(4)).status(B).open_holds, 1);
+        assert!(ALL.iter().all(|&it| cluster.status(it).warnings.is_empty()));
+    }
+}
+
+#[test]
+fn three_clocks_that_are_wrong_from_the_start_put_the_time_in_doubt() {
+    let mut cluster = six();
+    cluster.commit(hold(1, 2, 100, 3600));
+    for replica in [D, E, F] {
+        cluster.jump_clock([replica], DAY).reboot([replica]);
+        cluster.run_for(seconds(1));
+    }
+
+    cluster.commit(transfer(1, 2, 1));
+    assert_eq!(cluster.status(B).open_holds, 1, "the hold expired early");
+}
+
+#[test]
+fn a_step_that_corrects_a_clock_is_believed_if_others_confirm_it_or_after_a_restart() {
+    let mut cluster = six();
+    cluster.jump_clock([E, F], -DAY).reboot([E, F]);
+    cluster.run_for(seconds(1)).jump_clock([E, F], DAY);
+    assert!(cluster.run_for(seconds(1)).status(F).warnings.is_empty());
+
+    let request = cluster.jump_clock(ALL, DAY).request(hold(1, 2, 100, 600));
+    assert_eq!(
+        cluster.ask(A, Call::Write(request.clone())),
+        Err(Rejection::Unavailable(Unavailability::ClockInDoubt))
+    );
+    cluster.reboot([E, F]).write(&request);
+    cluster.run_for(seconds(1));
+    assert!(ALL.iter().all(|&it| cluster.status(it).warnings.is_empty()));
+}
+
+#[test]
+fn the_status_says_that_the_logs_time_is_ahead_of_the_clocks() {
+    let mut cluster = six();
+    cluster.stop(ALL).jump_clock(ALL, DAY).start(ALL);
+    cluster.run_for(seconds(2)).commit(transfer(1, 2, 1));
+
+    cluster.jump_clock(ALL, -DAY).run_for(seconds(3));
+    assert!(cluster.status(C).warnings[0].contains("ahead of the clocks"));
+}
+
+/// One site is down, so the primary cannot be replaced while its machine is suspended. Both its
+/// clocks stand still. When it wakes, a hold reaches it before its peers' messages do.
+#[test]
+#[should_panic(expected = "a hold of 15 s expired after 2 s")]
+fn known_bug_c19_a_hold_that_a_suspended_primary_stamps_on_waking_lasts_its_timeout() {
+    let mut cluster = six();
+    cluster.stop([E, F]).commit(transfer(1, 2, 1));
+    cluster.run_for(seconds(1)).cut([B, C, D], [A]).settle();
+    cluster.pause([A]).run_for(seconds(20)).jump_clock([A], -20);
+    let token = cluster.submit(A, hold(1, 2, 100, 15));
+    cluster.run_for(millis(1)).world.resume(ReplicaId(A), true);
+    cluster.run_for(millis(10)).heal().response(token).unwrap();
+
+    let open_holds = cluster.run_for(seconds(2)).status(B).open_holds;
+    assert_eq!(open_holds, 1, "a hold of 15 s expired after 2 s");
+}
+
+#[test]
+#[should_panic(expected = "a dated payment was not served")]
+fn known_bug_e19_four_replicas_with_two_slow_clocks_serve_dated_payments() {
+    // Three hours pass while all six are stopped, and the clocks of C and D lose two of them.
+    let mut cluster = six();
+    cluster.stop(ALL).jump_clock(ALL, 3 * 3600);
+    split(&mut cluster, -2 * 3600);
+    let now = Clock::TRUE.wall(cluster.world.now()) + seconds(3 * 3600);
+    let request = cluster.request_all([Operation::Transfer(Transfer {
+        created_at: Some(now),
+        ..transfer(1, 2, 1)
+    })]);
+
+    let answer = cluster.ask(A, Call::Write(request));
+    assert!(answer.is_ok(), "a dated payment was not served: {answer:?}");
 }

@@ -1,10 +1,12 @@
 //! Full disks: writes are refused for the right reason, while reads and repair continue.
 
-use mendlog_ledger::Operation;
+use mendlog_ledger::{AccountId, Caller, Operation};
 use mendlog_replica::{Call, Event, Rejection};
 use mendlog_sim::{
-    Cluster, Messages, Setup, SimulatedDisk, check_write_to_full_disks, millis, seconds, transfer,
+    Cluster, Messages, Setup, SimulatedDisk, account, check_write_to_full_disks, millis, seconds,
+    transfer,
 };
+use mendlog_state::Query;
 
 use crate::fixtures::*;
 
@@ -194,4 +196,66 @@ fn a_random_run_fails_if_disks_that_stayed_full_take_a_write() {
     let reserve = cluster.world.setup.tuning.reserve_bytes;
     cluster.leave_room(ALL, reserve * 7 / 8);
     check_write_to_full_disks(&mut cluster, &[Operation::Transfer(transfer(1, 2, 1))]);
+}
+
+#[test]
+fn a_restart_on_full_disks_replays_all_the_segments_since_the_checkpoint() {
+    let mut cluster = six_tiny();
+    // So many accounts make a snapshot large, and checkpoints several segments apart.
+    let accounts = (100..6100).map(|id| Operation::Account(account(id)));
+    cluster.commit_all(accounts);
+    let segment_blocks = cluster.world.setup.geometry.segment_blocks as u64;
+    let entries_since_checkpoint = |cluster: &Cluster| {
+        let status = cluster.status(A);
+        status.commit - status.checkpoint
+    };
+    cluster.run_for(seconds(2));
+    for _ in 0..200 {
+        if entries_since_checkpoint(&cluster) > segment_blocks * 3 {
+            break;
+        }
+        cluster.commit_blocks(1).run_for(millis(200));
+    }
+    let x = cluster.commit(transfer(1, 2, 100));
+    assert!(entries_since_checkpoint(cluster.run_for(seconds(1))) > segment_blocks * 3);
+
+    let reserve = cluster.world.setup.tuning.reserve_bytes;
+    cluster.stop(ALL).leave_room(ALL, reserve / 4).start(ALL);
+    assert_eq!(cluster.run_for(seconds(3)).status(A).applied, x.position);
+    assert_eq!(cluster.balance(2), 100);
+}
+
+/// Asserts that some replica answers a read.
+#[track_caller]
+fn assert_reads_go_on(cluster: &mut Cluster, among: &[u8]) {
+    let read = Call::Read(Caller::Operator, Query::Accounts(vec![AccountId(2)]));
+    let is_answered = among
+        .iter()
+        .any(|&it| cluster.ask(it, read.clone()).is_ok());
+    assert!(is_answered, "no replica answers a read");
+}
+
+#[test]
+#[should_panic(expected = "no replica answers a read")]
+fn known_bug_e5_reads_go_on_when_three_disks_fill_completely_and_the_primary_restarts() {
+    let mut cluster = six();
+    cluster.settle().leave_room([D, E, F], 0);
+    let write = cluster.submit(A, transfer(1, 2, 1));
+    assert_eq!(cluster.response(write), Err(Rejection::DisksFull));
+
+    cluster.reboot([A]).run_for(seconds(10));
+    assert_reads_go_on(&mut cluster, &ALL);
+}
+
+#[test]
+#[should_panic(expected = "no replica answers a read")]
+fn known_bug_e5_reads_go_on_when_two_full_disks_have_fallen_behind_and_the_primary_dies() {
+    let mut setup = Setup::of(6);
+    setup.tuning.window_blocks = 64;
+    let reserve = setup.tuning.reserve_bytes;
+    let mut cluster = Cluster::led_by(A, setup);
+    cluster.leave_room([E, F], reserve / 4).run_for(seconds(2));
+    cluster.commit_blocks(100).stop([A]).run_for(seconds(10));
+
+    assert_reads_go_on(&mut cluster, &[B, C, D, E, F]);
 }

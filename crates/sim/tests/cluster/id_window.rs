@@ -274,7 +274,11 @@ fn a_payment_is_not_refused_for_its_date_while_the_clocks_disagree() {
     let request = cluster.request(payment);
     cluster.assert_refused(replicas([A]), &Call::Write(request.clone()));
 
-    cluster.jump_clock([C, D], 3 * 3600).run_for(seconds(5));
+    // No clock that did not step is left to confirm these steps, so that takes a restart.
+    cluster
+        .jump_clock([C, D], 3 * 3600)
+        .reboot([C, D])
+        .run_for(seconds(5));
     assert_eq!(*cluster.write(&request).outcomes, [Outcome::Accepted]);
 }
 

@@ -28,6 +28,7 @@ mod offline_tools;
 mod old_reads;
 mod operator_steps;
 mod pruning;
+mod readiness;
 mod receipts;
 mod recompute;
 mod recovery;

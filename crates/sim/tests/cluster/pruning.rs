@@ -269,6 +269,40 @@ fn disks_that_filled_while_the_archive_was_down_make_room_when_it_returns() {
         .assert_holds(paid);
 }
 
+/// Starts three replicas with a reserve so small that pruning frees more than all of it. They end
+/// several epochs while the archive is down.
+fn small_reserve_and_no_archive() -> (Cluster, u64) {
+    let mut setup = archived(3, Duration::MAX);
+    let reserve = 256 << 10;
+    setup.tuning.reserve_bytes = reserve;
+    let mut cluster = Cluster::led_by(A, setup);
+    pass_epochs(cut_off_from_archive(&mut cluster, [A, B, C]), 8);
+    (cluster, reserve)
+}
+
+#[test]
+fn disks_that_went_below_half_the_reserve_make_room_when_the_archive_returns() {
+    let (mut cluster, reserve) = small_reserve_and_no_archive();
+    cluster
+        .leave_room([A, B, C], reserve / 4)
+        .run_for(seconds(2));
+
+    cut_off_from_archive(&mut cluster, []).run_for(seconds(30));
+    assert!(cluster.status(A).pruned > Position(0), "nothing was pruned");
+    cluster.assert_serves().assert_converges();
+}
+
+#[test]
+fn a_full_backup_that_the_others_left_behind_makes_room_when_the_archive_returns() {
+    let (mut cluster, reserve) = small_reserve_and_no_archive();
+    cluster.leave_room([C], reserve / 4).run_for(seconds(2));
+    cluster.commit_blocks(2);
+
+    cut_off_from_archive(&mut cluster, []).run_for(seconds(30));
+    assert!(cluster.status(C).pruned > Position(0), "nothing was pruned");
+    cluster.assert_converges();
+}
+
 #[test]
 fn an_empty_replica_catches_up_from_its_peers_floor_without_the_archive() {
     let (mut cluster, paid) = six_pruned();

@@ -58,7 +58,12 @@ fn every_cycle_can_be_read_after_pruning_and_a_restart() {
         assert_eq!(cycle.last, ends[round as usize - 1] + (1 - number % 2));
         assert_eq!(received, u128::from(number % 2 * round * BANKS));
     }
-    assert!(cluster.status(A).counters.old_reads > 0);
+    // Each read went to a replica that was chosen at random.
+    assert!(
+        [A, B, C]
+            .iter()
+            .any(|&it| cluster.status(it).counters.old_reads > 0)
+    );
     cluster.assert_guarantees_hold();
 }
 

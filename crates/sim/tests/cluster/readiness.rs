@@ -1,0 +1,67 @@
+//! A replica whose acks do not reach the primary, or a cluster that cannot commit, must say so.
+
+use mendlog_base::ReplicaId;
+use mendlog_sim::{Cluster, Messages, millis, seconds, transfer};
+
+use crate::fixtures::*;
+
+/// Asserts that exactly the replicas in `whom` report trouble, and that it mentions `text`.
+#[track_caller]
+fn assert_trouble(cluster: &Cluster, whom: &[u8], text: &str) {
+    for replica in ALL {
+        let trouble = cluster.status(replica).trouble;
+        if whom.contains(&replica) {
+            assert!(trouble.contains(text), "r{replica} says {trouble:?}");
+        } else {
+            assert_eq!(trouble, "", "r{replica}");
+        }
+    }
+}
+
+#[test]
+fn a_backup_whose_disk_finishes_no_write_reports_trouble() {
+    let mut cluster = six();
+    let until = cluster.world.now() + seconds(5);
+    for replica in [E, F] {
+        cluster.world.machine(ReplicaId(replica)).stalled_until = until;
+    }
+    cluster.commit(transfer(1, 2, 1));
+
+    assert_trouble(cluster.run_for(seconds(3)), &[E, F], "writes to its disk");
+    assert_trouble(cluster.run_for(seconds(3)), &[], "");
+}
+
+#[test]
+fn a_backup_that_is_just_below_its_reserve_reports_trouble() {
+    let mut cluster = six();
+    let nearly_full = cluster.world.setup.tuning.reserve_bytes - 1;
+    cluster.leave_room([E, F], nearly_full).run_for(seconds(2));
+
+    assert_trouble(&cluster, &[E, F], "disk is full");
+}
+
+#[test]
+fn a_backup_that_the_primary_does_not_hear_reports_trouble() {
+    let mut cluster = six();
+    cluster.cut([E, F], [A, B, C, D]).run_for(seconds(4));
+
+    assert_trouble(&cluster, &[E, F], "does not hear it");
+    assert_trouble(cluster.heal().run_for(seconds(1)), &[], "");
+}
+
+#[test]
+fn every_replica_reports_trouble_while_the_fourth_is_rebuilding() {
+    let mut cluster = with_checkpoints();
+    cluster.lose(Messages::of("blocks").to([D]));
+    cluster.begin_rebuild(D).stop([E, F]).run_for(seconds(1));
+
+    for _ in 0..30 {
+        cluster.run_for(millis(100));
+        for replica in [A, B, C] {
+            let trouble = cluster.status(replica).trouble;
+            assert!(trouble.contains("to rebuild"), "r{replica}: {trouble:?}");
+        }
+    }
+    cluster.clear_rules_for("blocks").assert_serves();
+    assert_eq!(cluster.run_for(seconds(1)).status(A).trouble, "");
+}
