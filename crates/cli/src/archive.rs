@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use mendlog_archive::{Bucket, BucketError, Identity, MetadataError, OutageCause, PutMode, Task};
 use mendlog_replica::ArchiveConfig;
-use mendlog_replica::restore::{Host, RestoreError, Stage};
+use mendlog_replica::restore::{Branch, Host, RestoreError, Stage};
 use mendlog_server::{ArchiveUrl, Handle, IfAbsent};
 use mendlog_store::BLOCK_SIZE;
 use parking_lot::Mutex;
@@ -168,6 +168,14 @@ pub fn explain(error: RestoreError) -> Error {
         ),
         RestoreError::Salvage(..) | RestoreError::Forked(_) => {
             failure.help("a disk or a store may be from a copy of the cluster; try without each in turn")
+        }
+        RestoreError::TwoLogs(branches) => {
+            let failure = branches.iter().fold(failure, |failure, branch| {
+                let Branch { hash, position, time } = branch;
+                let time = crate::output::time(time.0);
+                failure.help(format!("`mendlog restore --branch {hash}` keeps the log that has position {position} at {time}"))
+            });
+            failure.help("see \"Two logs in one store\" in docs/archive.md")
         }
         RestoreError::BeyondEnd(_) => failure.help("give an earlier position, or the other store, or disks with --salvage"),
         RestoreError::Missing(_) => failure.help("give every store and every disk that you have, or choose an earlier point"),

@@ -1,4 +1,5 @@
 //! `mendlog archive verify`: reads the archive back and verifies it, and can replay its log.
+//! `mendlog archive repair`: recomputes an epoch's tables that no store has intact.
 //! `mendlog archive accept-loss`: lets writes resume although archived entries are lost.
 
 use std::path::{Path, PathBuf};
@@ -20,7 +21,7 @@ use crate::{data, signals};
 /// The most damaged ranges that are listed for one epoch.
 const MAX_LISTED: usize = 10;
 
-/// Check the archive, or accept that some of it is lost
+/// Check or repair the archive, or accept that some of it is lost
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -30,7 +31,51 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Action {
     Verify(Verify),
+    Repair(Repair),
     AcceptLoss(AcceptLoss),
+}
+
+/// Recompute an epoch's indexes from its log, and upload what the stores lack of them
+///
+/// Use it when `mendlog status` or `mendlog archive verify` says that an index has no intact copy.
+/// The cluster may be running. It needs a key that can write, and as much memory as a replica.
+#[derive(clap::Args)]
+struct Repair {
+    #[command(flatten)]
+    archive: ArchiveFlags,
+    /// The epoch's number, from 0
+    #[arg(long, value_name = "N")]
+    epoch: usize,
+    /// Where to keep a checkpoint or two, and the epoch's indexes [default: TMPDIR]
+    #[arg(long, value_name = "DIR")]
+    scratch: Option<PathBuf>,
+    #[command(flatten)]
+    format: Format,
+}
+
+impl Repair {
+    fn run(&self, scratch: &Path) -> Result {
+        let buckets = self.archive.open_with_retries()?;
+        if buckets.is_empty() {
+            return Err(Error::new("--archive is needed").exit(Exit::Usage));
+        }
+        let check = ArchiveCheck::open(&buckets, None).map_err(explain)?;
+        let epoch = self.epoch;
+        if epoch >= check.epochs().len() {
+            return Err(Error::new(format!("the archive has no epoch {epoch}"))
+                .help("`mendlog archive verify` lists its epochs")
+                .exit(Exit::Usage));
+        }
+        let disk = FileDisk::open(scratch).map_err(|error| data::unusable(scratch, error))?;
+        let progress = Progress::default();
+        let blocks = Replay::repair_epoch(&check, epoch, Arc::new(disk), rand::random(), &progress)
+            .map_err(explain)?;
+        progress.clear();
+        self.format
+            .print_one(&json!({"epoch": epoch, "uploaded_blocks": blocks}), || {
+                format!("Recomputed the indexes of epoch {epoch}, and uploaded {blocks} blocks.")
+            })
+    }
 }
 
 /// Let writes go on although some archived entries are lost; only the operator may
@@ -100,21 +145,35 @@ struct Verify {
 pub async fn run(args: Args) -> Result {
     match args.action {
         Action::Verify(args) => verify(args).await,
+        Action::Repair(args) => repair(args).await,
         Action::AcceptLoss(args) => args.run().await,
+    }
+}
+
+fn scratch_directory(parent: Option<&Path>) -> Result<tempfile::TempDir> {
+    let parent = parent.map_or_else(std::env::temp_dir, Path::to_owned);
+    let scratch = tempfile::Builder::new()
+        .prefix("mendlog-replay-")
+        .tempdir_in(&parent);
+    scratch.context(format!("cannot use {}", parent.display()))
+}
+
+async fn repair(args: Repair) -> Result {
+    let stop = signals::stop()?;
+    let scratch = scratch_directory(args.scratch.as_deref())?;
+    let path = scratch.path().to_owned();
+    tokio::select! {
+        result = tokio::task::spawn_blocking(move || args.run(&path)) => result?,
+        () = stop => Err(Error::new("interrupted").help("it is safe to run this again")),
     }
 }
 
 async fn verify(args: Verify) -> Result {
     let stop = signals::stop()?;
-    let parent = args.scratch.clone().unwrap_or_else(std::env::temp_dir);
-    let scratch = args.replay.then(|| {
-        tempfile::Builder::new()
-            .prefix("mendlog-replay-")
-            .tempdir_in(&parent)
-    });
-    let scratch = scratch
-        .transpose()
-        .context(format!("cannot use {}", parent.display()))?;
+    let scratch = args
+        .replay
+        .then(|| scratch_directory(args.scratch.as_deref()));
+    let scratch = scratch.transpose()?;
     let scratch_path = scratch.as_ref().map(|scratch| scratch.path().to_owned());
     tokio::select! {
         result = tokio::task::spawn_blocking(move || args.run(scratch_path.as_deref())) => result?,

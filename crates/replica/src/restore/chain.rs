@@ -14,7 +14,7 @@ use mendlog_store::{Batch, Block, LogBlock};
 
 use super::extent::parts;
 use super::source::{ATTEMPTS, Source};
-use super::{Host, PARTS_AT_ONCE, RestoreError, Stage, map_all};
+use super::{Branch, Host, PARTS_AT_ONCE, RestoreError, Stage, map_all};
 
 /// How much of the log to keep.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -77,30 +77,50 @@ impl Run {
 #[derive(Default)]
 struct Successors {
     next: BTreeMap<(u64, Hash), Head>,
-    /// The level of each entry in these blocks that raises the ledger's level, by position.
-    raises: BTreeMap<Position, Level>,
+    /// The position and level of each entry that raises the ledger's level, by its block's hash.
+    raises: BTreeMap<Hash, (Position, Level)>,
 }
 
 impl Successors {
     /// Adds the blocks of one part of the archive's log. Fails if two different blocks continue the
-    /// same log.
-    fn add_part(&mut self, archive: &Archive, part: u64) -> Result<(), RestoreError> {
-        for block in archive
-            .log_part(part)?
-            .into_iter()
-            .filter_map(LogBlock::parse)
-        {
+    /// same log, unless the operator has chosen one of them.
+    fn add_part(
+        &mut self,
+        source: &Source,
+        archive: &Archive,
+        part: u64,
+    ) -> Result<(), RestoreError> {
+        let mut children = BTreeMap::<_, Vec<Head>>::new();
+        let blocks = archive.log_part(part)?.into_iter();
+        for block in blocks.filter_map(LogBlock::parse) {
             if let Some(level) = mendlog_state::raised_level(&block) {
-                self.raises.insert(block.stamp().first, level);
+                self.raises
+                    .insert(block.block().hash(), (block.stamp().first, level));
             }
-            let rival = self
-                .next
-                .insert((block.index(), block.block().parent()), block.head());
-            if rival.is_some_and(|rival| rival != block.head()) {
-                return Err(RestoreError::Forked(block.stamp().first));
-            }
+            let parent = (block.index(), block.block().parent());
+            children.entry(parent).or_default().push(block.head());
+        }
+        for (parent, mut heads) in children {
+            let known = self.next.get(&parent).filter(|it| !heads.contains(it));
+            heads.extend(known);
+            let mut chosen = heads.iter().filter(|it| source.branches.contains(&it.hash));
+            let next = match (&heads[..], chosen.next(), chosen.next()) {
+                ([only], ..) | (_, Some(only), None) => *only,
+                _ => {
+                    return Err(RestoreError::TwoLogs(
+                        heads.iter().map(Branch::of).collect(),
+                    ));
+                }
+            };
+            self.next.insert(parent, next);
         }
         Ok(())
+    }
+
+    /// The raises of the level in the longest log that continues `head`.
+    fn raises_after(&self, head: Head) -> impl Iterator<Item = (Position, Level)> {
+        let next = |head: &Head| self.next.get(&(head.blocks, head.hash)).copied();
+        std::iter::successors(next(&head), next).filter_map(|it| self.raises.get(&it.hash).copied())
     }
 
     /// The longest log that continues `head`.
@@ -193,17 +213,17 @@ impl Chain {
             let wave: &[Range<u64>] = &all.by_ref().take(PARTS_AT_ONCE).collect::<Vec<_>>();
             let read_first_store = |part: &Range<u64>| {
                 let mut successors = Successors::default();
-                successors.add_part(&source.archives()[0], part.start / part_blocks)?;
+                successors.add_part(source, &source.archives()[0], part.start / part_blocks)?;
                 Ok(successors)
             };
             for (part, mut successors) in wave.iter().zip(map_all(host, wave, read_first_store)?) {
                 for archive in (0..ATTEMPTS).flat_map(|_| source.archives().iter().rev()) {
                     if successors.furthest(chain.end()).blocks < part.end {
-                        successors.add_part(archive, part.start / part_blocks)?;
+                        successors.add_part(source, archive, part.start / part_blocks)?;
                     }
                 }
+                chain.raises.extend(successors.raises_after(chain.end()));
                 chain.push(successors.furthest(chain.end()));
-                chain.raises.extend(successors.raises);
                 if chain.end().blocks < part.end || !target.keeps(chain.end()) {
                     return Ok((chain, listed_end));
                 }

@@ -69,6 +69,12 @@ pub enum Warning {
          entries, see \"Undoing a restore\" in docs/archive.md"
     )]
     DisksAhead(Position),
+    /// A copy of the cluster has written a log of its own to the archive.
+    #[error(
+        "a copy of the cluster has written to the archive, so check in a rehearsal that this plan \
+         keeps the real log; blocks that seem to follow a hole may be the other log's"
+    )]
+    TwoLogs,
     /// A store holds nothing.
     #[error(
         "one of the stores is empty; if it should not be, check its URL, and that it is mounted"
@@ -131,6 +137,7 @@ impl Plan {
     /// The warnings that follow from the search for the log.
     fn doubts(&self, findings: &Findings) -> Vec<Warning> {
         let mut warnings = Vec::new();
+        warnings.extend(findings.has_two_logs.then_some(Warning::TwoLogs));
         let is_proven = findings.is_end_proven;
         if !is_proven && !findings.reaches_target {
             if findings.has_unreadable_marker {

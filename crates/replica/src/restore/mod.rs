@@ -34,7 +34,7 @@ mod watched_disk;
 use std::io;
 
 use mendlog_archive::{MetadataError, Outage};
-use mendlog_base::{Level, Position, ReplicaId};
+use mendlog_base::{Hash, Head, Level, Position, ReplicaId, Timestamp};
 use mendlog_store::Address;
 
 pub use chain::Target;
@@ -94,6 +94,27 @@ pub enum Stage {
     Replaying,
 }
 
+/// The first block of one of two logs that have the same beginning.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Branch {
+    /// The block's hash, by which the operator names the branch.
+    pub hash: Hash,
+    /// The position of the block's last entry.
+    pub position: Position,
+    /// When that entry was logged.
+    pub time: Timestamp,
+}
+
+impl Branch {
+    fn of(head: &Head) -> Self {
+        Self {
+            hash: head.hash,
+            position: head.position,
+            time: head.time,
+        }
+    }
+}
+
 /// Why a restore or a check could not go on.
 #[derive(Debug, thiserror::Error)]
 pub enum RestoreError {
@@ -128,6 +149,10 @@ pub enum RestoreError {
     /// differ at or before this position.
     #[error("there are two different committed logs, at or before position {0}")]
     Forked(Position),
+    /// The archive holds two logs, and the operator has not chosen one. The field has the first
+    /// block of each, if the place where they part has been found.
+    #[error("the archive holds two different logs, so a copy of the cluster has written to it")]
+    TwoLogs(Vec<Branch>),
     /// The log ends at this position, which is before the position that was asked for.
     #[error("the log that can be restored ends at position {0}")]
     BeyondEnd(Position),

@@ -125,10 +125,13 @@ impl Plan {
             true => source.epochs()?,
             false => Epochs::default(),
         };
-        let checkpoints = match &parent.disks {
+        let mut checkpoints: Vec<Checkpoint> = match &parent.disks {
             Some(disks) if !has_archive => salvage::checkpoints(&source, &disks.report)?,
             _ => epochs.readable.iter().map(|epoch| epoch.base).collect(),
         };
+        // The newest checkpoint may be a copy's. Begin before the fork, so that it is seen.
+        let forked_from = source.forked_from()?;
+        checkpoints.retain(|it| forked_from.is_none_or(|from| it.head.blocks <= from));
         let (earlier, later) =
             checkpoints.split_at(checkpoints.partition_point(|it| target.keeps(it.head)));
         // Require the base checkpoint to be complete in the archive alone, since the other machines
@@ -205,6 +208,7 @@ impl Plan {
         let findings = Findings {
             reaches_target,
             is_end_proven,
+            has_two_logs: forked_from.is_some() || !sources.branches.is_empty(),
             committed,
             has_unreadable_marker: !epochs.unreadable_markers.is_empty(),
             other_logs: others.iter().map(|it| it.incarnation).collect(),
@@ -492,7 +496,7 @@ fn level_at_end(
 /// The newest of these checkpoints whose tables can all be read. Falling back to an older
 /// checkpoint, or to none, loses nothing: tables are derived from the log, so the only cost is a
 /// longer replay.
-fn newest_usable(
+pub(super) fn newest_usable(
     source: &Source,
     host: &dyn Host,
     checkpoints: &[Checkpoint],

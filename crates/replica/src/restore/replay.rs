@@ -8,10 +8,13 @@ use std::sync::Arc;
 
 use mendlog_base::{Hash, Head, Position};
 use mendlog_state::{Checkpoint, Epoch, Manifest, SegmentIndex, StateMachine};
-use mendlog_store::{Batch, Block, Disk, Fault, FileName, Store, TableKind};
+use mendlog_store::{
+    Address, Batch, Block, Disk, Fault, FileName, Store, Table, TableKind, TableName,
+};
 
-use super::chain::Run;
-use super::extent::Extent;
+use super::chain::{Chain, Run, Target};
+use super::extent::{Extent, parts};
+use super::plan::newest_usable;
 use super::source::Source;
 use super::{ArchiveCheck, Host, PARTS_AT_ONCE, RestoreError, Stage, map_all, map_in_waves};
 
@@ -107,6 +110,92 @@ impl<'a> Replay<'a> {
         Ok(())
     }
 
+    /// Recomputes the table and the segment indexes of the epoch numbered `number`, and uploads the
+    /// blocks of them that any bucket lacks. Returns how many blocks were uploaded. `scratch` must
+    /// be empty, and also needs room for those tables.
+    pub fn repair_epoch(
+        check: &'a ArchiveCheck,
+        number: usize,
+        scratch: Arc<dyn Disk>,
+        seed: u64,
+        host: &dyn Host,
+    ) -> Result<u64, RestoreError> {
+        let epochs = &check.epochs()[..=number];
+        let bases: Vec<Checkpoint> = epochs[..number].iter().map(|it| it.base).collect();
+        // Not every base checkpoint is in the archive, and those that are may be damaged too.
+        let base = newest_usable(&check.source, host, &bases)?;
+        let first = bases.iter().position(|&it| Some(it) == base);
+        let first = first.map_or(0, |nth| nth + 1);
+        let mut replay = Self::start(check, first, scratch, seed, host)?;
+        let mut uploaded = 0;
+        for epoch in &epochs[first..] {
+            replay.replay_without_tables(epoch, host)?;
+            let segments = epoch.segments(&replay.store);
+            let segments = segments.map_err(|it| check.source.explain(it))?;
+            for table in segments.iter().map(|it| it.table).chain([epoch.table]) {
+                uploaded += replay.upload_lacking(table)?;
+            }
+            replay.store.set_floor(epoch.floor_after());
+            replay.remove_unneeded()?;
+        }
+        Ok(uploaded)
+    }
+
+    /// Replays `epoch`, following its log by the blocks' own hashes, and keeps the tables that this
+    /// writes. The base checkpoint's hash covers them all, so it shows that they are right.
+    fn replay_without_tables(
+        &mut self,
+        epoch: &Epoch,
+        host: &dyn Host,
+    ) -> Result<(), RestoreError> {
+        let source = &self.check.source;
+        let (chain, _) = Chain::follow(source, host, epoch.start, Target::End, epoch.end.blocks)?;
+        if chain.end().blocks < epoch.end.blocks {
+            return Err(RestoreError::Missing(Address::Log(chain.end().blocks)));
+        }
+        for wave in chain.runs(0).chunks(PARTS_AT_ONCE) {
+            let mut blocks = map_all(host, wave, |run: &Run| run.read(source))?.concat();
+            blocks.retain(|block| block.address().index() < epoch.end.blocks);
+            self.apply(blocks)?;
+            self.remove_tables(|name| {
+                !matches!(name.kind, TableKind::SegmentIndex | TableKind::Epoch)
+                    && !self.state.needs(name)
+            })?;
+            let done = self.applied.blocks - epoch.start.blocks;
+            host.progress(
+                Stage::Replaying,
+                done,
+                epoch.end.blocks - epoch.start.blocks,
+            );
+        }
+        if self.checkpoint != Some(epoch.base) {
+            return Err(RestoreError::Diverged(epoch.end.position));
+        }
+        Ok(())
+    }
+
+    /// Uploads each part of a table that is not intact in some bucket. Returns how many blocks.
+    fn upload_lacking(&self, table: Table) -> Result<u64, RestoreError> {
+        let source = &self.check.source;
+        let mut uploaded = 0;
+        for part in parts(0..table.blocks(), source.part_blocks()) {
+            let names = table
+                .names(&self.store, part)
+                .map_err(|it| source.explain(it))?;
+            for archive in source.archives() {
+                if archive.intact(&names)?.contains(&false) {
+                    let blocks = self
+                        .store
+                        .read_all(&names)
+                        .map_err(|it| source.explain(it))?;
+                    archive.put_and_verify(&blocks)?;
+                    uploaded += blocks.len() as u64;
+                }
+            }
+        }
+        Ok(uploaded)
+    }
+
     /// Replays the log after the last epoch. The archive has no outcomes for that part of the log
     /// yet, so nothing is compared here. The operator can compare the returned hash with a
     /// replica's state hash.
@@ -177,9 +266,13 @@ impl<'a> Replay<'a> {
     /// not grow with the log. Segment indexes are always deleted, since applying the log never
     /// reads them.
     fn remove_unneeded(&self) -> Result<(), RestoreError> {
+        self.remove_tables(|name| name.kind == TableKind::SegmentIndex || !self.state.needs(name))
+    }
+
+    fn remove_tables(&self, is_unneeded: impl Fn(TableName) -> bool) -> Result<(), RestoreError> {
         for file in self.store.disk().list()? {
             if let FileName::Table(name) = file
-                && (name.kind == TableKind::SegmentIndex || !self.state.needs(name))
+                && is_unneeded(name)
             {
                 self.store.disk().remove(file)?;
             }

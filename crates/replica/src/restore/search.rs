@@ -43,6 +43,8 @@ pub(super) struct Found {
 /// What the search for the log found, besides the log. It is not stored with the plan.
 #[derive(Clone, Debug)]
 pub(super) struct Findings {
+    /// Whether a copy of the cluster is known to have written to the archive.
+    pub has_two_logs: bool,
     /// Whether the log was followed as far as the target.
     pub reaches_target: bool,
     /// Whether the disks prove that the incarnation acknowledged nothing beyond the log.

@@ -9,7 +9,7 @@ use mendlog_archive::{
     Archive, Bucket, Identity, Incarnation, MetadataError, Miss, Outage, Reader, incarnations,
     part_blocks,
 };
-use mendlog_base::Head;
+use mendlog_base::{Hash, Head};
 use mendlog_state::{Checkpoint, Epoch, Manifest};
 use mendlog_store::{
     Address, Block, BlockRef, BlockSource, ChainSplicer, Damage, Disk, Flaw, Geometry, LedgerId,
@@ -41,6 +41,9 @@ pub struct Sources {
     pub buckets: Vec<Arc<dyn Bucket>>,
     /// The disks of stopped replicas of the old cluster. They are never written to.
     pub disks: Vec<Arc<dyn Disk>>,
+    /// Where the buckets hold two logs, the [`Branch::hash`](super::Branch::hash) of the one to
+    /// follow.
+    pub branches: Vec<Hash>,
 }
 
 impl Sources {
@@ -58,7 +61,7 @@ impl Sources {
         }
         Ok(Self {
             buckets,
-            disks: self.disks.clone(),
+            ..self.clone()
         })
     }
 }
@@ -257,6 +260,8 @@ pub(super) struct Source {
     /// A block store that gets its blocks from `fetcher`, so that manifests and tables can be read
     /// with the same code that a replica uses.
     store: Store,
+    /// See [`Sources::branches`].
+    pub branches: Vec<Hash>,
 }
 
 /// What an incarnation's epoch markers show.
@@ -329,7 +334,17 @@ impl Source {
         Ok(Self {
             store: nothing.read_through(fetcher.clone(), CACHE_BLOCKS),
             fetcher,
+            branches: sources.branches.clone(),
         })
+    }
+
+    /// If a replica has found two logs in some bucket, the block from which to look for the fork.
+    pub fn forked_from(&self) -> Result<Option<u64>, Outage> {
+        let mut recorded = Vec::new();
+        for archive in self.archives() {
+            recorded.extend(archive.forked_from()?);
+        }
+        Ok(recorded.into_iter().min())
     }
 
     /// A block store that reads through to all the sources.

@@ -88,7 +88,7 @@ impl ArchiveCheck {
         let founding = contents.choose(incarnation)?;
         let sources = Sources {
             buckets: buckets.to_vec(),
-            disks: Vec::new(),
+            ..Sources::default()
         };
         let geometry = contents.identity.geometry;
         let source = Source::new(&sources, founding.ledger, geometry, &[founding.incarnation])?;
@@ -146,6 +146,9 @@ impl ArchiveCheck {
             self.read(&extents, host, &mut checked)?;
         }
         let (chain, listed_end) = self.follow_tail(host)?;
+        if source.forked_from()?.is_some() {
+            return Err(RestoreError::TwoLogs(Vec::new()));
+        }
         RestoreError::expect_level(chain.raised_level().unwrap_or_default())?;
         let end = chain.end();
         checked.intact_blocks += end.blocks - chain.start().blocks;

@@ -147,6 +147,7 @@ impl Host {
 /// Restores the ledger that is archived in `bucket`, with all its history, to a new disk.
 pub fn restore(bucket: &Arc<MemoryBucket>) -> (Plan, Arc<MemoryDisk>) {
     let sources = Sources {
+        branches: Vec::new(),
         buckets: vec![bucket.clone()],
         disks: Vec::new(),
     };

@@ -36,6 +36,7 @@ impl Cluster {
             Arc::new(disk) as Arc<dyn Disk>
         };
         Sources {
+            branches: Vec::new(),
             buckets: self
                 .world
                 .buckets

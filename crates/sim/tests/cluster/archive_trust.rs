@@ -1,15 +1,19 @@
 //! A bucket is believed by hash and identity, and never by a length, a listing, a peer's word or an
 //! old read-back.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use mendlog_archive::OutageCause;
 use mendlog_base::{Hash, Position};
 use mendlog_ledger::{Control, Operation};
+use mendlog_replica::restore::{
+    ArchiveCheck, History, Plan, Replay, RestoreError, Sequential, Settings, Warning,
+};
 use mendlog_replica::{Event, Rejection};
 use mendlog_sim::{Cluster, Corruption, Paid, Setup, millis, seconds, transfer};
-use mendlog_store::{FileName, TableKind};
+use mendlog_store::{FileName, MemoryDisk, TableKind};
 
 use crate::fixtures::*;
 use crate::pruning::{archived, pass_epochs, prune};
@@ -373,4 +377,90 @@ fn the_loss_of_an_archived_entry_that_has_not_been_pruned_can_be_accepted() {
         assert_eq!(pay(cluster.run_for(seconds(2))), Ok(()));
     }
     assert_eq!(pay(cluster.reboot(ALL).run_for(seconds(10))), Ok(()));
+}
+
+#[test]
+fn a_restore_from_a_store_with_two_logs_keeps_only_the_one_that_the_operator_chooses() {
+    let setup = Setup {
+        buckets: 1,
+        ..archived(6, Duration::MAX)
+    };
+    // The copy's log is the longer, and has the only epoch markers.
+    let (mut cluster, theirs) = cluster_and_copys_objects(setup, 40);
+    let fork = cluster.world.truth.committed().len();
+    let paid = cluster.commit(transfer(1, 2, 100));
+    add_objects(cluster.assert_archived(), 0, theirs);
+    let last = cluster.run_for(seconds(5)).commit(transfer(1, 2, 5));
+    let real = cluster.world.truth.committed()[fork].block().hash();
+    cluster.run_for(seconds(5)).destroy_all_disks();
+    let mut sources = cluster.restore_sources([]);
+
+    let check = ArchiveCheck::open(&sources.buckets, None).unwrap();
+    assert!(matches!(
+        check.check_newest(&Sequential),
+        Err(RestoreError::TwoLogs(_))
+    ));
+    let Err(RestoreError::TwoLogs(branches)) =
+        Plan::new(&sources, &Settings::default(), &Sequential)
+    else {
+        panic!("the restore chose a log by itself");
+    };
+    assert!(branches.len() == 2 && branches.iter().any(|it| it.hash == real));
+
+    sources.branches = vec![real];
+    let plan = Plan::new(&sources, &Settings::default(), &Sequential).unwrap();
+    assert_eq!(plan.kept.position, last.position);
+    assert!(
+        plan.assess(&sources)
+            .unwrap()
+            .warnings
+            .contains(&Warning::TwoLogs)
+    );
+    let sources = cluster.restore_sources([]);
+    cluster
+        .carry_out_restore(&plan, &sources, ALL, History::Recent)
+        .unwrap();
+    cluster.accept_restore(&plan, cluster.world.setup.everyone(), &[]);
+    cluster
+        .start(ALL)
+        .open(&plan)
+        .assert_holds(paid)
+        .assert_holds(last);
+    pass_epochs(&mut cluster, 3).assert_archived();
+}
+
+fn read_is_answered(cluster: &mut Cluster, paid: Paid) -> bool {
+    let token = cluster.look_up(C, paid.transfer.id);
+    cluster.response(token).is_ok()
+}
+
+#[test]
+fn the_operator_can_recompute_an_archived_table_that_is_lost() {
+    for (table, epoch) in [("/segment-00000000-", 0), ("/epoch-00000008-", 1)] {
+        let (mut cluster, paid) = pruned(2);
+        assert!(cluster.bucket(0).corrupt(table) > 0);
+        assert!(!cluster.bucket(1).remove(table).is_empty());
+
+        let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
+        let scratch = Arc::new(MemoryDisk::default());
+        assert!(Replay::repair_epoch(&check, epoch, scratch, 1, &Sequential).unwrap() > 0);
+
+        assert!((0..2).all(|nth| cluster.verify_archive(nth).is_empty()));
+        assert!(read_is_answered(&mut cluster, paid));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the index was not recomputed")]
+fn known_bug_e9_a_lost_archived_index_is_recomputed_without_the_operator() {
+    let (mut cluster, paid) = pruned(1);
+    assert!(!cluster.bucket(0).remove("/segment-00000000-").is_empty());
+
+    cluster.scrub(C);
+
+    cluster.run_for(seconds(60));
+    assert!(
+        read_is_answered(&mut cluster, paid),
+        "the index was not recomputed"
+    );
 }

@@ -235,6 +235,7 @@ fn a_file_that_cannot_be_opened_is_not_taken_for_lost_entries() {
     for opens in 0.. {
         let disk = cluster.restore_sources(&old).disks.remove(0);
         let sources = Sources {
+            branches: Vec::new(),
             buckets: Vec::new(),
             disks: vec![Arc::new(RunsOutOfDescriptors(disk, opens.into()))],
         };

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use mendlog_base::{Position, ReplicaId, Timestamp};
+use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
 use mendlog_replica::ROLL_CALL_WAIT;
 use mendlog_replica::restore::{
     Assessment, Destination, History, Plan, RestoreError, RollCall, Settings, Sources, Target,
@@ -92,6 +92,9 @@ pub struct Args {
     /// that went back too far
     #[arg(long, value_name = "N")]
     from_incarnation: Option<u64>,
+    /// Where the archive holds two logs, keep this one. A restore without it lists the choices
+    #[arg(long, value_name = "HASH", value_parser = parse_hash)]
+    branch: Vec<Hash>,
     /// Make a copy for a drill: write nothing to the archive, and leave the real cluster running
     #[arg(long)]
     rehearsal: bool,
@@ -134,6 +137,17 @@ fn parse_time(text: &str) -> Result<Timestamp, String> {
     ))
 }
 
+fn parse_hash(text: &str) -> std::result::Result<Hash, &'static str> {
+    let number = u128::from_str_radix(text, 16)
+        .ok()
+        .filter(|_| text.len() == 32);
+    Ok(Hash(
+        number
+            .ok_or("it must be 32 hexadecimal digits")?
+            .to_be_bytes(),
+    ))
+}
+
 /// Runs `mendlog restore`.
 pub fn run(args: Args) -> Result {
     let sources = Sources {
@@ -143,6 +157,7 @@ pub fn run(args: Args) -> Result {
             .iter()
             .map(|path| open_salvage(path))
             .collect::<Result<_>>()?,
+        branches: args.branch.clone(),
     };
     if sources.buckets.is_empty() && sources.disks.is_empty() {
         return Err(Error::new("there is nothing to restore from")
