@@ -464,3 +464,18 @@ fn known_bug_e9_a_lost_archived_index_is_recomputed_without_the_operator() {
         "the index was not recomputed"
     );
 }
+
+#[test]
+#[should_panic(expected = "a payment was taken on the old disks")]
+fn known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answers() {
+    let (mut cluster, later) = cluster_and_copys_objects(one_bucket(), 20);
+    add_objects(cluster.crash(ALL), 0, later);
+    cluster.bucket(0).service().latency = seconds(1);
+
+    cluster.start(ALL).run_for(seconds(2));
+
+    assert!(
+        pay(&mut cluster).is_err(),
+        "a payment was taken on the old disks"
+    );
+}
