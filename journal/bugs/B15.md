@@ -10,7 +10,8 @@ left that history behind too.
 **Fix.** Just before a replica prunes an epoch, it downloads that epoch from each store, checks it by hash, and uploads what is lacking. If
 the floor rose for another reason, that comes before the files are removed. A restore uploads the history that only the salvaged disks hold.
 
-**Test.** `history_that_the_store_has_lost_since_its_read_back_is_uploaded_before_it_is_deleted`
+**Test.** `history_that_the_store_has_lost_since_its_read_back_is_uploaded_before_it_is_deleted`,
+`a_salvage_puts_back_the_history_that_only_the_old_disks_have`
 
 **Cost.** Each replica downloads each epoch from each store once more. Pruning goes one epoch at a time, and waits for that download, also
 when the disk is short of room.

@@ -10,6 +10,6 @@ the last listed block.
 
 **Fix.** A marker beyond every peer's checkpoint is ignored. A restore takes the parts a few at a time.
 
-**Test.** `empty_objects_with_well_formed_names_stop_nothing`
+**Test.** `empty_objects_with_well_formed_names_stop_nothing`, `a_stray_key_far_beyond_the_log_costs_a_restore_nothing`
 
 **Cost.** None.
