@@ -781,6 +781,10 @@ pub(crate) const SHORT_REPLAY_ENTRIES: u64 = 1_000_000;
 pub(crate) const MAX_LOADING_JOBS: usize = 10;
 /// The most blocks in one write to the log, unless a single batch has more.
 pub(crate) const MAX_WRITE_BLOCKS: usize = 256;
+/// The most log blocks that can have been written but not yet recorded in a superblock when a
+/// replica crashes. It is the size of the largest single log write.
+pub(crate) const UNRECORDED_BLOCKS: u64 =
+    (MAX_WRITE_BLOCKS + mendlog_store::MAX_BATCH_BLOCKS) as u64;
 /// A batch of at least this many blocks is not appended to a log write that has a smaller batch, so
 /// that single payments do not wait for a later bulk request to be written.
 ///

@@ -61,6 +61,10 @@ pub enum Fault {
     WriteOntoSuperblock,
     /// Several superblock writes in a row are lost, and the replica then crashes.
     LostSuperblockWrites,
+    /// One or two superblock writes land on other slots, and the replica then crashes.
+    MisdirectedSuperblockWrites,
+    /// The end of the log is zeroed or cut off, and the newest superblock is damaged too.
+    ErasedLogEnd,
     /// Every disk operation takes many times longer.
     SlowDisk,
     /// No disk operation completes for a while.

@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mendlog_base::{Hash, Level};
+use mendlog_base::{Hash, Level, View};
 
 use crate::{Address, FORMAT_VERSION, LedgerId, TableKind, TableName};
 
@@ -114,7 +114,15 @@ impl Block {
 
     /// Parses a block, and verifies it against the hash in its own header. This is the only place
     /// where a whole block from a disk or a peer becomes a `Block`.
+    ///
+    /// An [`EndMark`] counts as absent, since it only stands in unused space.
     pub fn verify(bytes: Bytes) -> Result<Self, Flaw> {
+        let block = Self::verify_block_or_mark(bytes)?;
+        EndMark::parse(&block).map_or(Ok(block), |_| Err(Flaw::Absent))
+    }
+
+    /// Like [`verify`](Self::verify), but also returns an end mark as a block.
+    pub fn verify_block_or_mark(bytes: Bytes) -> Result<Self, Flaw> {
         let mut unhashed: [u8; BLOCK_SIZE] = bytes[..].try_into().map_err(|_| Flaw::Absent)?;
         let header = Header::claimed(&unhashed).ok_or(Flaw::Garbled)?;
         unhashed[..Hash::SIZE].fill(0);
@@ -214,6 +222,56 @@ impl BorshDeserialize for Block {
     }
 }
 
+/// One of the two blocks that an append leaves just past the end of the log.
+///
+/// A replica that has lost its newest superblock must find the end of its log in the log itself.
+/// Zeros cannot show it, because damage leaves zeros too. An end mark can: the next append
+/// overwrites it, so the log has not grown past a mark that is still intact. A mark also says how
+/// far its own append went, even if that append's blocks are gone.
+///
+/// A mark is laid out as a [`Block`] whose body is too short to be that of a log block. So a
+/// release that knows nothing of marks takes one for the remains of an interrupted write. In this
+/// release only startup looks for marks, and every other reader sees them as blank.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EndMark {
+    /// How many blocks the log had after the append.
+    pub blocks: u64,
+    /// The view that ordered the last of them.
+    pub view: View,
+}
+
+impl EndMark {
+    /// How many marks follow the log.
+    pub const COPIES: u64 = 2;
+    /// The first bytes of a mark's body.
+    const MAGIC: &[u8] = b"end";
+
+    /// Returns the mark that a block holds, if it is one.
+    pub fn parse(block: &Block) -> Option<Self> {
+        let Address::Log(index) = block.address() else {
+            return None;
+        };
+        let mark = Self::try_from_slice(block.body().strip_prefix(Self::MAGIC)?).ok()?;
+        (index.checked_sub(mark.blocks)? < Self::COPIES).then_some(mark)
+    }
+
+    /// Whether these bytes are an intact end mark.
+    pub fn is_in(bytes: &Bytes) -> bool {
+        let has_magic = bytes
+            .get(HEADER_SIZE..)
+            .is_some_and(|it| it.starts_with(Self::MAGIC));
+        has_magic
+            && Block::verify_block_or_mark(bytes.clone()).is_ok_and(|it| Self::parse(&it).is_some())
+    }
+
+    /// Builds the block for one of the mark's copies.
+    pub(crate) fn seal(self, ledger: LedgerId, copy: u64) -> Block {
+        let mut body = Self::MAGIC.to_vec();
+        self.serialize(&mut body).expect("a Vec takes any write");
+        Block::seal(ledger, Address::Log(self.blocks + copy), Hash::ZERO, &body)
+    }
+}
+
 /// Identifies exactly one block, by its address and its expected hash.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BlockRef {
@@ -232,7 +290,7 @@ impl fmt::Debug for BlockRef {
 /// Why the bytes at an address are not the expected block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Flaw {
-    /// The file is missing or too short, or the block is all zeros.
+    /// The file is missing or too short, or the block is all zeros or an end mark.
     #[error("nothing is there")]
     Absent,
     /// The disk returned an error.
@@ -282,4 +340,24 @@ pub enum Fault {
     /// A write or a flush failed.
     #[error("a write failed: {0}")]
     Write(#[from] io::Error),
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_end_mark_counts_as_blank() {
+        let mark = EndMark {
+            blocks: 7,
+            view: View(3),
+        };
+        for copy in 0..EndMark::COPIES {
+            let bytes = mark.seal(LedgerId(1), copy).bytes().clone();
+            assert_eq!(Block::verify(bytes.clone()).unwrap_err(), Flaw::Absent);
+            let block = Block::verify_block_or_mark(bytes).unwrap();
+            assert_eq!(EndMark::parse(&block), Some(mark));
+        }
+        assert_eq!(EndMark::parse(&mark.seal(LedgerId(1), 2)), None);
+    }
 }

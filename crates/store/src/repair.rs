@@ -10,7 +10,7 @@ use std::io;
 use bytes::Bytes;
 
 use crate::store::is_next;
-use crate::{Address, BLOCK_SIZE, Block, FileName, Store};
+use crate::{Address, BLOCK_SIZE, Block, EndMark, FileName, Store};
 
 /// The contents of a file in which a repair saved its blocks.
 struct RepairFile {
@@ -39,7 +39,8 @@ impl Store {
             // a power cut during the write could destroy the intact entries that remain. That is
             // not needed for a blank block, which has nothing to lose, or for a table, which can be
             // rebuilt from the log.
-            let is_blank = found.is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0));
+            let is_blank = found
+                .is_some_and(|bytes| bytes.iter().all(|&byte| byte == 0) || EndMark::is_in(&bytes));
             if matches!(block.address(), Address::Log(_)) && !is_blank {
                 to_save.push(block.clone());
             }

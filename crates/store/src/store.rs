@@ -11,8 +11,8 @@ use parking_lot::Mutex;
 
 use crate::cache::Cache;
 use crate::{
-    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, Extent, FileName,
-    Flaw, Geometry, LedgerId, PruneFloor, TableKind, TableName,
+    Address, BLOCK_SIZE, Batch, Block, BlockRef, Damage, Disk, DurableWrite, EndMark, Extent,
+    FileName, Flaw, Geometry, LedgerId, LogBlock, PruneFloor, TableKind, TableName,
 };
 
 /// The most blocks in one read or write call to the disk.
@@ -23,6 +23,9 @@ const PARALLEL_READS: usize = 8;
 /// How the cache is divided. Tables' leaf blocks get `1 / CACHE_PARTS` of it, and so do directory
 /// blocks (those that point to other blocks). Log blocks get the rest.
 const CACHE_PARTS: usize = 6;
+
+/// Turns bytes from the disk into a block.
+type Parse = fn(Bytes) -> Result<Block, Flaw>;
 
 /// Somewhere other than the local disk that blocks can be read from, such as the archive.
 pub trait BlockSource: Send + Sync {
@@ -297,7 +300,7 @@ impl Store {
         }
         addresses.sort_unstable();
         addresses.dedup();
-        addresses.retain(|&address| self.survey_row(address, 1)[0].is_err());
+        addresses.retain(|&address| self.survey_row(address, 1, Block::verify)[0].is_err());
         for block in source.fetch_unverified(&addresses) {
             self.cache_for(block.address()).insert(block.detached());
         }
@@ -428,15 +431,24 @@ impl Store {
     /// Reads `count` blocks from `first` on, without expected hashes. Each returned block is valid
     /// and has the right address, but may be stale.
     pub fn survey(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
+        self.survey_with(first, count, Block::verify)
+    }
+
+    /// Like [`survey`](Self::survey), but returns [`EndMark`]s as blocks, and not as absent.
+    pub fn survey_with_marks(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
+        self.survey_with(first, count, Block::verify_block_or_mark)
+    }
+
+    fn survey_with(&self, first: Address, count: usize, parse: Parse) -> Vec<Result<Block, Flaw>> {
         let mut found = Vec::with_capacity(count);
         while found.len() < count {
             let address = first.at(first.index().saturating_add(found.len() as u64));
             let stride = (count - found.len()).min(self.stride_from(address));
-            let mut row = self.survey_row(address, stride);
+            let mut row = self.survey_row(address, stride, parse);
             // Read absent blocks a second time: a misdirected read may have returned zeros, or hit
             // the end of a file.
             if row.iter().any(|block| matches!(block, Err(Flaw::Absent))) {
-                let again = self.survey_row(address, stride);
+                let again = self.survey_row(address, stride, parse);
                 for (first, second) in row.iter_mut().zip(again) {
                     if matches!(first, Err(Flaw::Absent)) {
                         *first = second;
@@ -450,7 +462,7 @@ impl Store {
 
     /// Like [`survey`](Self::survey), for blocks that are all in one file. It does not read absent
     /// blocks a second time.
-    fn survey_row(&self, first: Address, count: usize) -> Vec<Result<Block, Flaw>> {
+    fn survey_row(&self, first: Address, count: usize, parse: Parse) -> Vec<Result<Block, Flaw>> {
         let (file, offset) = self.0.geometry.place(first);
         let bytes = self.0.disk.read(file, offset, count);
         let nth_block = |nth: usize| {
@@ -460,10 +472,8 @@ impl Store {
                 .map_err(|_| Flaw::Unreadable)
                 .and_then(|bytes| {
                     let span = nth * BLOCK_SIZE..(nth + 1) * BLOCK_SIZE;
-                    self.verify(
-                        address,
-                        bytes.slice_ref(bytes.get(span).ok_or(Flaw::Absent)?),
-                    )
+                    let bytes = bytes.slice_ref(bytes.get(span).ok_or(Flaw::Absent)?);
+                    self.expect_at(address, parse(bytes)?)
                 });
             match block {
                 Ok(_) | Err(Flaw::Absent) => block,
@@ -471,7 +481,7 @@ impl Store {
                 // by a neighbouring block.
                 Err(_) => {
                     let bytes = self.0.disk.read(file, offset + nth as u64, 1);
-                    self.verify(address, bytes.map_err(|_| Flaw::Unreadable)?)
+                    self.expect_at(address, parse(bytes.map_err(|_| Flaw::Unreadable)?)?)
                 }
             }
         };
@@ -507,6 +517,12 @@ impl Store {
                     // Read the blocks one at a time, so that one unreadable sector does not hide
                     // its neighbours.
                     None => self.raw_block(Address::Log(next + nth))?,
+                };
+                // A peer of an earlier release would take an end mark for a copy of the block.
+                let copy = if EndMark::is_in(&copy) {
+                    padded(&[])
+                } else {
+                    copy
                 };
                 Some((next + nth, copy))
             }));
@@ -581,6 +597,23 @@ impl Store {
         DurableWrite { extents }
     }
 
+    /// Like [`plan_write`](Self::plan_write) for log blocks that end with `last`, but also marks
+    /// the end of the log after them.
+    ///
+    /// The second mark has an extent of its own, so that no single lost or misdirected write takes
+    /// both the blocks and all the evidence that they were written.
+    pub fn plan_marked_append(&self, mut blocks: Vec<Block>, last: &LogBlock) -> DurableWrite {
+        let mark = EndMark {
+            blocks: last.index() + 1,
+            view: last.stamp().view,
+        };
+        blocks.push(mark.seal(self.ledger(), 0));
+        let mut write = self.plan_write(&blocks);
+        let second = self.plan_write(&[mark.seal(self.ledger(), 1)]);
+        write.extents.extend(second.extents);
+        write
+    }
+
     /// Returns the block if it is in any of the caches. It never reads the disk.
     pub fn cached(&self, name: BlockRef) -> Option<Block> {
         let fresh = || {
@@ -638,7 +671,10 @@ impl Store {
     }
 
     fn verify(&self, address: Address, bytes: Bytes) -> Result<Block, Flaw> {
-        let block = Block::verify(bytes)?;
+        self.expect_at(address, Block::verify(bytes)?)
+    }
+
+    fn expect_at(&self, address: Address, block: Block) -> Result<Block, Flaw> {
         if block.ledger() != self.0.ledger {
             Err(Flaw::Foreign)
         } else if block.address() != address {

@@ -59,6 +59,8 @@ struct Peer {
     claim: Option<(Claim, Instant)>,
     /// Whether `claim` is known to have been sent after this replica started.
     is_fresh: bool,
+    /// Whether `claim` is from a process that has echoed this replica's boot ID.
+    is_claim_verified: bool,
     /// The boot ID of the process that last announced itself under this peer's number.
     boot: Option<BootId>,
     /// The boot IDs of this peer's processes that have echoed this replica's boot ID, newest first.
@@ -162,6 +164,7 @@ impl Founder {
                 self.announce_at = cx.now;
             }
         }
+        peer.is_claim_verified = peer.is_verified(message.boot);
         // Believe a claim of a higher level only from a process that has echoed this replica's boot
         // ID. Otherwise a copy of the cluster on which an upgrade is being rehearsed could stop a
         // real replica whose address it had been given by mistake.
@@ -386,8 +389,14 @@ impl Founder {
         // Join only a founding that has at least `witnesses` members, enough to intersect every
         // majority. Fewer members could be disks mounted by mistake, and would be too few to
         // rebuild this replica from. Two foundings cannot both have this many.
-        let (founding, _) = self.founding_with(cx, cx.quorums.witnesses())?;
-        (!self.excludes(founding)).then_some((founding, true))
+        let (founding, peers) = self.founding_with(cx, cx.quorums.witnesses())?;
+        // Count only processes that hear this one. A delayed message may be from a founding that a
+        // recovery has since replaced, and a replica that joined that would have to be wiped again.
+        let verified = peers
+            .iter()
+            .filter(|peer| self.peers[peer.index()].is_claim_verified);
+        let may_join = verified.count() >= cx.quorums.witnesses() && !self.excludes(founding);
+        may_join.then_some((founding, true))
     }
 
     /// Whether a member may leave standby. It first waits to hear from peers of its own founding,

@@ -36,7 +36,7 @@ pub(crate) use tail::Tail;
 use crate::config::{LARGE_BATCH_BLOCKS, MAX_WRITE_BLOCKS};
 use crate::context::Context;
 use crate::job::{Finished, Purpose};
-use crate::superblock::{LogActivity, State};
+use crate::superblock::{LogActivity, State, UsedBlocks};
 use crate::walk::{Walked, last_block, walk_durably};
 use crate::{Event, Lane};
 
@@ -71,9 +71,12 @@ pub(crate) struct Log {
     write_time: Option<Duration>,
     not_before: Instant,
     truncations: u64,
-    /// The log files may hold *debris* between the head and this block index: damaged blocks, or
-    /// the remains of an interrupted write.
+    /// The log files may hold *debris* between the head and this block index: damaged or
+    /// truncated blocks, or the remains of an interrupted write. No end mark is written over
+    /// debris, which may include the last intact copy of an entry.
     debris_end: u64,
+    /// Where the most recently written end marks say that the log ends.
+    marked_end: Option<u64>,
     /// Whether the last log write failed. After a failure, the write's blocks may read back intact
     /// from the page cache without being on the disk.
     failed: bool,
@@ -130,7 +133,7 @@ struct Recent {
 impl Log {
     /// Opens the log that was `found` on the disk at startup, and starts verifying its uncommitted
     /// blocks.
-    pub fn open(cx: &mut Context, found: &State, debris_end: u64) -> Self {
+    pub fn open(cx: &mut Context, found: &State, used: UsedBlocks) -> Self {
         let head = found.head;
         let commit = found.hints.commit;
         let mut tail = Tail::unknown(
@@ -163,7 +166,8 @@ impl Log {
             write_time: None,
             not_before: cx.now,
             truncations: found.critical.truncations,
-            debris_end,
+            debris_end: used.debris_end,
+            marked_end: used.is_marked.then_some(used.debris_end),
             failed: false,
         }
     }
@@ -263,7 +267,7 @@ impl Log {
     pub fn activity(&self) -> LogActivity {
         LogActivity {
             is_writing: self.writing,
-            debris_end: self.debris_end,
+            marked_end: self.marked_end.filter(|&end| end >= self.debris_end),
         }
     }
 
@@ -551,6 +555,7 @@ impl Log {
         }
         let mut hashes = Vec::new();
         let mut blocks = Vec::new();
+        let mut last = None;
         let mut has_small_batch = false;
         let first_extends = self.recent[self.written].extends;
         for Recent { batch, extends, .. } in self.recent.range(self.written..) {
@@ -567,6 +572,7 @@ impl Log {
             has_small_batch |= !is_large;
             hashes.push(batch.head().hash);
             blocks.extend(batch.blocks().iter().map(|block| block.block().clone()));
+            last = batch.blocks().last();
             if blocks.len() >= MAX_WRITE_BLOCKS {
                 break;
             }
@@ -576,7 +582,13 @@ impl Log {
         let first = &self.recent[self.written];
         self.writing_end = first.batch.start() + blocks.len() as u64;
         if first.extends {
-            return cx.write(cx.store.plan_write(&blocks), Purpose::Append(hashes));
+            let last = last.filter(|_| self.writing_end >= self.debris_end);
+            self.marked_end = last.map(|_| self.writing_end);
+            let write = match last {
+                Some(last) => cx.store.plan_marked_append(blocks, last),
+                None => cx.store.plan_write(&blocks),
+            };
+            return cx.write(write, Purpose::Append(hashes));
         }
         // Overwriting a damaged range takes several steps: the old blocks are read first, and a
         // copy of them may be saved. So it runs as a job, and not as a single `Write`.
@@ -605,6 +617,7 @@ impl Log {
             }
             Err(error) => {
                 self.debris_end = self.debris_end.max(self.writing_end);
+                self.marked_end = None;
                 self.not_before = cx.write_failed(&error);
             }
         }
@@ -709,6 +722,8 @@ impl Log {
         if to == self.head {
             return;
         }
+        let written_end = self.recordable().blocks.max(self.writing_end);
+        self.debris_end = self.debris_end.max(written_end);
         while let Some(recent) = self
             .recent
             .pop_back_if(|recent| recent.batch.start() >= to.blocks)
@@ -720,9 +735,6 @@ impl Log {
                 .for_each(|block| cx.store.unpin(block.block()));
         }
         self.written = self.written.min(self.recent.len());
-        self.debris_end = self
-            .debris_end
-            .max(self.hole().map_or(0, |hole| hole.block.address.index() + 1));
         self.tail.truncate(to.blocks);
         self.head = to;
         self.uncommitted = Uncommitted::Intact;

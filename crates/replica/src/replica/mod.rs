@@ -45,7 +45,9 @@ use crate::request::{
     Capacity, DiskActivity, Frontend, PrimaryState, QueryScheduler, Sequencer, TailReader,
 };
 use crate::scrub::Scrubber;
-use crate::superblock::{Critical, Hints, Recovered, State, Superblock, SuperblockWriter, recover};
+use crate::superblock::{
+    Critical, Hints, Recovered, State, Superblock, SuperblockWriter, UsedBlocks, recover,
+};
 use crate::{
     Call, CallToken, Config, Counters, Effect, Event, Now, OpenError, PruneReason, Rejection, Role,
     StopReason, Unavailability,
@@ -172,7 +174,7 @@ impl Replica {
             has_superblock,
             state,
             reading,
-            debris_end,
+            used,
             logged,
             absent,
             ..
@@ -228,7 +230,7 @@ impl Replica {
             Founder::new(membership, logged),
             archiver,
             Notary::new(receipt_key),
-            debris_end,
+            used,
             now.wall,
         )
     }
@@ -239,11 +241,11 @@ impl Replica {
         founder: Founder,
         archiver: Archiver,
         notary: Notary,
-        debris_end: u64,
+        used: UsedBlocks,
         wall: Timestamp,
     ) -> Self {
         let state = *superblock_writer.state();
-        let log = Log::open(&mut cx, &state, debris_end);
+        let log = Log::open(&mut cx, &state, used);
         let mut repairer = Repairer::default();
         let mut scrubber = Scrubber::new(&cx, state.hints.scrubbed);
         if let Some(loss) = state.critical.loss {

@@ -2,8 +2,8 @@
 //!
 //! Every block names its ledger ID. A block does not name its incarnation, since `mendlog recover`
 //! starts a new incarnation without rewriting any blocks. Instead, two things show that a log has
-//! been through a recovery: the backup file that the recovery left, and blocks whose views are
-//! later than the recovery.
+//! been through a recovery: the name of the file that the recovery left, or that the replica wrote
+//! when it joined later, and blocks whose views are later than the recovery.
 
 use std::io;
 
@@ -116,6 +116,11 @@ impl LogOrigin {
             .unwrap_or(LedgerId::NONE)
     }
 
+    /// The ledger of each block that was sampled.
+    pub fn into_ledgers(self) -> Vec<LedgerId> {
+        self.ledgers
+    }
+
     /// The highest view among the blocks at the end of the log.
     pub fn newest_view(&self) -> View {
         self.newest_view
@@ -135,6 +140,23 @@ impl LogOrigin {
         let was_left_out = self.marked_generation.max(logged_generation) < founding.generation();
         !self.ledgers.is_empty() && (!self.ledgers.contains(&founding.ledger) || was_left_out)
     }
+}
+
+/// Makes sure that a member of a recovered or restored cluster has a file whose name shows it. A
+/// disk that later loses its superblock could otherwise not be told from one that was left out.
+pub(super) fn record_incarnation(disk: &dyn Disk, founding: Founding) -> io::Result<()> {
+    if founding.generation() == 0 {
+        return Ok(());
+    }
+    let file = FileName::Recovery(founding.incarnation);
+    if !disk.list()?.contains(&file) {
+        match disk.write(file, 0, &[vec![0; BLOCK_SIZE].into()]) {
+            // A full disk must not keep a replica from starting. The next start tries again.
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(()),
+            written => written?,
+        }
+    }
+    disk.flush(file)
 }
 
 /// The ledger ID of each block in a sample of a disk's log. The IDs are used to keep a disk that

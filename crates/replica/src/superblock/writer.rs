@@ -10,6 +10,7 @@ use mendlog_base::Instant;
 use mendlog_store::superblock::{Change, Reading, Writer};
 use mendlog_vsr::Durable;
 
+use super::origin::record_incarnation;
 use super::{Critical, State, Superblock};
 use crate::config::SUPERBLOCK_CHECK_PERIOD;
 use crate::context::Context;
@@ -21,19 +22,28 @@ use crate::{Event, Lane, ScrubReport};
 pub(crate) struct LogActivity {
     /// Whether a write to the log is in flight.
     pub is_writing: bool,
-    /// The log files may hold damaged or leftover blocks between the log's head and this block
-    /// index.
-    pub debris_end: u64,
+    /// The number of blocks after which the log's files hold end marks and nothing else, if they do.
+    pub marked_end: Option<u64>,
+}
+
+/// One write of the superblock.
+#[derive(Clone, Copy)]
+struct Attempt {
+    state: State,
+    change: Change,
+    is_end_marked: bool,
 }
 
 /// Keeps the superblock on the disk up to date.
 pub(crate) struct SuperblockWriter {
     durable: Superblock,
+    /// Whether the last superblock that this process flushed says that end marks follow its head.
+    was_end_marked: bool,
     writer: Writer,
     /// The sequence number of the last superblock that was written to the spare file too.
     spare: Option<u64>,
     /// The superblock state that is being written, or whose write has failed and will be retried.
-    attempt: Option<(State, Change)>,
+    attempt: Option<Attempt>,
     busy: bool,
     writing_since: Instant,
     not_before: Instant,
@@ -59,6 +69,7 @@ impl SuperblockWriter {
     pub fn new(found: Superblock, writer: Writer, now: Instant) -> Self {
         Self {
             durable: found,
+            was_end_marked: false,
             writer,
             spare: None,
             attempt: None,
@@ -121,9 +132,9 @@ impl SuperblockWriter {
     ///
     /// If a power cut destroys a superblock while it is being written, the restarted replica must
     /// take its head from the log. That gives the exact head only if the log ends cleanly, which
-    /// leads to two rules. No superblock is written while the log is being written. And if leftover
-    /// or damaged blocks lie beyond the head, the superblock is also written to the spare file, so
-    /// that a copy survives.
+    /// leads to two rules. No superblock is written while the log is being written. And unless end
+    /// marks follow the head, the superblock is also written to the spare file, so that a copy
+    /// survives.
     pub fn poll(&mut self, cx: &mut Context, wanted: State, log: LogActivity) {
         if self.busy || !cx.due(self.not_before) {
             return;
@@ -141,19 +152,12 @@ impl SuperblockWriter {
         if log.is_writing {
             return;
         }
-        let Some((state, change)) = self
-            .attempt
-            .or_else(|| Some((wanted, self.change(cx, &wanted)?)))
-        else {
+        let Some(attempt) = self.attempt.or_else(|| self.plan(cx, wanted, log)) else {
             return;
         };
-        let change = if state.head.blocks < log.debris_end {
-            Change::Critical
-        } else {
-            change
-        };
+        let Attempt { state, change, .. } = attempt;
         self.writing_since = cx.now;
-        self.attempt = Some((state, change));
+        self.attempt = Some(attempt);
         self.busy = true;
         let superblock = Superblock {
             state,
@@ -163,18 +167,40 @@ impl SuperblockWriter {
             superblock.is_sane(),
             "a start would refuse this superblock: {superblock:?}"
         );
+        let contents = superblock.encode(attempt.is_end_marked);
         if change == Change::AppendOnly {
-            let data = writer.begin_append_only(
-                &borsh::to_vec(&superblock).expect("a superblock can be encoded"),
-            );
+            let data = writer.begin_append_only(&contents);
             return cx.write(data, Purpose::Superblock(writer));
         }
         // This change must be written to the spare file as well as the main file. That takes
         // several writes in sequence, so it runs as a job and not as a single `Write`.
+        let membership = state.critical.membership;
+        let is_new = !self.has_flushed || membership != self.state().critical.membership;
+        let joined = membership.founding().filter(|_| is_new);
         cx.run(Lane::Superblock, "write superblock", move |store| {
-            let result = superblock.write(store.disk(), &mut writer, change);
+            let result = joined
+                .map_or(Ok(()), |it| record_incarnation(store.disk(), it))
+                .and_then(|()| writer.write(store.disk(), &contents, change));
             Finished::SuperblockWritten(writer, result)
         });
+    }
+
+    /// The write that records `wanted`, or `None` if no write is due.
+    fn plan(&self, cx: &mut Context, wanted: State, log: LogActivity) -> Option<Attempt> {
+        let change = self.change(cx, &wanted)?;
+        let is_end_marked = log.marked_end == Some(wanted.head.blocks);
+        // The superblock after an unmarked one goes to the spare file too. A start that finds an
+        // unmarked superblock then needs no marks to tell that there was no later one.
+        let relies_on_marks = is_end_marked && self.was_end_marked;
+        Some(Attempt {
+            state: wanted,
+            change: if relies_on_marks {
+                change
+            } else {
+                Change::Critical
+            },
+            is_end_marked,
+        })
     }
 
     /// The kind of write that is needed to record `wanted`, or `None` if no write is due.
@@ -203,9 +229,10 @@ impl SuperblockWriter {
             self.not_before = cx.write_failed(&error);
             return;
         }
-        let (state, change) = self.attempt.take().expect("a superblock was being written");
-        self.durable.state = state;
-        self.spare = (change == Change::Critical)
+        let attempt = self.attempt.take().expect("a superblock was being written");
+        self.durable.state = attempt.state;
+        self.was_end_marked = attempt.is_end_marked;
+        self.spare = (attempt.change == Change::Critical)
             .then_some(writer.sequence())
             .or(self.spare);
         self.has_flushed = true;

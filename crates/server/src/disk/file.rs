@@ -39,10 +39,7 @@ pub enum Access {
 /// The write strategy, which depends on the kind of file.
 enum Pattern {
     /// A log file grows a little at each commit, so it is zero-filled ahead (see [`prezero`]).
-    /// `length` is its last known length.
-    Log {
-        length: Mutex<u64>,
-    },
+    Log(Mutex<prezero::Growth>),
     /// A superblock update writes two distant blocks and then flushes. It goes through the page
     /// cache, so that the flush sends both to the device at once. Reads still use direct I/O.
     Superblock {
@@ -94,9 +91,7 @@ impl OpenFile {
         let direct = rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).is_ok();
         let inode = file.metadata()?.ino();
         let pattern = match name {
-            FileName::LogFile(_) => Pattern::Log {
-                length: Mutex::new(0),
-            },
+            FileName::LogFile(_) => Pattern::Log(Mutex::default()),
             FileName::Repair { .. } => Pattern::Table,
             FileName::Superblock | FileName::SpareSuperblock => {
                 Pattern::Superblock { cached: open()? }
@@ -173,7 +168,7 @@ impl OpenFile {
     pub fn write(&self, first_block: u64, blocks: &[Bytes]) -> io::Result<()> {
         let start = offset(first_block)?;
         match &self.pattern {
-            Pattern::Log { length } => self.append(start, blocks, length),
+            Pattern::Log(growth) => self.append(start, blocks, growth),
             Pattern::Superblock { cached } => cached.write_all_at(&blocks.concat(), start),
             Pattern::Table => {
                 let starts = (start..).step_by(TABLE_PIECE_BLOCKS * BLOCK_SIZE);
@@ -183,20 +178,25 @@ impl OpenFile {
         }
     }
 
-    fn append(&self, start: u64, blocks: &[Bytes], length: &Mutex<u64>) -> io::Result<()> {
+    fn append(
+        &self,
+        start: u64,
+        blocks: &[Bytes],
+        growth: &Mutex<prezero::Growth>,
+    ) -> io::Result<()> {
         let bytes = (blocks.len() * BLOCK_SIZE) as u64;
         // Hold this lock for the whole of any write that extends the file. Otherwise the zeros that
         // one write appends after its blocks could overwrite another write's blocks.
-        let mut length = length.lock();
-        if start + bytes > *length {
-            *length = (&self.file).seek(SeekFrom::End(0))?;
+        let mut growth = growth.lock();
+        if start + bytes > growth.length {
+            growth.length = (&self.file).seek(SeekFrom::End(0))?;
         }
-        if start + bytes <= *length {
-            drop(length);
+        if start + bytes <= growth.length {
+            drop(growth);
             return self.write_padded(start, blocks, 0);
         }
         // If the disk has no room for the zeros, write the blocks alone.
-        self.write_padded(start, blocks, prezero::length_after(bytes))
+        self.write_padded(start, blocks, growth.zeros_after(start, bytes))
             .or_else(|_| self.write_padded(start, blocks, 0))
     }
 

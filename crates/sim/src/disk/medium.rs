@@ -11,7 +11,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use mendlog_store::{BLOCK_SIZE, FileName, TableKind};
+use mendlog_store::{BLOCK_SIZE, Block, EndMark, FileName, TableKind};
 
 use crate::{Fault, Rng};
 
@@ -19,6 +19,8 @@ use crate::{Fault, Rng};
 /// version, but different sectors may have different versions.
 pub const SECTOR_SIZE: usize = 512;
 const BLOCK: u64 = BLOCK_SIZE as u64;
+/// More blocks than one write to the log ever has.
+const LONGEST_APPEND: usize = 800;
 static ZEROS: [u8; BLOCK_SIZE] = [0; BLOCK_SIZE];
 
 /// Where a block is stored: a file, and the block's index in it.
@@ -504,6 +506,14 @@ impl Medium {
             .collect()
     }
 
+    /// The locations of the log blocks and end marks that the replica has written, in order.
+    pub fn written_in_log(&self) -> Vec<BlockLocation> {
+        let files = self.files.keys().copied();
+        let log = files.filter(|file| matches!(file, FileName::LogFile(_)));
+        log.flat_map(|file| self.written(file).into_iter().map(move |it| (file, it)))
+            .collect()
+    }
+
     /// The bytes that a perfect disk would hold at a location.
     pub fn intended(&self, (name, index): BlockLocation) -> Option<&Bytes> {
         Some(&self.files.get(&name)?.slots.get(&index)?.intended)
@@ -562,6 +572,38 @@ impl Medium {
                 actual: slot.intended.clone(),
                 ..Slot::default()
             };
+        }
+    }
+
+    /// Whether the log ends in two end marks, with no damage and no hole among the blocks that its
+    /// last write can have covered.
+    pub(crate) fn log_ends_cleanly(&self) -> bool {
+        let read = |&(file, index): &BlockLocation| {
+            let bytes = self.read(file, index, 1).ok()?;
+            let is_intended = self.intended((file, index)) == Some(&bytes);
+            Block::verify_block_or_mark(bytes)
+                .ok()
+                .filter(|_| is_intended)
+        };
+        let written = self.written_in_log();
+        let end = written.iter().rev().take(LONGEST_APPEND).map(read);
+        let Some(blocks) = end.collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let marks = blocks.iter().map(EndMark::parse).enumerate();
+        let is_next = |it: &[Block]| it[0].address().index() == it[1].address().index() + 1;
+        blocks.windows(2).all(is_next)
+            && blocks.len() > 2
+            && EndMark::parse(&blocks[0]) == EndMark::parse(&blocks[1])
+            && marks.into_iter().all(|(nth, it)| it.is_some() == (nth < 2))
+    }
+
+    /// Undoes the damage to the main superblock file, apart from writes that a power cut destroyed.
+    pub(crate) fn undo_damage_to_main_slots(&mut self) {
+        for index in self.written(FileName::Superblock) {
+            if !self.files[&FileName::Superblock].slots[&index].destroyed {
+                self.put_back((FileName::Superblock, index), 0..BLOCK_SIZE);
+            }
         }
     }
 

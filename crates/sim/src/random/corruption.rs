@@ -36,6 +36,8 @@ impl Nemesis {
             MissingFile | TruncatedFile | OverlongFile => self.damage_file(world, fault, victim),
             MissingMiddleFile => self.lose_middle_file(world, victim),
             StraySuperblockSector => self.plant_stray_sectors(world, victim),
+            MisdirectedSuperblockWrites => self.misdirect_superblock_writes(world, victim),
+            ErasedLogEnd => self.erase_log_end(world, victim),
             DestroyedSuperblock => self.destroy_superblock(world, victim),
             LostSuperblockWrites | WipedDisk | RolledBackDisk | RolledBackFiles => {
                 self.lose_state(world, fault, victim)
@@ -64,9 +66,12 @@ impl Nemesis {
         }
     }
 
-    /// Picks a block that the victim has written, often near the end of its log. A superblock slot
-    /// is picked only if all copies of the superblock are intact and no other fault is armed on the
-    /// disk. Returns `None` if the disk has no block of the kind that was drawn.
+    /// Picks a block that the victim has written, often near the end of its log. Returns `None` if
+    /// the disk has no block of the kind that was drawn.
+    ///
+    /// A superblock slot is picked only if all copies of the superblock are intact and no other
+    /// fault is armed on the disk. More could make the disk empty, and "empty disks do not count"
+    /// toward the four that serve. The faults that go further keep count of such disks.
     fn pick_block(&mut self, world: &World, victim: ReplicaId) -> Option<BlockLocation> {
         let drive = world.drive(victim);
         let medium = &drive.medium;
@@ -190,7 +195,7 @@ impl Nemesis {
             world.inject(fault, format_args!("r{victim}, {file}"));
             let medium = &mut world.drive(victim).medium;
             // Keep the first two blocks of a superblock file, so that truncation leaves one copy of
-            // each superblock slot.
+            // each superblock slot. `erase_log_end` takes more, and counts the disk as empty.
             let least = if is_superblock(file) {
                 2 * BLOCK_SIZE as u64
             } else {

@@ -304,11 +304,6 @@ fn corrupt_log(world: &mut World, victim: ReplicaId, index: u64, corruption: Cor
         return;
     };
     let used = block.entries().last().map_or(1, |entry| entry.span.end);
-    // If the superblock is damaged too, count the disk as rolled back. Erasing the end of the log
-    // may then leave no evidence that the block was ever written.
-    let has_whole_superblock = world.drive(victim).medium.superblock_is_whole();
-    world.machine(victim).condition.old |=
-        !has_whole_superblock && matches!(corruption, Corruption::Zero | Corruption::GarbleSector);
     world.corrupt(victim, corruption, location, 0..used);
 }
 

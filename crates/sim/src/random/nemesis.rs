@@ -30,7 +30,8 @@ const FAULT_FAMILIES: [&[Fault]; 7] = {
           OverlongFile],
         &[LostWrite, MisdirectedWrite, MisdirectedRead, GarbledRead, FailedRead, FailedWrite, FailedFlush, FullDisk],
         &[ReadOutage, UnopenableFiles, UnlistableDirectory, DestroyedWrite, MissingMiddleFile, StraySuperblockSector],
-        &[DestroyedSuperblock, LostSuperblockWrites, WipedDisk, RolledBackDisk, RolledBackDisk, RolledBackFiles],
+        &[DestroyedSuperblock, LostSuperblockWrites, WipedDisk, RolledBackDisk, RolledBackDisk, RolledBackFiles,
+          MisdirectedSuperblockWrites, ErasedLogEnd],
         &[Kill, PowerCut, PowerCut, CrashMidWrite, SharedPowerCut, GracefulShutdown, Pause, ClockJump, SlowDisk, StalledDisk,
           StalledJobs],
         &[Partition, OneWayPartition, FlappingLink, SlowLink, IsolatedPrimary, IsolatedPrimary, HeldMessages,
@@ -146,6 +147,9 @@ impl Nemesis {
             self.fault_rates
         ));
         cluster.world.network.fault_rates = self.fault_rates;
+        for machine in &mut cluster.world.machines {
+            machine.has_random_faults = true;
+        }
         while cluster.world.now() < end {
             let upgrade_due = self.upgrades.as_ref().map_or(end, Upgrades::next_due);
             cluster.step(self.next_action_due().min(next).min(end).min(upgrade_due));

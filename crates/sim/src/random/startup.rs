@@ -3,11 +3,12 @@
 //! superblock.
 
 use mendlog_base::ReplicaId;
-use mendlog_store::{BLOCK_SIZE, FileName};
+use mendlog_store::{BLOCK_SIZE, EndMark, FileName};
 
 use super::nemesis::{Action, Nemesis};
 use crate::{
-    Cluster, CrashKind, DiskCondition, Fault, Files, Outage, SECTOR_SIZE, World, is_superblock,
+    ArmedFault, Cluster, Corruption, CrashKind, DiskCondition, Fault, Files, Outage, SECTOR_SIZE,
+    World, is_superblock,
 };
 
 /// The most reads that one outage makes fail. A starting replica retries unreadable sectors for ten
@@ -15,7 +16,83 @@ use crate::{
 /// time. So every such outage ends before the replica gives up.
 const MOST_FAILED_READS: u64 = 300;
 
+impl World {
+    /// Counts the victim's disk as one that may be empty, if its superblock is intact so far and
+    /// the guarantees tolerate one more such disk. Returns whether they do.
+    fn count_as_empty(&mut self, victim: ReplicaId) -> bool {
+        let empty = DiskCondition {
+            old: false,
+            empty: true,
+        };
+        let is_whole = self.drive(victim).medium.superblock_is_whole();
+        let is_allowed = is_whole && self.may_put_in_condition(victim, empty);
+        self.machine(victim).condition.empty |= is_allowed;
+        is_allowed
+    }
+}
+
 impl Nemesis {
+    /// Makes one or two superblock writes land on other slots, on the victim and possibly on other
+    /// replicas, which crash soon after. Such a disk may be unsure, but it is not old: it must
+    /// forget nothing.
+    pub(super) fn misdirect_superblock_writes(&mut self, world: &mut World, victim: ReplicaId) {
+        for victim in self.victims_with(world, victim).iter() {
+            // A third fault on the same writes could leave the bytes of an old disk.
+            let is_armed = !world.drive(victim).armed_faults.is_empty();
+            if is_armed || !world.count_as_empty(victim) {
+                continue;
+            }
+            let fault = Fault::MisdirectedSuperblockWrites;
+            let mut drive = world.drive(victim);
+            for _ in 0..self.rng.within(1..=2) {
+                drive.armed_faults.push(ArmedFault {
+                    fault,
+                    after: self.rng.below(3) as u32,
+                    files: Files::Superblock,
+                });
+            }
+            drive.crash_after_ops = Some(self.rng.within(3..=16) as u32);
+        }
+    }
+
+    /// Crashes the victim and possibly other replicas, erases the ends of their logs, and damages
+    /// the superblocks that recorded those ends. Such a disk may be empty, but it is not old: it
+    /// must not pass for one with a shorter log.
+    pub(super) fn erase_log_end(&mut self, world: &mut World, victim: ReplicaId) {
+        let blocks = self.rng.scale(1..=8) as usize;
+        let crash_kind = self.rng.of(&[CrashKind::Kill, CrashKind::PowerCut]);
+        for victim in self.victims_with(world, victim).iter() {
+            // See `destroy_superblock` for the foreign blocks.
+            if self.given_foreign_blocks.contains(victim) || !world.count_as_empty(victim) {
+                continue;
+            }
+            world.end(victim, crash_kind);
+            world.inject(Fault::ErasedLogEnd, format_args!("r{victim}"));
+            let written = world.drive(victim).medium.written_in_log();
+            // Erase the end marks that a lost write has left in the log too. Otherwise the disk
+            // could have the very bytes of an old one.
+            let is_stale_mark = |&(file, index): &(FileName, u64)| {
+                let bytes = world.drive(victim).medium.read(file, index, 1);
+                bytes.is_ok_and(|it| EndMark::is_in(&it))
+            };
+            let end = written.len().saturating_sub(blocks);
+            let stale = written[..end].iter().copied().filter(is_stale_mark);
+            let erased: Vec<_> = stale.chain(written[end..].iter().copied()).collect();
+            for location in erased {
+                world.corrupt(victim, Corruption::Zero, location, 0..BLOCK_SIZE);
+            }
+            if let Some(&(file, index)) = written.get(end).filter(|_| self.rng.one_in(3)) {
+                let length = index * BLOCK_SIZE as u64;
+                world.drive(victim).medium.truncate(file, length);
+            }
+            let slots = [&[0, 256][..], &[1, 257], &[0, 1], &[0, 1, 256, 257]];
+            for &slot in self.rng.of(&slots) {
+                let corruption = self.rng.of(&[Corruption::Zero, Corruption::Unreadable]);
+                world.corrupt(victim, corruption, (FileName::Superblock, slot), 0..1);
+            }
+        }
+    }
+
     /// Begins an outage on some or all disks, and usually restarts their replicas during it.
     pub(super) fn begin_outage(&mut self, world: &mut World, fault: Fault, victim: ReplicaId) {
         let victims = if self.rng.one_in(3) {
@@ -88,21 +165,11 @@ impl Nemesis {
             world.inject(Fault::MissingMiddleFile, format_args!("r{victim}, {file}"));
             world.drive(victim).medium.lose_file(file);
 
-            let is_whole = world.drive(victim).medium.superblock_is_whole();
-            if is_whole
-                && world.may_put_in_condition(
-                    victim,
-                    DiskCondition {
-                        old: false,
-                        empty: true,
-                    },
-                )
-            {
+            if world.count_as_empty(victim) {
                 world.inject(
                     Fault::MissingFile,
                     format_args!("r{victim}, {}", FileName::Superblock),
                 );
-                world.machine(victim).condition.empty = true;
                 world.drive(victim).medium.lose_file(FileName::Superblock);
                 world.end(victim, CrashKind::Kill);
             }

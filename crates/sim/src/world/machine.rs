@@ -12,6 +12,7 @@ use mendlog_replica::{
     ArchiveConfig, CallToken, Config, Job, Lane, Now, OpenError, Rejection, Release, Replica,
     Status, Unavailability,
 };
+use mendlog_store::FileName;
 use parking_lot::MutexGuard;
 
 use super::{Input, World, WorldEvent};
@@ -39,6 +40,8 @@ pub struct Machine {
     pub foreign: bool,
     /// The release that is installed, which the replica runs from its next start.
     pub release: Release,
+    /// Whether faults strike this machine at random, so that their combinations must be limited.
+    pub(crate) has_random_faults: bool,
     pub(super) stalled_lanes: Vec<Lane>,
     pub(super) process: Option<Process>,
     pub(super) boots: u64,
@@ -125,6 +128,7 @@ impl Machine {
             forged: false,
             foreign: false,
             release: Release::NEWEST,
+            has_random_faults: false,
             stalled_lanes: Vec::new(),
             process: None,
             boots: 0,
@@ -177,6 +181,10 @@ impl Machine {
     /// too, the replica may have to start as empty, which the guarantees allow for only a few
     /// replicas. So unless this disk is already counted as empty, the destroyed superblock slot is
     /// restored to its previous contents.
+    ///
+    /// A damaged slot beside a log whose end is damaged or torn leaves a replica unsure or empty
+    /// too (rule 14), so random faults are kept from that combination in the same way. The nemesis
+    /// draws both combinations on purpose, on as many disks as the guarantees allow to be empty.
     pub(super) fn limit_destroyed_writes(&mut self) {
         let medium = &mut self.disk.drive().medium;
         if medium.destroys_writes
@@ -184,6 +192,13 @@ impl Machine {
             && medium.has_damage_besides_destroyed_writes()
         {
             medium.undo_destroyed_superblock_writes();
+        }
+        if self.has_random_faults
+            && !self.condition.empty
+            && !medium.is_whole(FileName::Superblock)
+            && !medium.log_ends_cleanly()
+        {
+            medium.undo_damage_to_main_slots();
         }
     }
 

@@ -97,6 +97,7 @@ fn case_13_old_gossip_does_not_put_a_new_primarys_time_back() {
         .run_for(seconds(2))
         .lose(gossip.clone())
         .release(gossip)
+        .nominate(B)
         .stop([A]);
     assert_eq!(cluster.primary(), B);
 

@@ -15,7 +15,7 @@ use crate::startup::contents;
 fn with_running_copy() -> (Cluster, Cluster) {
     let mut real = six();
     let mut copy = six();
-    copy.world.rng.any();
+    copy.world.rng = copy.world.rng.fork();
     for cluster in [&mut real, &mut copy] {
         cluster
             .run_for(millis(200))

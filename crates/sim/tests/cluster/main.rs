@@ -12,6 +12,7 @@ mod basics;
 mod bounded_queues;
 mod checkpoints;
 mod clocks;
+mod damaged_start;
 mod disk_faults;
 mod duplicates;
 mod evaluation;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use mendlog_base::ReplicaId;
 use mendlog_replica::Lane;
 use mendlog_sim::{Cluster, Setup, micros, millis, transfer};
-use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Disk, FileName};
+use mendlog_store::{BLOCK_SIZE, BODY_SIZE, Block, Disk, EndMark, FileName};
 
 use crate::fixtures::*;
 
@@ -22,7 +22,7 @@ fn batches_and_padding(disk_latency: Duration, per_second: u32) -> (u64, usize) 
         },
     );
     let log = FileName::LogFile(0);
-    let first_block = cluster.world.drive(ReplicaId(A)).medium.written(log).len();
+    let first_block = cluster.world.truth.committed().len();
     let end = cluster.world.now() + SPAN;
     let earlier_batches = cluster.status(A).counters.batches;
     while cluster.world.now() < end {
@@ -37,6 +37,7 @@ fn batches_and_padding(disk_latency: Duration, per_second: u32) -> (u64, usize) 
         .unwrap();
     let blocks = bytes
         .chunks(BLOCK_SIZE)
+        .filter(|block| !EndMark::is_in(&bytes.slice_ref(block)))
         .map(|block| Block::verify(bytes.slice_ref(block)).unwrap());
     let padding = blocks.map(|block| BODY_SIZE - block.body().len()).sum();
     (

@@ -444,7 +444,8 @@ fn a_block_that_goes_bad_just_after_it_was_fetched_is_counted_as_damage_once_the
         .begin_rebuild(F)
         .run_until_caught_up(F);
     cluster.run_until("F is past it", |it| {
-        it.world.find_entry(ReplicaId(F), x.position + 20).is_some()
+        let has = |position| it.world.find_entry(ReplicaId(F), position).is_some();
+        has(x.position) && has(x.position + 20)
     });
 
     cluster.damage(ALL, x.position).look_up(F, x.transfer.id);

@@ -1,0 +1,218 @@
+//! Startup on a disk whose superblock is mostly destroyed: what is left of it, and of the end of
+//! the log, must never pass for a shorter log or for another replica's directory. See
+//! `docs/design/start.md`. The test `start_enumeration` tries many more combinations on one disk.
+
+use mendlog_base::ReplicaId;
+use mendlog_replica::Event;
+use mendlog_replica::recovery::Verdict;
+use mendlog_sim::{Cluster, Corruption, Messages, Paid, Setup, is_superblock};
+use mendlog_sim::{millis, seconds, transfer};
+use mendlog_store::{BLOCK_SIZE, FileName};
+
+use crate::fixtures::*;
+use crate::startup::{SLOTS, contents, copy_sectors};
+
+/// The ways in which the end of a log can vanish.
+#[derive(Clone, Copy)]
+enum Erasure {
+    /// Only the blocks of the payments are zeroed.
+    Blocks,
+    /// All is zeroed from the first of them on.
+    ToTheEnd,
+    /// The file is cut off before the first of them.
+    CutOff,
+}
+
+/// Only A to D acknowledge three payments. Then C and D lose those payments' blocks, and all four
+/// slots of their main superblock files. Returns the first payment.
+fn with_two_ends_erased(erasure: Erasure) -> (Cluster, Paid) {
+    let mut cluster = six();
+    cluster.commit_blocks(2).run_for(millis(200)).crash([E, F]);
+    let [x, ..] = [1, 2, 3].map(|amount| cluster.commit(transfer(1, 2, amount)));
+    cluster.settle().crash([A, B, C, D]).may_be_empty([C, D]);
+    let ((file, first), _) = cluster.world.find_entry(ReplicaId(C), x.position).unwrap();
+    for &slot in &SLOTS[..4] {
+        cluster.damage_block([C, D], slot, Corruption::Zero);
+    }
+    cluster.tamper([C, D], |drive| {
+        let medium = &mut drive.medium;
+        let zeroed = match erasure {
+            Erasure::Blocks => 3,
+            Erasure::ToTheEnd => 100,
+            Erasure::CutOff => return medium.truncate(file, first * BLOCK_SIZE as u64),
+        };
+        (first..first + zeroed).for_each(|index| medium.edit((file, index), |it| it.fill(0)));
+    });
+    (cluster, x)
+}
+
+#[test]
+fn an_erased_end_of_the_log_is_not_taken_for_a_shorter_log() {
+    for erasure in [Erasure::Blocks, Erasure::ToTheEnd, Erasure::CutOff] {
+        let (mut cluster, x) = with_two_ends_erased(erasure);
+
+        cluster.start([C, D, E, F]).assert_refuses_writes();
+        cluster.start([A, B]).assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
+fn an_erased_end_of_the_log_proves_nothing_to_a_recovery() {
+    for erasure in [Erasure::Blocks, Erasure::ToTheEnd, Erasure::CutOff] {
+        let (cluster, _) = with_two_ends_erased(erasure);
+
+        let plan = cluster.plan_recovery([C, D, E, F]).unwrap();
+        assert_eq!(plan.report().verdict, Verdict::NotProven);
+    }
+}
+
+#[test]
+fn an_end_mark_is_not_written_over_a_block_that_a_replica_has_forgotten() {
+    let mut cluster = six();
+    cluster.commit_blocks(300);
+    cluster.assert_converges().lose_superblocks([F]);
+    let blocks = cluster.world.truth.committed().to_vec();
+
+    // F appends the whole log again. Until then, each of its blocks may be the last intact copy.
+    cluster.tamper([F], |drive| drive.journal = Some(vec![Vec::new()]));
+    cluster.start([F]).assert_repairs();
+    let journal = cluster.world.drive(ReplicaId(F)).journal.take().unwrap();
+    let appends = journal
+        .iter()
+        .flatten()
+        .filter(|it| it.file == FileName::LogFile(0));
+    assert!(appends.clone().count() > 1, "the log took only one write");
+    for extent in appends {
+        let committed = blocks.iter().skip(extent.first_block as usize);
+        for (written, block) in extent.blocks.iter().zip(committed) {
+            assert!(written == block.block().bytes(), "{:?}", block.block());
+        }
+    }
+}
+
+/// Zeroes all six slots of a stopped replica's superblock.
+fn zero_slots(cluster: &mut Cluster, replica: u8) -> &mut Cluster {
+    for slot in SLOTS {
+        cluster.damage_block([replica], slot, Corruption::Zero);
+    }
+    cluster.may_be_empty([replica])
+}
+
+#[test]
+fn strays_in_two_slots_are_not_believed_on_a_disk_that_has_no_log() {
+    let mut cluster = six();
+    let earlier = cluster.earlier_founding(5).remove(usize::from(E)).medium;
+    let x = cluster.commit(transfer(1, 2, 100));
+    let own = cluster.settle().crash([E]).disk_image(E).medium;
+    zero_slots(&mut cluster, E).tamper([E], |drive| {
+        let files = drive.medium.list().into_iter();
+        for file in files.filter(|&file| !is_superblock(file)) {
+            drive.medium.lose_file(file);
+        }
+        copy_sectors(&own, &mut drive.medium, SLOTS[4], 8);
+        copy_sectors(&earlier, &mut drive.medium, SLOTS[5], 8);
+        copy_sectors(&earlier, &mut drive.medium, SLOTS[0], 1);
+    });
+
+    cluster.start([E]).assert_repairs().assert_holds(x);
+}
+
+#[test]
+fn strays_in_a_few_slots_do_not_outweigh_the_log() {
+    for (slots, damaged_blocks) in [(2, 0), (3, 0), (2, 8)] {
+        let mut cluster = six();
+        let earlier = cluster.earlier_founding(5).remove(usize::from(E)).medium;
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.commit_blocks(10).assert_converges().crash([E]);
+        zero_slots(&mut cluster, E).tamper([E], |drive| {
+            for &slot in &SLOTS[6 - slots..] {
+                copy_sectors(&earlier, &mut drive.medium, slot, 1);
+            }
+        });
+        for index in 0..damaged_blocks {
+            cluster.damage_block([E], (FileName::LogFile(0), index), Corruption::Zero);
+        }
+
+        cluster.start([E]).assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
+fn a_lone_replica_does_not_overwrite_its_log_on_the_word_of_stray_sectors() {
+    for slots in [2, 4, 6] {
+        let mut cluster = Cluster::with(Setup::of(1));
+        let mut earlier = Cluster::formatted(Setup {
+            seed: 99,
+            ..Setup::of(1)
+        });
+        let earlier = earlier.start([A]).run_for(seconds(1)).disk_image(A).medium;
+        cluster.commit_blocks(10).crash([A]);
+        zero_slots(&mut cluster, A).tamper([A], |drive| {
+            for &slot in &SLOTS[..slots] {
+                copy_sectors(&earlier, &mut drive.medium, slot, 1);
+            }
+        });
+        let before = contents(&cluster, A);
+
+        cluster.start([A]).assert_refuses_writes();
+        assert!(contents(&cluster, A) == before);
+    }
+}
+
+#[test]
+fn stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory() {
+    // For each slot: the peer whose copy is there, x for zeros, or . for the replica's own.
+    for case in ["11xxx.", "1x2xxx", "11xxxx", "1122xx", "111xx."] {
+        let mut cluster = six();
+        let x = cluster.commit(transfer(1, 2, 100));
+        cluster.assert_converges().crash([F]).may_be_empty([F]);
+        for (slot, what) in SLOTS.into_iter().zip(case.bytes()) {
+            match what {
+                b'.' => {}
+                b'x' => _ = cluster.damage_block([F], slot, Corruption::Zero),
+                peer => {
+                    let peers = cluster.disk_image(peer - b'0').medium;
+                    cluster.tamper([F], |it| copy_sectors(&peers, &mut it.medium, slot, 8));
+                }
+            }
+        }
+
+        cluster.start([F]).assert_repairs().assert_holds(x);
+    }
+}
+
+#[test]
+fn a_replica_that_joined_after_a_recovery_survives_the_loss_of_its_superblock() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster
+        .settle()
+        .crash(ALL)
+        .wipe([F])
+        .recover([A, B, C, D, E]);
+    cluster.start(ALL).assert_converges().run_for(millis(200));
+
+    // Damage every block that is later than the recovery, so that none shows F to have joined.
+    let end = cluster.world.truth.commit_position();
+    cluster.lose_superblocks([F]);
+    for position in x.position.0 + 1..=end.0 {
+        cluster.damage([F], mendlog_base::Position(position));
+    }
+    cluster.start([F]).assert_repairs().assert_holds(x);
+}
+
+#[test]
+fn an_empty_replica_does_not_join_a_founding_on_the_word_of_delayed_messages() {
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    let to_f = Messages::all().to([F]);
+    cluster.hold(to_f.clone()).run_for(millis(200));
+    let delayed = cluster.take_held(to_f);
+    cluster.crash(ALL).heal().run_for(seconds(1));
+    cluster.wipe([F]).recover([A, B, C, D, E]);
+
+    cluster.start([F]).deliver(delayed).run_for(millis(200));
+    let has_joined = |event: &Event| matches!(event, Event::Joined(_));
+    assert!(!cluster.replica_events(F).any(has_joined));
+    cluster.start(ALL).assert_repairs().assert_holds(x);
+}

@@ -1,0 +1,20 @@
+# A12: stray sectors in two slots give a replica another identity
+
+**Status:** fixed
+
+**How it showed.** With its own superblock destroyed, a replica believed two sectors of an earlier founding. It stopped as foreign, or,
+if alone, served an empty ledger and overwrote its log. Two slots of a peer made it refuse its own directory.
+
+**Cause.** Only a superblock in a single slot was doubted, and only one stray was ever dropped.
+
+**Fix.** Strays are dropped in a loop. A superblock in three slots or fewer needs an intact log block of its ledger. One that names
+another replica is dropped if it is one update's pair, or if the rightful owner has a slot too. A lone replica also disbelieves any
+superblock that has no entries, beside another ledger's log. Three or more slots of a peer, with none of the replica's own, are still
+refused: that is what the peer's own damaged directory looks like.
+
+**Test.** `strays_in_a_few_slots_do_not_outweigh_the_log`, `strays_in_two_slots_are_not_believed_on_a_disk_that_has_no_log`,
+`a_lone_replica_does_not_overwrite_its_log_on_the_word_of_stray_sectors`,
+`stray_slots_of_peers_do_not_make_a_replica_refuse_its_own_directory`
+
+**Cost.** A disk with no log and three destroyed slots is empty. A peer's directory that has four destroyed slots and is started under
+the wrong number is rebuilt, and not refused.
