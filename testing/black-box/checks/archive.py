@@ -109,6 +109,13 @@ check(
 )
 print("   ", [x.get("code") for x in codes])
 c.kill(*ALL)
+
+
+def has_exited(process):
+    """The kernel holds a thread that writes to a frozen file system, so only the main thread can be seen to end."""
+    return process.poll() is not None or open(f"/proc/{process.pid}/stat").read().rpartition(") ")[2][0] == "Z"
+
+
 # stores that hang from the start
 hole = socket.socket()
 hole.bind(("127.81.0.1", 0))
@@ -140,7 +147,7 @@ try:
         check(
             "P91",
             f"SIGTERM with a hung {name} store",
-            until(lambda: d.process[0].poll() is not None, 15),
+            until(lambda: has_exited(d.process[0]), 15),
             d.log(0)[-300:],
         )
         for p in d.process.values():

@@ -36,7 +36,7 @@ for x in cmds + [
     t = time.time()
     r = c.cli(*x)
     check(
-        "P89 P111",
+        "P111" if x in cmds else "P89",
         f"from the archive: {x[0]} {x[1] if len(str(x[1])) < 12 else ''} ({time.time() - t:.1f} s)",
         r[0] == 0,
         r,
