@@ -97,6 +97,7 @@ func checkCommand(flags *flag.FlagSet) func() error {
 	var given Given
 	flags.BoolVar(&given.skewedClocks, "skewed-clocks", false, "over two clocks were wrong, so judge expiry by the log's times alone")
 	flags.DurationVar(&given.clockSlack, "clock-slack", usualClockSlack, "how far the right clocks differ, plus 50 ms")
+	flags.BoolVar(&given.isUpgrade, "upgrade", false, "the record spans a raise to level 3, so judge caps only once the holds from before it have closed")
 	reports := flags.String("reports", "", "a file of what the client libraries and the command line told their callers")
 	faults := flags.String("faults", "", "a file that says which replicas suffered when, to judge the pauses by")
 	return func() error {

@@ -71,7 +71,7 @@ def runs(new, old, rate):
     """Returns every run, the longest first."""
 
     def lab(name, *evidence, **settings):
-        usual = dict(TLS=1, ARCHIVE=1, RATE=rate, DURATION=120, SETTLE_TIMEOUT=60, NETWORK="", STORE="")
+        usual = dict(TLS=1, ARCHIVE=1, RATE=rate, DURATION=120, NETWORK="", STORE="")
         return Run(name, [HERE / "lab.sh", new], usual | settings, (ALWAYS, IN_LAB, *evidence))
 
     def script(name, *arguments):
@@ -95,6 +95,7 @@ def runs(new, old, rate):
     upgraded = {
         "durable": "P108",
         "rules": "P108",
+        "caps": "P67",
         "levels": "P109",
         "refused": "P110",
         "bench": "P115",
@@ -154,7 +155,7 @@ def runs(new, old, rate):
         script("damage", "none"),
         *map(
             script,
-            "machines aftermath room archive starts inputs hangs restore growth disks banks outage tools clocks ports".split(),
+            "room aftermath machines archive searches starts inputs hangs restore growth disks banks outage tools clocks ports".split(),
         ),
     ]
 

@@ -100,9 +100,9 @@ for replica in "${all[@]}"; do install "$replica" "$old" && act "$replica" found
 await_spare
 end=$((SECONDS + seconds))
 "$BLACKBOX" record --addresses "$MENDLOG_ADDRESSES" --record "$home/record" --duration "${seconds}s" \
-    --rate "$recorded_rate" --clients 900 --controls=false --abandon=false "${as_banks[@]}" &
+    --rate "$recorded_rate" --clients 900 --abandon=false "${as_banks[@]}" &
 recorder=$!
-"$new" bench --rate $((rate - recorded_rate)) --clients 900 --holds 0.3 --duration $((seconds - 3))s >"$home/bench" 2>&1 &
+"$new" bench --rate $((rate - recorded_rate)) --clients 900 --first-bank 910 --holds 0.3 --duration $((seconds - 3))s >"$home/bench" 2>&1 &
 bench=$!
 sleep 4
 
@@ -123,7 +123,7 @@ expect_refusal
 wait $bench && echo "held    bench" || { echo "BROKEN  bench" && failure="mendlog bench failed"; }
 cat "$home/bench"
 wait $recorder
-"$BLACKBOX" check --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict" || failure="a guarantee broke"
+"$BLACKBOX" check --upgrade --addresses "$MENDLOG_ADDRESSES" --record "$home/record" | tee "$home/verdict" || failure="a guarantee broke"
 for replica in "${all[@]}"; do act "$replica" finish; done
 
 # The checker reports only pauses of over 100 ms.
