@@ -73,8 +73,9 @@ position = int(c.write(request([payment]), who="bank-1")["firstPosition"])
 time.sleep(0.01)
 pay_batches(c, 1, 1)
 printed = next(line for line in c.cli("log", "--after", position - 1)[1].splitlines() if "timed" in line).split()[1]
-elsewhere = datetime.datetime.fromisoformat(printed).astimezone(datetime.timezone(datetime.timedelta(hours=-5)))
-for name, moment in (("as printed", printed), ("in another zone", elsewhere.isoformat(timespec="milliseconds"))):
+whole_seconds, fraction = printed.removesuffix("Z").split(".")
+earlier = datetime.datetime.fromisoformat(whole_seconds) - datetime.timedelta(hours=5)
+for name, moment in (("as printed", printed), ("in another zone", f"{earlier.isoformat()}.{fraction}-05:00")):
     code, text = c.cli("log", "--since", moment, "--until", moment)
     is_right = code == 0 and "timed" in text.strip().rpartition("\n")[2]
     is_refused = code == 2 and moment != printed
