@@ -115,7 +115,7 @@ async fn without_an_archive_only_the_operators_word_fills_some_of_the_directorie
 #[tokio::test]
 async fn a_restore_of_many_files_to_six_directories_needs_few_descriptors() {
     let mut cluster = running(&[]).await;
-    while cluster.data(0).read_dir().unwrap().count() < 50 {
+    while !cluster.data(0).join("log-00000030").exists() {
         pay(&cluster, 5_000).await;
     }
     cluster.stop([0]);

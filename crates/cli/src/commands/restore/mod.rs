@@ -9,7 +9,7 @@ mod report;
 use std::io::{ErrorKind, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use mendlog_base::{Hash, Position, ReplicaId, Timestamp};
 use mendlog_replica::ROLL_CALL_WAIT;
@@ -24,9 +24,6 @@ use crate::archive::{ArchiveFlags, Progress, explain};
 use crate::data;
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::Format;
-
-/// How often the archive is checked for an answer to the roll call.
-const ROLL_CALL_POLL: Duration = Duration::from_millis(500);
 
 /// How many files of each directory are kept open. Twelve directories then fit in the usual limit
 /// of 1,024 descriptors.
@@ -254,15 +251,8 @@ pub fn run(args: Args) -> Result {
 /// Asks through the archive whether any replica of the ledger is running, and waits for an answer.
 fn is_old_cluster_running(plan: &Plan, sources: &Sources) -> Result<bool, RestoreError> {
     let call = RollCall::begin(plan, sources, rand::random())?;
-    let deadline = Instant::now() + ROLL_CALL_WAIT;
-    loop {
-        let is_last = Instant::now() >= deadline;
-        let is_answered = call.is_answered()?;
-        if is_answered || is_last {
-            return Ok(is_answered);
-        }
-        std::thread::sleep(ROLL_CALL_POLL);
-    }
+    std::thread::sleep(ROLL_CALL_WAIT);
+    call.is_answered()
 }
 
 /// Fails if the plan, as it has been made again `now`, differs from the one that was `shown`.
