@@ -557,6 +557,12 @@ pub enum StopReason {
     /// incarnation's number.
     #[error("the archive says that this ledger has been restored elsewhere, as incarnation {0}")]
     Superseded(u64),
+    /// The disk has pruned history that no peer has reached, and that the archive does not have.
+    #[error(
+        "this disk has pruned history that no other replica has reached and that the archive does not have, so it \
+         is from a copy of the cluster that has run on its own"
+    )]
+    PrunedElsewhere,
     /// So many peers have committed a different log that this replica could never be in a majority.
     #[error(
         "replicas {peers:?} have committed other entries than this disk has, at or before block {block} of the log, \

@@ -197,7 +197,7 @@ pub(crate) enum Finished {
     TailChecked(Walked<Hash>),
     Fetched(BlockRef, Walked<mendlog_store::Block>),
     Served(Payload),
-    HashLookedUp(Payload, Option<BlockRef>),
+    HashLookedUp(Payload, Result<BlockRef, Option<Damage>>),
 
     Examined(Payload),
     Repaired(Vec<BlockRef>, io::Result<()>),

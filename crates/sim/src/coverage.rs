@@ -222,6 +222,10 @@ pub enum Mark {
     /// A majority of the disks were formatted by mistake, and those replicas did not start a second
     /// ledger.
     SecondFoundingRefused,
+    /// A replica on the disk of a forked copy of the cluster stopped, with its log unchanged.
+    ForkRefused,
+    /// A replica was started on the disk of a copy of the cluster that had pruned.
+    PrunedForkMounted,
     /// A replica took a checkpoint.
     CheckpointMade,
     /// A job ran on the replica's own thread.

@@ -247,4 +247,10 @@ impl Setup {
     pub fn quorum(&self) -> usize {
         usize::from(self.replicas) / 2 + 1
     }
+
+    /// How many replicas must be up to form a view after some of them have restarted.
+    pub fn cold_start_quorum(&self) -> usize {
+        let replicas = self.everyone().len();
+        (replicas - self.quorum() + 2).min(replicas)
+    }
 }

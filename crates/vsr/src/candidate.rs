@@ -18,7 +18,7 @@ use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
 use crate::common::{Common, RetryTimer};
 use crate::config::FETCH_STEPS;
 use crate::election_timer::is_too_far_behind;
-use crate::{BootId, Effect, LogState, Message, Reason, Report};
+use crate::{BootId, Effect, LogState, Message, Reason, Report, TrustLevel};
 
 /// One attempt at a view change.
 pub(crate) struct Candidate {
@@ -30,6 +30,11 @@ pub(crate) struct Candidate {
     last_promise_at: Instant,
     /// The heads of the reported logs of which no intact copy could be fetched.
     unobtainable: Vec<Head>,
+    /// The voters whose commit points the caller could not compare with the local log. Their disks
+    /// may hold another log, so they count as empty (rule 17).
+    pub unchecked: ReplicaSet,
+    /// Whether a fetch has failed without every peer having said that it lacks the log.
+    pub has_silent_peer: bool,
     stage: Stage,
     /// When the current stage began.
     since: Instant,
@@ -80,6 +85,8 @@ impl Candidate {
             reports: BTreeMap::new(),
             last_promise_at: common.now,
             unobtainable: Vec::new(),
+            unchecked: ReplicaSet::NONE,
+            has_silent_peer: false,
             stage: Stage::Gathering,
             since: common.now,
             retry_timer: RetryTimer::default(),
@@ -202,20 +209,60 @@ impl Candidate {
     fn choose(&self, common: &Common) -> Option<Head> {
         let remaining = self
             .reports
-            .values()
-            .filter(|report| !self.unobtainable.contains(&report.head));
+            .iter()
+            .filter(|(_, report)| !self.unobtainable.contains(&report.head));
         let all_heard = self.reports.len() == common.quorums.everyone().len();
         let grace_over = all_heard || common.now >= self.began + common.timing.grace;
-        let best = remaining.clone().max_by_key(|report| report.rank())?;
-        let trusted = common.quorums.trust(
-            remaining.map(|report| report.trust_level_beside(best)),
-            grace_over,
-        );
+        let best = self.best(common, remaining.clone().map(|(_, report)| report))?;
+        let checked = remaining.filter(|&(&voter, _)| self.is_checked(common, voter));
+        let trust_levels = checked.map(|(_, report)| report.trust_level_beside(best));
+        let has_every_answer = all_heard && self.unchecked.is_empty() && !self.has_silent_peer;
+        let trusted = common.quorums.trust(trust_levels.clone(), grace_over)
+            || has_every_answer && common.quorums.trust_without_others(trust_levels);
         // Never choose a log that is shorter than a commit point that a voter reported. Within the
         // faults that the cluster is designed to survive, the best log is always long enough. After
         // worse faults it might not be, and waiting is better than losing entries.
         (self.has_majority(common) && trusted && best.head.blocks >= self.commit().blocks)
             .then_some(best.head)
+    }
+
+    /// The highest-ranking of these reports, apart from any whose rank the others show to be
+    /// worthless. A disk from a copy of the cluster can have a higher view than the cluster's own.
+    fn best<'a>(
+        &self,
+        common: &Common,
+        reports: impl Iterator<Item = &'a Report> + Clone,
+    ) -> Option<&'a Report> {
+        // A witness set of caught-up replicas holds every acknowledged entry, so whatever a suspect
+        // has beyond their logs was never acknowledged by this cluster.
+        let caught_up = reports
+            .clone()
+            .filter(|report| report.trust_level == TrustLevel::CaughtUp);
+        if caught_up.clone().count() >= common.quorums.witnesses() {
+            return caught_up.max_by_key(|report| report.rank());
+        }
+        reports
+            .filter(|report| !self.is_disproved(common, report))
+            .max_by_key(|report| report.rank())
+    }
+
+    /// Whether a report outranks a witness set of others, and yet lacks entries that each of them
+    /// has committed. A later view of this cluster would have started with those entries. The
+    /// report still counts toward a trusted set, as an old disk's would.
+    fn is_disproved(&self, common: &Common, report: &Report) -> bool {
+        let contradicts = |other: &&Report| {
+            other.trust_level.is_sound()
+                && other.rank() < report.rank()
+                && other.commit.blocks > report.head.blocks
+        };
+        self.reports.values().filter(contradicts).count() >= common.quorums.witnesses()
+    }
+
+    /// Whether a voter's committed log is known to be this replica's too. Two caught-up replicas
+    /// need no comparison, since each has compared its log with a view's.
+    fn is_checked(&self, common: &Common, voter: ReplicaId) -> bool {
+        let is_caught_up = self.reports[&voter].trust_level == TrustLevel::CaughtUp;
+        !self.unchecked.contains(voter) || common.caught_up && is_caught_up
     }
 
     /// Finishes the view change with `start` as the new view's log. Fails if this replica's own

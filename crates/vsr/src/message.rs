@@ -38,6 +38,13 @@ pub enum TrustLevel {
     CaughtUp,
 }
 
+impl TrustLevel {
+    /// Whether the replica knows where its log ends, though its disk may be old.
+    pub fn is_sound(self) -> bool {
+        matches!(self, Self::Suspect | Self::CaughtUp)
+    }
+}
+
 /// What a voter tells a candidate about its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {

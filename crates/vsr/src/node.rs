@@ -402,6 +402,22 @@ impl Node {
             .collect()
     }
 
+    /// On a candidate, names the voters whose commit points the caller could not check. Their
+    /// reports count as those of empty replicas until a later call leaves them out (rule 17).
+    pub fn set_unchecked_voters(&mut self, voters: ReplicaSet) {
+        if let Role::Candidate(candidate) = &mut self.role {
+            candidate.unchecked = voters;
+        }
+    }
+
+    /// On a candidate, call before reporting a failed fetch if some peer did not answer it. That
+    /// peer may still have the log (rule 3).
+    pub fn note_silent_peer(&mut self) {
+        if let Role::Candidate(candidate) = &mut self.role {
+            candidate.has_silent_peer = true;
+        }
+    }
+
     /// Reports the result of an [`Effect::Fetch`].
     pub fn fetched(&mut self, head: Head, intact: bool) {
         if let Role::Candidate(candidate) = &mut self.role {

@@ -34,12 +34,20 @@ impl Quorums {
         usize::from(self.replicas) - self.majority() + 1
     }
 
+    /// How many reports it takes if some are from suspect replicas: a witness set, and one more in
+    /// case one of the disks is old. That is a majority in a cluster of even size. At an odd size
+    /// it is one more than a majority, since two majorities may share nothing but the old disk. A
+    /// lone replica has nobody else to ask.
+    pub fn cold_start(self) -> usize {
+        (self.witnesses() + 1).min(usize::from(self.replicas))
+    }
+
     /// Whether at least one of these replicas is sure to report every acknowledged entry (rule 3).
     ///
     /// A caught-up replica has forgotten nothing, so a witness set of caught-up replicas is enough.
-    /// A suspect replica may have an old disk, so relying on suspect replicas takes a majority, and
-    /// is allowed only after a grace period in which more replicas can answer. An empty or unsure
-    /// replica does not count.
+    /// A suspect replica may have an old disk, so relying on suspect replicas takes
+    /// [one more](Self::cold_start), and is allowed only after a grace period in which more
+    /// replicas can answer. An empty or unsure replica does not count.
     pub fn trust(
         self,
         trust_levels: impl Iterator<Item = TrustLevel> + Clone,
@@ -49,11 +57,16 @@ impl Quorums {
             .clone()
             .filter(|&trust_level| trust_level == TrustLevel::CaughtUp)
             .count();
-        let non_empty = caught_up
-            + trust_levels
-                .filter(|&trust_level| trust_level == TrustLevel::Suspect)
-                .count();
-        caught_up >= self.witnesses() || grace_over && non_empty >= self.majority()
+        let non_empty = trust_levels.filter(|it| it.is_sound()).count();
+        caught_up >= self.witnesses() || grace_over && non_empty >= self.cold_start()
+    }
+
+    /// Like [`trust`](Self::trust), for when every replica has answered and these are the ones that
+    /// still have their logs. A majority is then enough at any size. It can lack an acknowledged
+    /// entry only if every other replica that acknowledged the entry has lost it, and then there
+    /// is nobody left to wait for.
+    pub fn trust_without_others(self, trust_levels: impl Iterator<Item = TrustLevel>) -> bool {
+        trust_levels.filter(|it| it.is_sound()).count() >= self.majority()
     }
 
     /// A view's *owner*: the only replica that can be its candidate and its primary.
@@ -87,6 +100,15 @@ mod tests {
             .map(Quorums::of)
             .map(|quorums| (quorums.majority(), quorums.witnesses()));
         assert_eq!(sizes, [(1, 1), (2, 2), (3, 3), (4, 3)]);
+    }
+
+    #[test]
+    fn a_cold_start_shares_two_replicas_with_every_majority() {
+        for replicas in 2..=ReplicaId::LIMIT {
+            let quorums = Quorums::of(replicas);
+            let shared = quorums.cold_start() + quorums.majority() - usize::from(replicas);
+            assert_eq!(shared, 2);
+        }
     }
 
     #[test]

@@ -33,6 +33,8 @@ pub(crate) struct Fetch {
     borrowed: Vec<Damage>,
     stage: Stage,
     read_ahead: ReadAhead,
+    /// Whether the fetch has failed without every peer having said that it lacks the block.
+    pub has_silent_peer: bool,
 }
 
 enum Stage {
@@ -62,6 +64,7 @@ impl Fetch {
             borrowed: Vec::new(),
             stage: Stage::Ready,
             read_ahead,
+            has_silent_peer: false,
         }
     }
 
@@ -72,7 +75,10 @@ impl Fetch {
             match repairer.collect(&self.next) {
                 Collected::Pending => return None,
                 Collected::Found(blocks) => self.gather(blocks),
-                Collected::Failed => return self.conclude(None),
+                Collected::Failed(denied) => {
+                    self.has_silent_peer = denied != cx.peers();
+                    return self.conclude(None);
+                }
             }
         }
         let (Stage::Ready | Stage::Comparing(_)) = self.stage else {

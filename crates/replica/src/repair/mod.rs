@@ -24,7 +24,7 @@ mod requests;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use mendlog_base::{Hash, Head, Instant, Position, ReplicaId};
+use mendlog_base::{Hash, Head, Instant, Position, ReplicaId, ReplicaSet};
 use mendlog_state::Epoch;
 use mendlog_store::{Address, BLOCK_SIZE, Block, BlockRef, Damage, Flaw};
 use mendlog_vsr::BootId;
@@ -116,7 +116,8 @@ pub(crate) enum Collected {
     /// The block, and any preceding log blocks that came with it, newest first.
     Found(Vec<Block>),
     /// No peer could supply the block.
-    Failed,
+    /// The search has failed. The value holds the peers that said that they lack the block.
+    Failed(ReplicaSet),
 }
 
 impl Repairer {
@@ -300,7 +301,7 @@ impl Repairer {
     /// ended.
     pub fn collect(&mut self, block: &BlockRef) -> Collected {
         let Some(repair) = self.wants.get_mut(block) else {
-            return Collected::Failed;
+            return Collected::Failed(ReplicaSet::NONE);
         };
         let result = match &mut repair.stage {
             Stage::Fetched(blocks) => {
@@ -309,7 +310,7 @@ impl Repairer {
             }
             Stage::Paused(_) if repair.rounds > 1 || repair.inconclusive_since.is_none() => {
                 self.summary.unobtainable = Some((*block, repair.first_lost));
-                Collected::Failed
+                Collected::Failed(repair.denied)
             }
             _ => return Collected::Pending,
         };

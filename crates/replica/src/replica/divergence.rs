@@ -9,21 +9,29 @@
 //! needs it. A peer whose log differs is ignored. If so many peers differ that this replica could
 //! never be in a majority, this replica stops.
 //!
+//! A hash may be out of reach, because that part of the history is pruned or damaged. That is never
+//! taken for agreement: the voter is not counted, and the checkpoint is not taken.
+//!
+//! No hash differs if the copy's log only extends the cluster's. The replica on the copy's disk then
+//! stops when its peers' gossip shows that the cluster never committed what its disk says.
+//!
 //! Detection takes a moment, so safety does not depend on it alone: see `Ancestry` in
 //! [`log`](crate::log).
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
-use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet};
-use mendlog_store::{Address, BlockRef, Store};
-use mendlog_vsr::BootId;
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, View};
+use mendlog_store::{Address, BlockRef, Damage, Flaw, TableKind};
+use mendlog_vsr::{BootId, TrustLevel};
 
 use crate::apply::CheckpointSet;
+use crate::archive::Archiver;
 use crate::cluster::failure_detector::is_recent;
 use crate::context::Context;
 use crate::job::{Finished, Payload};
 use crate::log::Log;
 use crate::message::{Body, CommitHash, Gossip};
+use crate::superblock::State;
 use crate::walk::last_block;
 use crate::{Event, Lane, StopReason};
 
@@ -73,6 +81,26 @@ pub(crate) enum Agreement {
     Unknown,
 }
 
+/// How far the comparison of a peer's block with the local log has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Check {
+    /// The hashes have been compared, or the block is beyond the local commit point.
+    Done,
+    /// The local hash is being read from the disk.
+    Pending,
+    /// The local hash is damaged, or is pruned and has not been read from the archive.
+    Impossible,
+}
+
+/// What a peer's gossip says about its log.
+#[derive(Clone, Copy)]
+struct Claim {
+    trust_level: TrustLevel,
+    /// The peer's log view, and the length of its log in blocks.
+    rank: (View, u64),
+    heard_at: Instant,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Peer {
     /// The lowest block index at which the peer's committed log has been seen to differ, and when a
@@ -89,12 +117,22 @@ struct Peer {
     /// The last commit point from this peer's `DoViewChange` for which the local hash has been read
     /// from the disk. It is remembered so that the read is not repeated.
     looked_up: Option<BlockRef>,
+    /// The peer's last commit point that matched a hash from the disk or the archive.
+    matched: Option<BlockRef>,
+    /// The peer's latest gossip that is known to have been sent after this replica started.
+    claim: Option<Claim>,
+    /// When the peer's commit point was last found to lie in history that this replica has pruned,
+    /// and that its archive does not have.
+    unarchived_at: Option<Instant>,
 }
 
 /// Compares this replica's committed log with each peer's.
-#[derive(Default)]
 pub(crate) struct Divergence {
     peers: [Peer; ReplicaId::LIMIT as usize],
+    /// How many blocks the disk showed to be committed when this replica started.
+    found_commit: u64,
+    /// The disk's log view and the length of its log when this replica started.
+    found_rank: (View, u64),
 }
 
 /// The places where the hashes of the local committed log can be found.
@@ -102,11 +140,28 @@ pub(crate) struct Divergence {
 pub(crate) struct OwnLog<'a> {
     pub log: &'a Log,
     pub checkpoints: &'a CheckpointSet,
-    /// The archive, for pruned history, if it is reachable.
-    pub archive: Option<&'a Store>,
+    /// The archive, for pruned history.
+    pub archiver: &'a Archiver,
 }
 
 impl Divergence {
+    /// Starts with the state that was `found` on the disk.
+    pub fn new(found: &State) -> Self {
+        Self {
+            peers: Default::default(),
+            found_commit: found.hints.commit.blocks,
+            found_rank: (found.critical.hard_state.log_view, found.head.blocks),
+        }
+    }
+
+    /// The peers that have recently replied that they cannot check this replica's commit point.
+    pub fn unsure_peers(&self, cx: &Context) -> ReplicaSet {
+        self.those(
+            cx,
+            |peer| matches!(peer.agreement, Some((Agreement::Unknown, _, at)) if is_recent(cx, at)),
+        )
+    }
+
     /// The peers whose committed log differs from this replica's. Their messages are ignored.
     pub fn peers(&self, cx: &Context) -> ReplicaSet {
         cx.peers()
@@ -157,18 +212,23 @@ impl Divergence {
         self.compare(cx, Comparison::new(from, theirs, source), own);
     }
 
-    /// Compares a voter's commit point with the local committed log. Returns false while the local
-    /// hash is still being read.
+    /// Compares a voter's commit point with the local committed log.
     pub fn compare_promise(
         &mut self,
         cx: &mut Context,
         peer: ReplicaId,
         commit: Head,
         own: OwnLog,
-    ) -> bool {
+    ) -> Check {
         let theirs = last_block(commit);
-        self.peers[peer.index()].looked_up == Some(theirs)
-            || self.compare(cx, Comparison::new(peer, theirs, Source::DoViewChange), own)
+        let known = &self.peers[peer.index()];
+        if known.matched == Some(theirs) {
+            return Check::Done;
+        }
+        if known.looked_up == Some(theirs) && own.log.name(theirs.address.index()).is_none() {
+            return Check::Impossible;
+        }
+        self.compare(cx, Comparison::new(peer, theirs, Source::DoViewChange), own)
     }
 
     /// When the oldest running job that reads a hash from the local disk began, if one is running.
@@ -180,21 +240,32 @@ impl Divergence {
     }
 
     /// Handles the result of a job that read the hash of an old local log block, to compare it with
-    /// a peer's. `ours` is `None` if the hash could not be read.
+    /// a peer's. Returns any damage on the local disk that kept the hash from being read.
     pub fn on_looked_up(
         &mut self,
         cx: &mut Context,
         comparison: Comparison,
-        ours: Option<BlockRef>,
-    ) {
+        found: Result<BlockRef, Option<Damage>>,
+    ) -> Option<Damage> {
+        let ours = found.ok();
+        let damage = found.err().flatten();
         let peer = &mut self.peers[comparison.peer.index()];
         if comparison.is_pruned {
             peer.looking_up_pruned = false;
+            let is_absent = damage.is_some_and(|damage| {
+                let is_epoch_table = matches!(damage.block.address,
+                    Address::Table(name, _) if name.kind == TableKind::Epoch);
+                is_epoch_table && damage.flaw == Flaw::Absent
+            });
+            peer.unarchived_at = is_absent.then_some(cx.now);
         } else {
             peer.looking_up_since = None;
         }
         if comparison.source == Source::DoViewChange {
-            self.peers[comparison.peer.index()].looked_up = Some(comparison.theirs);
+            peer.looked_up = Some(comparison.theirs);
+        }
+        if ours == Some(comparison.theirs) {
+            peer.matched = ours;
         }
         if let Some(ours) = ours {
             self.conclude(cx, comparison, ours);
@@ -206,11 +277,76 @@ impl Divergence {
         if let Source::Gossip { .. } = comparison.source {
             reply(cx, comparison, ours);
         }
+        damage.filter(|_| !comparison.is_pruned)
     }
 
-    /// Returns a reason to stop if every majority includes a peer whose log has recently been seen
-    /// to differ.
+    /// Returns a reason to stop if the peers show that this disk's committed log is not the
+    /// cluster's.
     pub fn reason_to_stop(&self, cx: &Context) -> Option<StopReason> {
+        self.differs_from_witnesses(cx)
+            .or_else(|| self.is_ahead_of_witnesses(cx))
+            .or_else(|| self.is_ahead_of_later_view(cx))
+            .or_else(|| self.has_pruned_elsewhere(cx))
+    }
+
+    /// A reason to stop if a witness set of caught-up peers lacks what the disk says is committed.
+    /// Had this cluster committed it, one of them would have acknowledged it, and would hold it.
+    fn is_ahead_of_witnesses(&self, cx: &Context) -> Option<StopReason> {
+        let peers = self.claiming(cx, |claim| {
+            claim.trust_level == TrustLevel::CaughtUp && claim.rank.1 < self.found_commit
+        });
+        (peers.len() >= cx.quorums.witnesses()).then(|| self.stop_as_ahead_of(peers))
+    }
+
+    /// A reason to stop if a majority has installed a later view than this disk, without what the
+    /// disk says is committed, and no better log has turned up. No view could start while this
+    /// replica reports its commit point (rule 8).
+    fn is_ahead_of_later_view(&self, cx: &Context) -> Option<StopReason> {
+        let peers = self.claiming(cx, |claim| {
+            claim.trust_level.is_sound()
+                && claim.rank > self.found_rank
+                && claim.rank.1 < self.found_commit
+        });
+        // A replica that crashed while it copied a view's log also has a commit point from a later
+        // view than its log view. But then a peer has that later log.
+        let holders = self.claiming(cx, |claim| {
+            claim.rank > self.found_rank && claim.rank.1 >= self.found_commit
+        });
+        let has_waited = cx.now - cx.started > cx.tuning.normal_view_change();
+        (has_waited && holders.is_empty() && peers.len() >= cx.quorums.majority())
+            .then(|| self.stop_as_ahead_of(peers))
+    }
+
+    fn stop_as_ahead_of(&self, peers: ReplicaSet) -> StopReason {
+        let block = self.found_commit - 1;
+        StopReason::Diverged { peers, block }
+    }
+
+    /// A reason to stop if this disk has pruned an epoch that no other replica has finished, and
+    /// that the archive says it does not have. The cluster prunes only what it has archived.
+    fn has_pruned_elsewhere(&self, cx: &Context) -> Option<StopReason> {
+        let peers = self.those(cx, |peer| {
+            peer.unarchived_at.is_some_and(|at| is_recent(cx, at))
+        });
+        (!peers.is_empty() && peers == cx.peers()).then_some(StopReason::PrunedElsewhere)
+    }
+
+    fn those(&self, cx: &Context, test: impl Fn(&Peer) -> bool) -> ReplicaSet {
+        let passes = |peer: &ReplicaId| test(&self.peers[peer.index()]);
+        cx.peers().iter().filter(passes).collect()
+    }
+
+    /// The peers whose recent gossip passes `test`.
+    fn claiming(&self, cx: &Context, test: impl Fn(Claim) -> bool) -> ReplicaSet {
+        self.those(cx, |peer| {
+            peer.claim
+                .is_some_and(|claim| is_recent(cx, claim.heard_at) && test(claim))
+        })
+    }
+
+    /// A reason to stop if every majority includes a peer whose log has recently been seen to
+    /// differ.
+    fn differs_from_witnesses(&self, cx: &Context) -> Option<StopReason> {
         let lately = |peer: &ReplicaId| {
             self.peers[peer.index()]
                 .differs
@@ -232,6 +368,16 @@ impl Divergence {
         self.peers[from.index()]
             .differs
             .take_if(|(index, _)| gossip.commit.blocks <= *index);
+        // Delayed gossip from before this replica started could lack entries that the cluster has
+        // since committed. Gossip that echoes this process's ping was sent later.
+        let echo = gossip.clock_sample.echoes[cx.me.index()];
+        if echo.is_some_and(|(ping, _)| ping.boot == cx.boot) {
+            self.peers[from.index()].claim = Some(Claim {
+                trust_level: gossip.trust_level,
+                rank: gossip.rank,
+                heard_at: cx.now,
+            });
+        }
         let source = Source::Gossip {
             needs_reply: gossip.diverged.contains(cx.me),
         };
@@ -242,9 +388,8 @@ impl Divergence {
         );
     }
 
-    /// Compares one block of a peer's log with the local committed log. Returns false if the local
-    /// hash is not available yet.
-    fn compare(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) -> bool {
+    /// Compares one block of a peer's log with the local committed log.
+    fn compare(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) -> Check {
         let Comparison {
             peer,
             theirs,
@@ -253,7 +398,7 @@ impl Divergence {
         } = comparison;
         let index = theirs.address.index();
         if index >= own.log.commit().blocks {
-            return true;
+            return Check::Done;
         }
         let checkpoint = own
             .checkpoints
@@ -270,32 +415,33 @@ impl Divergence {
             {
                 reply(cx, comparison, Some(ours));
             }
-            return true;
+            return Check::Done;
         }
         if index < own.checkpoints.floor.blocks {
             self.compare_pruned(cx, comparison, own);
-            return true;
+            return Check::Impossible;
         }
         let Some(&segment) = own.checkpoints.segment_of(index) else {
-            return own.checkpoints.knows_tail();
+            return if own.checkpoints.knows_tail() {
+                Check::Impossible
+            } else {
+                Check::Pending
+            };
         };
         let looking_up_since = &mut self.peers[peer.index()].looking_up_since;
         if source != Source::Protocol && looking_up_since.is_none() {
             *looking_up_since = Some(cx.now);
             cx.run(Lane::Read, "look up hash", move |store| {
                 let names = segment.log_blocks(store, index..index + 1);
-                Finished::HashLookedUp(
-                    Payload::new(comparison),
-                    names.ok().and_then(|names| names.first().copied()),
-                )
+                Finished::HashLookedUp(Payload::new(comparison), only(names))
             });
         }
-        false
+        Check::Pending
     }
 
     /// Compares a block that has been pruned locally, by reading its hash from the archive. If the
     /// read fails, the peer is told that this replica cannot tell. Only hashes from gossip are
-    /// compared this way, so a view change never waits for the archive.
+    /// compared this way, so a view change waits for the archive only if it needs that voter.
     fn compare_pruned(&mut self, cx: &mut Context, comparison: Comparison, own: OwnLog) {
         let Source::Gossip { .. } = comparison.source else {
             return;
@@ -305,7 +451,9 @@ impl Divergence {
         let epoch = epochs
             .get(epochs.partition_point(|epoch| epoch.end.blocks <= index))
             .copied();
-        let Some((epoch, archive)) = epoch.zip(own.archive.cloned()) else {
+        let Some((epoch, archive)) = epoch.zip(own.archiver.reads().cloned()) else {
+            self.peers[comparison.peer.index()].unarchived_at =
+                (!own.archiver.is_configured()).then_some(cx.now);
             return reply(cx, comparison, None);
         };
         if std::mem::replace(
@@ -316,9 +464,9 @@ impl Divergence {
         }
         cx.run(Lane::OldRead, "look up old hash", move |_| {
             let look_up = || {
-                let segments = epoch.segments(&archive).ok()?;
-                let segment = segments.iter().find(|segment| index < segment.end.blocks)?;
-                segment.log_blocks(&archive, index..index + 1).ok()?.pop()
+                let segments = epoch.segments(&archive)?;
+                let segment = segments.iter().find(|segment| index < segment.end.blocks);
+                only(segment.ok_or(None)?.log_blocks(&archive, index..index + 1))
             };
             Finished::HashLookedUp(
                 Payload::new(Comparison {
@@ -354,6 +502,11 @@ impl Divergence {
         ));
         peer.agreement = None;
     }
+}
+
+/// The one block that a look-up asked for, or any damage that kept it from being found.
+fn only(found: Result<Vec<BlockRef>, Damage>) -> Result<BlockRef, Option<Damage>> {
+    found?.pop().ok_or(None)
 }
 
 fn reply(cx: &mut Context, comparison: Comparison, ours: Option<BlockRef>) {

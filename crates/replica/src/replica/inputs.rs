@@ -110,7 +110,10 @@ impl Replica {
                 }
             }
             Finished::HashLookedUp(comparison, ours) => {
-                self.divergence.on_looked_up(cx, comparison.unpack(), ours)
+                let damage = self.divergence.on_looked_up(cx, comparison.unpack(), ours);
+                if let Some(damage) = damage.filter(|_| self.stopped.is_none()) {
+                    applier.checkpoints.report(cx, repairer, damage);
+                }
             }
             Finished::Examined(examined) => {
                 repairer.on_examined(cx, examined.unpack(), applier.checkpoints.head_at_floor())

@@ -16,13 +16,13 @@ mod unreadable;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use mendlog_base::{Head, Instant, Level, ReplicaId, Timestamp, View};
+use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{IdWindow, WindowState};
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
 
-use divergence::{Agreement, Divergence, OwnLog};
+use divergence::{Agreement, Check, Divergence, OwnLog};
 use unreadable::Unreadable;
 
 use crate::apply::{Applier, Need, ReloadAction, ReloadActions};
@@ -263,7 +263,7 @@ impl Replica {
             founder,
             formatted_id_window: state.critical.id_window,
             reported_id_window: None,
-            divergence: Divergence::default(),
+            divergence: Divergence::new(&state),
             deferred: VecDeque::new(),
             stopped: None,
             pending_mark: None,
@@ -444,13 +444,12 @@ impl Replica {
         }
         let starved = self.puller.is_starved(&self.cx);
         // A state transfer overwrites the local log, so take a checkpoint only from a peer whose
-        // log is known to extend the local committed log (rule 17). A peer that cannot check this,
-        // because its own history is incomplete, is used only when there is no other way to catch
-        // up.
+        // log is known to extend the local committed log (rule 17). A peer that cannot check this
+        // is not used, even if there is no other way to catch up. The status then says so.
         let is_ours = |peer, gossip: &Gossip| {
             let agreement = self.divergence.agreement(&self.cx, peer, gossip.boot);
-            let includes_ours = self.log.commit() == Head::GENESIS
-                || agreement.is_some_and(|agreement| agreement == Agreement::Includes || starved);
+            let includes_ours =
+                self.log.commit() == Head::GENESIS || agreement == Some(Agreement::Includes);
             includes_ours && gossip.is_proven_unforked
         };
         match ReloadActions::for_lag(&self.cx, &self.peers, view, &self.log, starved, is_ours) {
@@ -518,20 +517,26 @@ impl Replica {
     /// Advances a candidate's fetch of the log that it has chosen. The candidate gives up unless
     /// that log includes every voter's commit point, by hash (rule 17). Commit points up to this
     /// replica's own are checked against the local log, and later ones against the fetched blocks.
+    /// A voter whose commit point cannot be checked counts as empty.
     fn poll_fetch(&mut self) {
         let Some(fetch) = &mut self.fetch else { return };
         let own = OwnLog {
             log: &self.log,
             checkpoints: &self.applier.checkpoints,
-            archive: self.archiver.reads(),
+            archiver: &self.archiver,
         };
         let commits = self.node.voters_commits();
         let mut are_compared = true;
+        let mut unchecked = ReplicaSet::NONE;
         for &(voter, commit) in &commits {
-            are_compared &= self
-                .divergence
-                .compare_promise(&mut self.cx, voter, commit, own);
+            let divergence = &mut self.divergence;
+            match divergence.compare_promise(&mut self.cx, voter, commit, own) {
+                Check::Pending => are_compared = false,
+                Check::Impossible => unchecked.insert(voter),
+                Check::Done => {}
+            }
         }
+        self.node.set_unchecked_voters(unchecked);
         let fetched = if are_compared {
             fetch.poll(&mut self.cx, &mut self.repairer)
         } else {
@@ -548,6 +553,9 @@ impl Replica {
         if commits.iter().any(has_forked) {
             self.node.give_up(Reason::ForkedLog);
         } else if let Some((head, intact)) = fetched {
+            if fetch.has_silent_peer {
+                self.node.note_silent_peer();
+            }
             self.node.fetched(head, intact);
         }
     }

@@ -117,7 +117,7 @@ impl Replica {
         let own = OwnLog {
             log: &self.log,
             checkpoints: &self.applier.checkpoints,
-            archive: self.archiver.reads(),
+            archiver: &self.archiver,
         };
         self.divergence
             .observe(&mut self.cx, from, &message.body, own);

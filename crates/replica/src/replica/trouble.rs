@@ -49,6 +49,7 @@ impl Replica {
                 ));
             }
             None if self.health.is_full(&self.cx) => return Some(OWN_DISK_FULL.into()),
+            None if let Some(why) = self.why_unchecked() => return Some(why),
             None if let Some(failure) = self.acks.failure(&self.cx) => {
                 return Some(match failure {
                     AckFailure::DiskStalled => DISK_STALLED.into(),
@@ -76,6 +77,23 @@ impl Replica {
         let logged = self.log.head().time;
         let clocks = self.clocks.warning(&self.cx, reachable, logged);
         clocks.into_iter().collect()
+    }
+
+    /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).
+    fn why_unchecked(&self) -> Option<String> {
+        let cx = &self.cx;
+        let unsure = self.divergence.unsure_peers(cx);
+        let is_stuck = match self.active {
+            Some(_) => self.puller.is_starved(cx),
+            None => cx.now - self.active_since >= cx.tuning.normal_view_change(),
+        };
+        (is_stuck && !unsure.is_empty()).then(|| {
+            format!(
+                "replicas {unsure:?} cannot check that their log continues this one's, because that part of their \
+                 history is pruned or damaged; bring the archive back; if it is up, either their disks or this one \
+                 may be from a copy of the cluster, so check which disks are mounted, and erase none of them"
+            )
+        })
     }
 
     fn is_closed(&self) -> bool {
@@ -176,10 +194,10 @@ impl Replica {
                 "{what} may have been acknowledged, and no replica in reach has an intact copy; {BRING_BACK}"
             )
         } else {
-            let advice = if reachable != cx.quorums.everyone() {
-                "start the others"
+            let (needed, advice) = if reachable != cx.quorums.everyone() {
+                (cx.quorums.cold_start(), "start the others")
             } else {
-                "give the empty ones their own disks back"
+                (needed, "give the empty ones their own disks back")
             };
             format!(
                 "replicas {reachable:?} have not been able to form a view; it takes {needed} whose disks are not \

@@ -136,11 +136,12 @@ impl Unreadable {
                 .clone()
                 .any(|peer| peer.rank >= (hard_state.log_view, max_acked_blocks))
         };
+        let trust_levels = reachable.clone().map(|peer| peer.trust_level);
+        let hears_all = trust_levels.clone().count() == cx.peers().len();
         !hard_state.lost_state
             || hard_state.max_acked_blocks.is_some_and(is_covered)
-            || cx
-                .quorums
-                .trust(reachable.map(|peer| peer.trust_level), true)
+            || cx.quorums.trust(trust_levels.clone(), true)
+            || hears_all && cx.quorums.trust_without_others(trust_levels)
     }
 
     /// Returns the state to start with, or `None` if the disk must be read again.

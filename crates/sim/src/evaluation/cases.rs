@@ -79,7 +79,12 @@ pub(super) fn crashed_and_lagging(case: u64) -> Cluster {
     let mut cluster = cluster_for(case, Setup::of(3));
     for _ in 0..=cluster.world.rng.below(4) {
         let laggard = cluster.world.rng.below(3) as u8;
-        cluster.start(cluster.all()).heal().crash([laggard]);
+        // Two of three replicas serve only if both have caught up since they started (rule 3).
+        cluster.start(cluster.all()).heal();
+        for replica in cluster.all_but([laggard]) {
+            cluster.run_until_caught_up(replica);
+        }
+        cluster.crash([laggard]);
         let blocks = 1 + cluster.world.rng.below(3);
         let primary = cluster.commit_blocks(blocks).primary();
         if cluster.world.rng.one_in(2) {

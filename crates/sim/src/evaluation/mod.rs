@@ -109,6 +109,14 @@ fn judge(mut cluster: Cluster) -> Verdict {
     let request = cluster.start(cluster.all()).request(transfer(1, 2, 1));
     let readable = readable_replicas(&cluster);
     let asked = readable.iter().next().expect("at most one is unreadable");
+    if readable.len() < cluster.world.setup.cold_start_quorum() {
+        // A cold start of three replicas needs an answer from each (rule 3). So the payment is sent
+        // once the third has stopped waiting for its superblock, which it must do with no help.
+        cluster.run_until("every replica takes part", |cluster| {
+            let mut statuses = cluster.all().into_iter().map(|it| cluster.status(it));
+            statuses.all(|status| status.founding.is_some())
+        });
+    }
     let mut response = cluster.ask(asked.0, Call::Write(request.clone()));
     let is_copy_out_of_reach = cluster.world.committed_losses(readable).len() > losses.len();
     if is_copy_out_of_reach && response == Err(Rejection::DataLoss) {

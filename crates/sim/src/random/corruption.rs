@@ -286,7 +286,10 @@ impl Nemesis {
             },
             _ => return,
         };
-        if !world.may_put_in_condition(victim, condition) {
+        // At an odd size, a rollback that meets the loss of an entry's other copies leaves nothing to
+        // show that the entry was committed. Durable assumes that one copy survives.
+        let could_hide_loss = self.may_lose_entries && world.machines.len() % 2 == 1;
+        if !world.may_put_in_condition(victim, condition) || condition.old && could_hide_loss {
             return;
         }
         match (fault, image) {
@@ -347,11 +350,16 @@ impl World {
         let quorum = self.setup.quorum();
         let old = self.those(|machine| machine.condition.old).with(victim);
         let empty = self.those(|machine| machine.condition.empty).with(victim);
-        // One rolled-back disk is tolerated only if any two quorums share at least two replicas. If
-        // they share only one, that one could be the rolled-back replica, and a new quorum could
-        // miss a committed entry.
-        let old_is_allowed = old.len() == 1 && 2 * quorum >= replicas + 2;
-        (!condition.old || old_is_allowed)
+        // Wary allows one old disk at a time. Durable also needs one copy of each entry to survive,
+        // so the old disk and the empty ones together must not make up a quorum.
+        let faulty = self.those(|machine| machine.condition != DiskCondition::default());
+        let has_old = condition.old
+            || faulty
+                .iter()
+                .any(|it| self.machines[it.index()].condition.old);
+        let is_empty_or_old = condition != DiskCondition::default();
+        (!condition.old || old.len() == 1)
+            && !(is_empty_or_old && has_old && faulty.with(victim).len() >= quorum)
             && (!condition.empty || replicas - empty.len() >= quorum)
             && self.can_spare(ReplicaSet::NONE.with(victim))
     }

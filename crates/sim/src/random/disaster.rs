@@ -259,8 +259,15 @@ impl Nemesis {
             let count = self.rng.below(3);
             cluster.crash(self.rng.several(count, numbers(members)));
         }
+        // At an odd size a bare quorum is too few for a cold start (rule 3). The replicas that were
+        // left out must then be given empty disks first.
+        let setup = &cluster.world.setup;
+        let needs_others =
+            setup.cold_start_quorum() > setup.quorum() && !report.left_out.is_empty();
         let began = cluster.start(cluster.all()).world.now();
-        let took = is_whole.then(|| cluster.assert_served_by(numbers(members)).world.now() - began);
+        let serve =
+            |cluster: &mut Cluster| cluster.assert_served_by(numbers(members)).world.now() - began;
+        let mut took = (is_whole && !needs_others).then(|| serve(cluster));
         cluster.run_for(seconds(1));
         for (replica, held) in report
             .left_out
@@ -282,6 +289,7 @@ impl Nemesis {
             let refused = cluster.world.those(|machine| machine.foreign);
             cluster.wipe(numbers(refused)).start(everyone.clone());
             self.correct_too_many_wrong_clocks(cluster);
+            took = took.or_else(|| Some(serve(cluster)));
             cluster.run_until("all replicas count", |cluster| {
                 everyone.iter().all(|&it| cluster.is_caught_up(it))
             });

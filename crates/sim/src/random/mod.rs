@@ -10,6 +10,7 @@
 mod archive;
 mod corruption;
 mod disaster;
+mod forks;
 mod foundings;
 mod nemesis;
 mod quorum_stress;
@@ -22,8 +23,9 @@ mod upgrades;
 use std::time::Duration;
 
 pub use archive::scrub_despite_bucket_faults;
-use archive::{BucketFaults, assert_archive_recovers, heal_buckets};
+use archive::{BucketFaults, assert_archive_recovers, heal_buckets, heal_buckets_for_laggards};
 pub use disaster::simulate_disaster;
+pub use forks::simulate_fork;
 use mendlog_base::{Position, ReplicaId, ReplicaSet};
 use mendlog_ledger::{BankId, Caller};
 use mendlog_store::BLOCK_SIZE;
@@ -167,7 +169,10 @@ pub fn simulate(seed: u64, replicas: u8, trace: Trace) -> Run {
     }
     let world = &cluster.world;
     let digest = world.digest();
-    let coverage = world.coverage.clone();
+    let mut coverage = world.coverage.clone();
+    if seed % 8 == 5 && replicas > 2 {
+        coverage.add(&simulate_fork(seed, replicas, setup.trace));
+    }
     let entries = world.truth.commit_position().0;
     let shipped_timeouts = setup.has_shipped_timeouts();
     Run {
@@ -247,6 +252,7 @@ impl Nemesis {
                 }));
             }
         }
+        core = self.add_witnesses(world, core);
         world.trace(format_args!("== liveness check among {core:?}"));
         self.end_transient_faults(cluster, core);
         self.replace_foreign_disks(&mut cluster.world, core);
@@ -255,6 +261,22 @@ impl Nemesis {
             upgrades.prepare_core(&mut cluster.world, core);
         }
         core.iter().for_each(|replica| self.start(cluster, replica));
+        heal_buckets_for_laggards(cluster, core);
+        core
+    }
+
+    /// Adds replicas to `core` until it can form a view even if all of it has restarted (rule 3).
+    /// That takes more than a quorum only in a cluster of odd size.
+    fn add_witnesses(&mut self, world: &World, mut core: ReplicaSet) -> ReplicaSet {
+        let empty = world.those(|machine| machine.condition.empty);
+        let needed = world.setup.cold_start_quorum();
+        while needed > world.setup.quorum() && core.minus(empty).len() < needed {
+            let others = world.setup.everyone().minus(core);
+            let Some(other) = self.rng.pick(others.iter()) else {
+                break;
+            };
+            core.insert(other);
+        }
         core
     }
 
@@ -272,11 +294,16 @@ impl Nemesis {
         // counting empty disks, never wrote such an entry, and must then drop the entries unaided.
         // Restore the entries only if there is no such quorum.
         let sound = core.minus(world.those(|machine| machine.condition.empty));
+        let needed = if core == world.setup.everyone() {
+            world.setup.quorum()
+        } else {
+            world.setup.cold_start_quorum()
+        };
         if doubtful
             .iter()
             .fold(sound, |rest, loss| rest.minus(loss.holders))
             .len()
-            < world.setup.quorum()
+            < needed
         {
             losses.extend(doubtful);
         }

@@ -223,9 +223,20 @@ impl Nemesis {
             .several(size, everyone.iter())
             .into_iter()
             .collect();
-        let holders = self.prepare_core(cluster, holders);
+        // At an odd size a bare quorum serves only while none of it restarts (rule 3), so there the
+        // others are cut off only after the restart.
+        let is_odd = everyone.len() % 2 == 1;
+        let core = self.prepare_core(cluster, holders);
+        let holders = if is_odd && cluster.world.can_spare(everyone.minus(holders)) {
+            holders
+        } else {
+            core
+        };
         if let Some(primary) = cluster.leader().filter(|_| self.rng.one_in(2)) {
             cluster.stop([primary]).start([primary]);
+        }
+        if is_odd {
+            await_health(cluster);
         }
         cluster
             .partition(numbers(holders))

@@ -366,6 +366,13 @@ fn a_replica_that_was_away_while_its_peers_pruned_past_it_removes_nothing_on_the
     cut_off_from_archive(&mut cluster, ALL)
         .run_for(seconds(15))
         .start([F])
+        .assert_stay_suspect([F], seconds(15));
+    // Only the archive can show that F's log has not forked. Let F's peers reach it, but not F.
+    assert!(cluster.status(F).trouble.contains("bring the archive back"));
+    cut_off_from_archive(&mut cluster, [F])
+        .crash([F])
+        .run_for(seconds(15))
+        .start([F])
         .assert_converges();
     assert!(cluster.status(F).pruned > left_at && has_first_file(&cluster, F));
     assert_nothing_was_taken_for_damage(&cluster);

@@ -1,7 +1,7 @@
 //! The quorum rules in clusters of one, three, five and six replicas.
 
 use mendlog_replica::Event;
-use mendlog_sim::{Cluster, Setup, transfer};
+use mendlog_sim::{Cluster, Messages, Paid, Setup, seconds, transfer};
 
 /// Starts a cluster led by replica 0, and stops all but a bare majority. Returns the cluster and
 /// the numbers of the replicas that are still up.
@@ -21,10 +21,13 @@ fn a_majority_serves_and_one_fewer_does_not() {
             .stop([0])
             .assert_refuses_writes()
             .assert_refuses_reads();
-        cluster
-            .start([replicas - 1])
-            .assert_serves()
-            .assert_holds(x);
+        // At an odd size, the replica that has restarted could be the only one to have acknowledged
+        // an entry, so one more must answer.
+        cluster.start([replicas - 1]);
+        if replicas % 2 == 1 {
+            cluster.assert_refuses_writes().start([0]);
+        }
+        cluster.assert_serves().assert_holds(x);
     }
 }
 
@@ -91,4 +94,50 @@ fn a_lone_replica_whose_disk_is_wiped_does_not_found_a_new_cluster() {
         .assert_refuses_writes()
         .assert_refuses_reads();
     assert!(cluster.has_event(|event| *event == Event::Empty));
+}
+
+/// Commits a payment on a bare majority, stops everyone, and rolls the last of the majority back.
+/// Returns the payment, and the other replicas of the majority.
+fn roll_one_back(cluster: &mut Cluster, holders: &[u8]) -> (Paid, Vec<u8>) {
+    let (&old, intact) = holders.split_last().unwrap();
+    let before = cluster.disk_image(old);
+    let x = cluster.commit_and_crash(0, transfer(1, 2, 100));
+    cluster.crash(cluster.all()).roll_back(old, &before);
+    (x, intact.to_vec())
+}
+
+#[test]
+fn a_majority_that_shares_only_an_old_disk_with_the_holders_waits() {
+    for replicas in [3, 5] {
+        let (mut cluster, holders) = bare_majority(replicas);
+        let (x, intact) = roll_one_back(&mut cluster, &holders);
+
+        cluster
+            .start(cluster.all_but(intact.clone()))
+            .assert_refuses_writes();
+        cluster.start([intact[0]]).assert_serves().assert_holds(x);
+    }
+}
+
+#[test]
+fn a_holder_that_reports_but_supplies_no_blocks_is_waited_for_beside_an_old_disk() {
+    let (mut cluster, holders) = bare_majority(3);
+    let (x, intact) = roll_one_back(&mut cluster, &holders);
+
+    cluster
+        .lose(Messages::of("blocks").from(intact))
+        .nominate(2);
+    cluster.start(cluster.all()).run_for(seconds(10));
+    assert!(cluster.has_event(|event| matches!(event, Event::SetAside(_))));
+    assert_eq!(cluster.leader(), None);
+    cluster.heal().assert_serves().assert_holds(x);
+}
+
+#[test]
+#[should_panic(expected = "broke the guarantee Durable")]
+fn known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty() {
+    let (mut cluster, holders) = bare_majority(3);
+    let (_, intact) = roll_one_back(&mut cluster, &holders);
+
+    cluster.wipe(intact).start(0..3).assert_refuses_writes();
 }

@@ -4,14 +4,21 @@
 //!
 //! The numbered rules are in `docs/design/protocol.md`.
 
-use mendlog_base::ReplicaId;
+use std::time::Duration;
+
+use mendlog_archive::OutageCause;
+use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::{AccountId, Caller};
-use mendlog_replica::{Call, Event};
-use mendlog_sim::{Cluster, Image, Messages, Paid, Rng, Setup, micros, millis, seconds, transfer};
+use mendlog_replica::{Call, Event, StopReason};
+use mendlog_sim::{
+    Cluster, Coverage, Image, Mark, Messages, Paid, Rng, Setup, Trace, micros, millis, seconds,
+    simulate_fork, transfer,
+};
 use mendlog_state::Query;
 use mendlog_store::FileName;
 
 use crate::fixtures::*;
+use crate::pruning::{archived, prune};
 
 /// Creates a real and a staging cluster with the same identity, and makes their logs differ. Each
 /// commits one payment that the other lacks, and `real` or `staging` further blocks. The staging
@@ -337,4 +344,167 @@ fn rule_17_a_forked_candidate_reads_its_history_before_it_counts_a_promise() {
     cluster.start(ALL).run_for(seconds(3));
     assert_stops(cluster.heal(), E);
     cluster.stop([E]).assert_converges().assert_holds(x);
+}
+
+/// Restarts the primary `count` times, which raises the view and commits nothing.
+fn change_views(cluster: &mut Cluster, count: usize) -> &mut Cluster {
+    for _ in 0..count {
+        let primary = cluster.primary();
+        cluster.reboot([primary]).assert_converges();
+    }
+    cluster
+}
+
+/// Stops a copy of the cluster once its commit point is on its disks, and returns the disks.
+fn disks_of(copy: &mut Cluster) -> [Image; 6] {
+    copy.assert_converges().run_for(millis(200)).crash(ALL);
+    ALL.map(|replica| copy.disk_image(replica))
+}
+
+fn six_archived() -> Cluster {
+    Cluster::led_by(A, archived(6, Duration::ZERO))
+}
+
+fn set_outage(cluster: &mut Cluster, outage: Option<OutageCause>) -> &mut Cluster {
+    (0..2).for_each(|nth| cluster.bucket(nth).service().outage = outage);
+    cluster
+}
+
+/// A real cluster with one payment of its own, and the disks of a copy with a later view, which has
+/// pruned the history in which the real log ends.
+fn pruned_fork() -> (Cluster, Paid, [Image; 6]) {
+    let mut copy = six_archived();
+    change_views(&mut copy, 2).commit(transfer(2, 1, 7));
+    let staging = disks_of(prune(&mut copy, ALL, Position(32)));
+    let mut cluster = six_archived();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(millis(200));
+    (cluster, x, staging)
+}
+
+#[test]
+fn rule_17_a_forked_disk_that_has_pruned_stops_beside_running_replicas() {
+    let (mut cluster, x, staging) = pruned_fork();
+
+    set_outage(&mut cluster, Some(OutageCause::Refused));
+    assert_stops(cluster.mount_foreign([E], &staging).start([E]), E);
+    assert_not_overwritten(&cluster, E, &staging);
+    cluster.stop([E]).assert_serves().assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned() {
+    let (mut cluster, x, staging) = pruned_fork();
+
+    set_outage(&mut cluster, Some(OutageCause::Refused)).crash(ALL);
+    cluster
+        .mount_foreign([E], &staging)
+        .start(ALL)
+        .run_for(seconds(10));
+    let is_leading = |event: &Event| matches!(event, Event::Leading { .. });
+    assert!(!cluster.replica_events(E).any(is_leading));
+    assert!(
+        cluster
+            .status(A)
+            .trouble
+            .contains("replicas {4} cannot check")
+    );
+
+    set_outage(&mut cluster, None).assert_served_by([A, B, C, D, F]);
+    assert_eq!(cluster.status(E).stopped, Some(StopReason::PrunedElsewhere));
+    assert_not_overwritten(&cluster, E, &staging);
+    cluster.stop([E]).assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_forked_disk_from_below_the_floor_waits_while_the_archive_is_down() {
+    let mut copy = six_archived();
+    copy.commit(transfer(2, 1, 7));
+    let staging = disks_of(&mut copy);
+    let mut cluster = six_archived();
+    prune(&mut cluster, ALL, Position(32));
+
+    set_outage(&mut cluster, Some(OutageCause::Refused));
+    cluster
+        .mount_foreign([E], &staging)
+        .start([E])
+        .assert_stay_suspect([E], seconds(30));
+    assert_stops(set_outage(&mut cluster, None), E);
+    assert_not_overwritten(&cluster, E, &staging);
+}
+
+#[test]
+fn rule_17_a_disk_that_has_committed_more_than_an_idle_cluster_stops() {
+    for candidate in [B, E] {
+        let mut copy = six();
+        change_views(&mut copy, 3).commit(transfer(2, 1, 7));
+        let staging = disks_of(&mut copy);
+        let mut cluster = six();
+
+        cluster.mount_foreign([E], &staging).nominate(candidate);
+        assert_stops(cluster.start([E]), E);
+        assert_not_overwritten(&cluster, E, &staging);
+        assert_eq!(cluster.heal().stop([E]).balance(1), 0);
+    }
+}
+
+#[test]
+fn rule_17_a_suspects_uncommitted_entries_do_not_outrank_three_caught_up_replicas() {
+    let mut copy = six();
+    let primary = change_views(&mut copy, 3).primary();
+    copy.write_uncommitted(primary, [], transfer(2, 1, 7));
+    let staging = copy.crash(ALL).disk_image(primary);
+    let mut cluster = six();
+
+    cluster.roll_back(primary, &staging).nominate(primary);
+    cluster.start([primary]).run_until_leading(primary);
+    assert_eq!(cluster.heal().assert_converges().balance(1), 0);
+}
+
+#[test]
+fn rule_17_a_copys_later_view_with_a_shorter_log_does_not_hold_up_a_cold_start() {
+    let staging = disks_of(change_views(&mut six(), 3));
+    let mut cluster = six();
+    let x = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(millis(200)).crash(ALL);
+
+    cluster.roll_back(E, &staging[usize::from(E)]).start(ALL);
+    cluster.assert_converges().assert_holds(x);
+}
+
+#[test]
+fn rule_17_a_copys_payment_in_an_earlier_view_does_not_hold_up_a_cold_start() {
+    let mut copy = six();
+    copy.commit(transfer(2, 1, 7));
+    let staging = disks_of(&mut copy);
+    let mut cluster = six();
+    change_views(&mut cluster, 2).crash(ALL);
+
+    cluster.mount_foreign([E], &staging).start(ALL);
+    assert_stops(&mut cluster, E);
+    assert_not_overwritten(&cluster, E, &staging);
+    assert_eq!(cluster.stop([E]).balance(1), 0);
+}
+
+#[test]
+#[should_panic(expected = "broke the guarantee")]
+fn known_bug_a30_a_copy_that_extends_an_idle_clusters_log_does_not_win_a_cold_start() {
+    let mut copy = six();
+    change_views(&mut copy, 3).commit(transfer(2, 1, 7));
+    let staging = disks_of(&mut copy);
+    let mut cluster = six();
+
+    cluster.crash(ALL).mount_foreign([E], &staging).start(ALL);
+    assert_eq!(cluster.run_for(seconds(5)).stop([E]).balance(1), 0);
+}
+
+#[test]
+fn rule_17_a_forked_disk_is_refused_whatever_either_side_has_done() {
+    let mut coverage = Coverage::default();
+    for seed in 0..30 {
+        let replicas = [6, 6, 6, 5, 3][seed as usize % 5];
+        coverage.add(&simulate_fork(seed, replicas, Trace::OnFailure));
+    }
+    assert!(coverage.reached(Mark::ForkRefused) > 0);
+    assert!(coverage.reached(Mark::PrunedForkMounted) > 0);
 }

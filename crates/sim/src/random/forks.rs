@@ -1,0 +1,117 @@
+//! Random runs in which a replica is started on a disk from a copy of the cluster (rule 17).
+//!
+//! The copy is a second cluster with the same seed, so it has the same identity and the same first
+//! entries. Each of the two then goes its own way: it may change views, commit entries and prune.
+//! The real cluster's checkers fail the run if one of the copy's entries is committed, or if the
+//! forked replica ever counts.
+
+use std::time::Duration;
+
+use mendlog_archive::OutageCause;
+use mendlog_replica::Event;
+use mendlog_store::LogBlock;
+
+use super::archive::heal_buckets;
+use crate::check::{Guarantee, ensure};
+use crate::{Cluster, Coverage, Mark, Rng, Setup, Trace, micros, millis, seconds, transfer};
+
+/// Starts one replica of a cluster on the disk of a forked copy, with or without a restart of the
+/// others and an outage of the archive.
+///
+/// # Panics
+///
+/// If a guarantee is violated, or a replica panics.
+pub fn simulate_fork(seed: u64, replicas: u8, trace: Trace) -> Coverage {
+    let mut rng = Rng::new(seed.rotate_left(7) ^ u64::from(replicas));
+    let mut setup = Setup::draw(seed, replicas, &mut rng);
+    if rng.one_in(2) {
+        setup = Setup {
+            seed,
+            buckets: 2,
+            keep: Duration::ZERO,
+            ..Setup::of(replicas).tiny()
+        };
+    }
+    let mut copy = Cluster::with(setup.clone());
+    let mut cluster = Cluster::with(Setup { trace, ..setup });
+    go_own_way(&mut copy, 7, &mut rng);
+    go_own_way(&mut cluster, 100, &mut rng);
+    let victim = rng.of(&cluster.all());
+    let others = cluster.all_but([victim]);
+    if copy.status(victim).pruned_epochs > 0 {
+        cluster.world.coverage.reach(Mark::PrunedForkMounted);
+    }
+    let has_later_view = copy.status(victim).view >= cluster.status(victim).view;
+    let disk = copy.crash(copy.all()).disk_image(victim);
+    let is_forked = !extends(&cluster, &copy);
+
+    // After a restart, a copy that extends the cluster's log cannot be told from the one holder of
+    // entries that several old disks have lost (known issue A30). And a cluster of three that has
+    // restarted needs all three disks (rule 3).
+    let is_ambiguous = is_forked && (has_later_view && extends(&copy, &cluster) || replicas == 3);
+    if !is_ambiguous && rng.one_in(2) {
+        let count = rng.of(&[1, 2, others.len(), others.len()]);
+        cluster.crash(rng.several(count, others.clone()));
+    }
+    if is_forked {
+        cluster
+            .world
+            .mount_foreign(mendlog_base::ReplicaId(victim), &disk);
+    } else {
+        cluster.roll_back(victim, &disk);
+    }
+    if rng.one_in(3) {
+        for bucket in &cluster.world.buckets {
+            bucket.service().outage = Some(OutageCause::Refused);
+        }
+    }
+    for replica in rng.several(replicas.into(), cluster.all()) {
+        cluster
+            .start([replica])
+            .run_for(rng.span(micros(10), millis(300)));
+    }
+    cluster.run_for(rng.span(millis(100), seconds(5)));
+    heal_buckets(&mut cluster.world);
+    cluster.assert_served_by(others);
+    if is_forked {
+        cluster.run_until("the forked replica stops", |cluster| {
+            cluster.status(victim).stopped.is_some()
+        });
+        let mut events = cluster.replica_events(victim);
+        ensure!(
+            !events.any(|event| matches!(event, Event::StateTransferStarted(_))),
+            Guarantee::Wary,
+            "the log of replica {victim}, which has forked, was overwritten"
+        );
+        drop(events);
+        cluster.world.coverage.reach(Mark::ForkRefused);
+        // Let the forked process's last messages arrive before its disk is replaced.
+        cluster.crash([victim]).run_for(seconds(1));
+        cluster.wipe([victim]).start([victim]);
+    }
+    cluster.assert_converges().assert_guarantees_hold();
+    cluster.world.coverage.clone()
+}
+
+/// Changes a cluster's view a few times. It then commits nothing, or a payment of `amount` and some
+/// more blocks, which may be enough for it to prune.
+fn go_own_way(cluster: &mut Cluster, amount: u64, rng: &mut Rng) {
+    for _ in 0..rng.below(4) {
+        let primary = cluster.primary();
+        cluster.reboot([primary]).assert_converges();
+    }
+    if !rng.one_in(3) {
+        cluster.commit(transfer(1, 2, amount));
+        for _ in 0..rng.of(&[0, 1, 3, 16]) {
+            cluster.commit_blocks(4).run_for(millis(500));
+        }
+    }
+    cluster.assert_converges().run_for(seconds(1));
+}
+
+/// Whether one cluster has committed everything that another has.
+fn extends(longer: &Cluster, shorter: &Cluster) -> bool {
+    let log = shorter.world.truth.committed();
+    let same_index = longer.world.truth.committed().get(log.len() - 1);
+    same_index.map(LogBlock::head) == log.last().map(LogBlock::head)
+}

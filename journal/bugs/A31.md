@@ -1,0 +1,16 @@
+# A31: with three or five replicas, an old disk beside the loss of every other copy loses payments with no error
+
+**Status:** open, tried and failed
+
+**How it showed.** It is what [A3](A3.md) leaves. Two of three replicas acknowledge a payment. One is rolled back, the other is
+emptied, and all three start. They serve without the payment.
+
+**Cause.** Two equal disks and an empty one also describe a healthy cluster that has lost one disk.
+
+**Fix.** Always demanding one more than a majority was tried. Three replicas then needed `mendlog recover` after any restart with
+one lost superblock, or one damaged entry that was never acknowledged, and `make evaluation` requires them to recover from both
+unaided. An empty replica that still has log blocks could report how far they go, which would narrow the case.
+
+**Test.** `known_bug_a31_three_replicas_wait_if_one_disk_is_old_and_another_is_empty`
+
+**Cost.** None.

@@ -1,0 +1,22 @@
+# A4: one disk from a copy that has pruned replaces the real ledger
+
+**Status:** fixed
+
+**How it showed.** A staging copy had a later view, and had pruned the history in which the real log ended. One of its disks
+became the primary, and five real replicas took its checkpoint. A forked disk was also overwritten by the real cluster while the
+archive was down.
+
+**Cause.** A hash that could not be read was taken for agreement, in the view change and again before a state transfer.
+
+**Fix.** A voter whose commit point the candidate cannot check counts as empty. A checkpoint is taken only from a peer that has
+confirmed our commit point. The status says who cannot check whom. The forked replica stops if three caught-up peers lack what it
+has committed, or if all its peers are in an epoch that it has pruned and that the archive does not have. Random runs now mount
+the disks of forked copies.
+
+**Test.** `rule_17_a_candidate_does_not_count_voters_whose_commit_points_it_has_pruned`,
+`rule_17_a_forked_disk_that_has_pruned_stops_beside_running_replicas`,
+`rule_17_a_forked_disk_from_below_the_floor_waits_while_the_archive_is_down`
+
+**Cost.** Availability. A replica that stopped in history that all its peers have since pruned cannot rejoin while the archive is
+down, unless it is given an empty directory. A pruned copy's disk holds up a cold start while the archive or another replica is
+down, until it is stopped.
