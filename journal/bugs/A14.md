@@ -12,7 +12,8 @@ the candidate waited for ever.
 nothing of its own, and rejoins as an old one would. A replica stops if four peers have installed a later view without what its
 disk has committed, and no peer has a later log with it. `recover` refuses such a disk.
 
-**Test.** `rule_17_a_copys_later_view_with_a_shorter_log_does_not_hold_up_a_cold_start`,
+**Test.** `a_recovery_does_not_keep_a_copys_payment_that_a_later_view_lacks`,
+`rule_17_a_copys_later_view_with_a_shorter_log_does_not_hold_up_a_cold_start`,
 `rule_17_a_copys_payment_in_an_earlier_view_does_not_hold_up_a_cold_start`
 
 **Cost.** None.

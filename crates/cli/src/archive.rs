@@ -2,7 +2,11 @@
 //! check of its stores, and the retries, threads, progress display and error advice of `restore`
 //! and `archive verify`.
 
+use std::fs::File;
+use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,9 +16,9 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use indicatif::ProgressBar;
 use mendlog_archive::{Bucket, BucketError, Identity, MetadataError, OutageCause, PutMode, Task};
-use mendlog_replica::ArchiveConfig;
 use mendlog_replica::restore::{Branch, Host, RestoreError, Stage};
-use mendlog_server::{ArchiveUrl, Handle, IfAbsent};
+use mendlog_replica::{ArchiveConfig, Role};
+use mendlog_server::{ARCHIVE_URLS_FILE, ArchiveUrl, Handle, IfAbsent};
 use mendlog_store::BLOCK_SIZE;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
@@ -35,6 +39,10 @@ const PROGRESS_LINE_PERIOD: Duration = Duration::from_secs(10);
 
 /// How often a starting replica is asked whether it knows its ledger ID yet.
 const FOUNDING_CHECK_PERIOD: Duration = Duration::from_millis(50);
+
+/// How long a replica whose disk and store hold different ledgers waits for its peers to show which
+/// of the two is wrong.
+const DISK_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The `--archive` flag, which names the archive's stores. The URLs are parsed here and not by
 /// clap, which would quote a malformed URL in its error, including any secret in it.
@@ -77,6 +85,39 @@ impl ArchiveFlags {
             )));
         }
         Ok(urls)
+    }
+
+    /// The stores that the replica in a data directory last ran with. There may be none.
+    pub fn remembered(data: &Path) -> Self {
+        let text = std::fs::read_to_string(data.join(ARCHIVE_URLS_FILE)).unwrap_or_default();
+        Self {
+            archive: text.lines().map(String::from).collect(),
+        }
+    }
+
+    /// Notes the stores in a replica's data directory, so that `mendlog recover` reads them even if
+    /// it is not told to. This waits until the replica has caught up, so a wrong disk is not changed.
+    pub async fn remember(self, data: PathBuf, replica: Handle) {
+        if !self.urls().is_ok_and(|urls| !urls.is_empty()) {
+            return;
+        }
+        while replica.status().await.role == Role::Recovering {
+            tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
+        }
+        let write = move || {
+            if Self::remembered(&data).archive == self.archive {
+                return Ok(());
+            }
+            let mut options = File::options();
+            options.write(true).create(true).truncate(true).mode(0o600);
+            let mut file = options.open(data.join(ARCHIVE_URLS_FILE))?;
+            file.write_all(self.archive.join("\n").as_bytes())?;
+            file.sync_all()?;
+            File::open(&data)?.sync_all()
+        };
+        if let Ok(Err(error)) = spawn_blocking(write).await {
+            tracing::warn!(%error, "cannot write {ARCHIVE_URLS_FILE} in the data directory");
+        }
     }
 
     /// Creates a client for each store, without contacting it.
@@ -136,6 +177,12 @@ pub async fn find_foreign_store(buckets: &[Arc<dyn Bucket>], replica: Handle) ->
                     "it holds another ledger, {} of cluster {:?}, and this replica's is {ours}",
                     identity.ledger, identity.cluster
                 );
+                if !is_disk_confirmed(&replica).await {
+                    return Error::new(format!("cannot use {}: {why}", bucket.name()))
+                        .help("nothing was written to it; check that the right disk is mounted at --data")
+                        .help("if it is, give --archive an unused bucket, prefix or directory")
+                        .exit(Exit::Usage);
+                }
                 (why, bucket)
             }
             _ => continue,
@@ -146,6 +193,25 @@ pub async fn find_foreign_store(buckets: &[Arc<dyn Bucket>], replica: Handle) ->
             .exit(Exit::Usage);
     }
     std::future::pending().await
+}
+
+/// Waits to learn whether the replica's peers have the same ledger as its disk, and returns false if
+/// it hears too little to tell. It does not return while only peers of another ledger are heard: the
+/// disk is then the likely mistake, and the replica stops with its own advice, or its status gives it.
+async fn is_disk_confirmed(replica: &Handle) -> bool {
+    let mut deadline = Instant::now() + DISK_CHECK_TIMEOUT;
+    loop {
+        let status = replica.status().await;
+        if status.role != Role::Recovering {
+            return true;
+        }
+        if !status.foreign_peers.is_empty() {
+            deadline = Instant::now() + DISK_CHECK_TIMEOUT;
+        } else if Instant::now() >= deadline {
+            return false;
+        }
+        tokio::time::sleep(FOUNDING_CHECK_PERIOD).await;
+    }
 }
 
 /// Adds advice to an error from a restore or an archive check.

@@ -11,6 +11,7 @@ use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Level, View};
+use mendlog_ledger::{Caller, ClientId, RequestId};
 use mendlog_receipt::Origin;
 use mendlog_store::LedgerId;
 use mendlog_vsr::BootId;
@@ -24,9 +25,13 @@ const PLAN_BITS: u32 = 48;
 const REHEARSAL_BIT: u64 = 1 << (PLAN_BITS - 1);
 
 /// Each recovery advances the view number to the next multiple of this, so a block's view shows how
-/// many recoveries came before the block. At ten view changes a second, this many views would last
-/// three years.
+/// many recoveries came before the block. At ten view changes a second, half this many views would last
+/// a year and a half.
 const VIEWS_PER_GENERATION: u64 = 1_000_000_000;
+
+/// The high 64 bits of the client ID under which a `Restored` entry is logged. The low 64 bits are
+/// the new incarnation number, so the request's ID has never been used before.
+const RESTORE_CLIENT: u64 = u64::from_be_bytes(*b"restored");
 
 /// The identity of one creation of a cluster: its ledger ID and incarnation. Two replicas work
 /// together only if their foundings are equal.
@@ -82,6 +87,15 @@ impl Founding {
         }
     }
 
+    /// The request under which the `Restored` entry that begins this incarnation is logged.
+    pub(crate) fn restore_request(self) -> RequestId {
+        RequestId {
+            caller: Caller::Operator,
+            client: ClientId(u128::from(RESTORE_CLIENT) << 64 | u128::from(self.incarnation)),
+            number: 1,
+        }
+    }
+
     /// How many offline recoveries and restores the ledger has been through.
     pub fn generation(self) -> u64 {
         self.incarnation >> PLAN_BITS
@@ -91,6 +105,17 @@ impl Founding {
     /// has a higher number.
     pub fn first_view(self) -> View {
         View(self.generation() * VIEWS_PER_GENERATION)
+    }
+
+    /// The view at which this incarnation starts if the recovery that made it may have given up
+    /// entries. It is halfway through the incarnation's views, so every later view shows it too.
+    pub(crate) fn view_after_loss(self) -> View {
+        View(self.first_view().0 + VIEWS_PER_GENERATION / 2)
+    }
+
+    /// Whether a view is at or beyond its incarnation's [`view_after_loss`](Self::view_after_loss).
+    pub(crate) fn follows_loss(view: View) -> bool {
+        view.0 % VIEWS_PER_GENERATION >= VIEWS_PER_GENERATION / 2
     }
 
     /// The [`generation`](Self::generation) that a view belongs to.

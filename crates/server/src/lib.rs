@@ -43,7 +43,7 @@ mod status_cache;
 mod threads;
 
 pub use archive::{ArchiveUrl, ArchiveUrlError, IfAbsent};
-pub use disk::{DirectoryError, FileDisk, IoInUse, IoMode};
+pub use disk::{ARCHIVE_URLS_FILE, DirectoryError, FileDisk, IoInUse, IoMode};
 pub use inbox::Handle;
 pub use net::security::{CertIdentity, Identity, Security, TlsError, TlsFiles};
 pub use receipt_key::{RECEIPT_KEY_FILE, ReceiptKeyFile};

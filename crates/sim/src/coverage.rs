@@ -316,6 +316,10 @@ pub enum Mark {
     RecoveryLeftOutReplica,
     /// After an offline recovery, some committed entry had no intact copy on any recovered disk.
     RecoveryLeftNoIntactCopy,
+    /// A recovery was refused, because the archive had entries that it would have given up.
+    RecoveryRefusedForArchive,
+    /// A recovery could not compare some disks' logs with the kept log.
+    RecoveryLeftUnchecked,
     /// A cluster was recovered for a second time.
     RecoveredAgain,
     /// A cluster was restored with proof that nothing acknowledged was lost.

@@ -60,6 +60,19 @@ impl Header {
     }
 }
 
+/// The unverified fields of a block's header.
+#[derive(Clone, Copy, Debug)]
+pub struct ClaimedHeader {
+    /// The block's own hash.
+    pub hash: Hash,
+    /// The hash of the block before it.
+    pub parent: Hash,
+    /// The ledger that the block belongs to.
+    pub ledger: LedgerId,
+    /// The block's index in the log, or in its table.
+    pub index: u64,
+}
+
 /// A block whose bytes match the hash in its own header. It may still be the wrong block: a lost
 /// write leaves an older one that is just as valid. Only comparison with a [`BlockRef`] from a
 /// trusted source shows that it is the right one.
@@ -110,6 +123,16 @@ impl Block {
             used,
             bytes: bytes.into(),
         }
+    }
+
+    /// What the header of a possibly damaged block says. Nothing is verified.
+    pub fn claimed(bytes: &[u8]) -> Option<ClaimedHeader> {
+        Header::claimed(bytes).map(|header| ClaimedHeader {
+            hash: header.hash,
+            parent: header.parent,
+            ledger: LedgerId(header.ledger),
+            index: header.index,
+        })
     }
 
     /// Parses a block, and verifies it against the hash in its own header. This is the only place

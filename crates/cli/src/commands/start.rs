@@ -117,6 +117,8 @@ pub async fn run(args: Args) -> Result {
     let io = server.io().to_string();
     tracing::info!(cluster = cluster.name, replica, %listen, http, tls, version, boot_id, io, "started");
 
+    let archive = args.archive.clone();
+    tokio::spawn(archive.remember(args.member.data.clone(), server.handle()));
     tokio::select! {
         () = stop => {}
         error = find_foreign_store(&buckets, server.handle()) => return Err(error),

@@ -13,7 +13,7 @@
 use std::io;
 use std::sync::Arc;
 
-use mendlog_base::{Hash, ReplicaId};
+use mendlog_base::{Hash, View};
 use mendlog_store::superblock::{self, Change, DirectoryId, Writer};
 use mendlog_store::{Address, BlockRef, Disk, FileName, Store};
 use mendlog_vsr::HardState;
@@ -61,39 +61,6 @@ impl Plan {
         Ok(Applied::Now)
     }
 
-    /// Checks that the log on one of the plan's disks contains the commit point of every disk that
-    /// is behind it. It writes nothing.
-    ///
-    /// Surveys carry too few hashes for this check, so a plan may mistake a disk whose log has
-    /// forked for the most recent disk. [`apply`](Self::apply) then refuses the forked disk, and
-    /// the recovered cluster cannot form a view without that disk.
-    pub fn compare_commits(
-        &self,
-        disk: Arc<dyn Disk>,
-        replica: ReplicaId,
-    ) -> Result<(), RecoveryError> {
-        let own = &self
-            .steps
-            .get(&replica)
-            .ok_or(RecoveryError::NotInPlan(replica))?
-            .evidence
-            .metadata;
-        let store = own.store(&disk, &self.report().cluster)?;
-        for (&other, step) in &self.steps {
-            let commit = step.evidence.metadata.commit();
-            let Some(index) = commit.blocks.checked_sub(1) else {
-                continue;
-            };
-            if own
-                .committed_block(&store, index)
-                .is_some_and(|ours| ours.hash != commit.hash)
-            {
-                return Err(RecoveryError::Conflict(other, replica, commit.position));
-            }
-        }
-        Ok(())
-    }
-
     /// Makes one of the plan's disks a member of the recovered cluster. No replica may be running
     /// on the disk. The cluster can form a view once the plan has been applied to a majority of the
     /// disks, including at least one that has the whole kept log (`Report::holders`).
@@ -115,8 +82,7 @@ impl Plan {
         let survey = Survey::take(disk.clone(), Some(assignment))?;
         let current = survey.current.metadata;
         let applied = self.check(&survey)?;
-        let has_promised =
-            current.state.critical.hard_state.view > self.report().founding.first_view();
+        let has_promised = current.state.critical.hard_state.view > self.first_view();
         let state = match applied {
             Applied::Now => {
                 self.compare_commits(disk.clone(), survey.replica)?;
@@ -157,6 +123,16 @@ impl Plan {
         superblock.write(&*disk, &mut writer, Change::Critical)?;
         superblock.write(&*disk, &mut writer, Change::AppendOnly)?;
         Ok(applied)
+    }
+
+    /// The view that the recovered disks have promised.
+    fn first_view(&self) -> View {
+        let report = self.report();
+        if report.refuses_old_cursors {
+            report.founding.view_after_loss()
+        } else {
+            report.founding.first_view()
+        }
     }
 
     /// Saves the old superblock state, and the blocks that the plan drops, in a backup file on the
@@ -206,7 +182,7 @@ impl Plan {
         // whole kept log. Otherwise a majority of such partial disks could start a view that lacks
         // the end of the log.
         let max_acked_blocks = (step.head != report.kept).then_some(report.kept.blocks);
-        let view = log_view.max(current.critical.hard_state.view);
+        let view = self.first_view().max(current.critical.hard_state.view);
         state.critical.hard_state = HardState {
             view,
             log_view,

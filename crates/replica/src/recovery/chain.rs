@@ -41,7 +41,15 @@ impl BlockTree {
             .collect();
         let mut tree = Self { root, links };
         let heads = disks.iter().map(|disk| tip(disk.metadata.state.head));
-        let mut wanted: BTreeSet<Tip> = heads.chain(tree.links.values().map(parent)).collect();
+        // Nothing names the last block of a log whose superblock is lost, except its own header.
+        let damaged = disks.iter().flat_map(|disk| &disk.damaged);
+        let claimed = damaged.filter_map(|copy| {
+            let header = Block::claimed(&copy.bytes)?;
+            let is_plausible = header.ledger == ledger || header.index == copy.index;
+            is_plausible.then_some((copy.index + 1, header.hash))
+        });
+        let parents = tree.links.values().map(parent);
+        let mut wanted: BTreeSet<Tip> = heads.chain(claimed).chain(parents).collect();
         while let Some(next) = wanted
             .pop_last()
             .filter(|&(blocks, _)| blocks > root.blocks)
@@ -60,6 +68,26 @@ impl BlockTree {
             }
         }
         tree
+    }
+
+    /// The blocks of the tree of which a disk has a damaged copy with the right hash in its header.
+    pub fn spliced_on(&self, disk: &Evidence) -> impl Iterator<Item = Link> {
+        disk.damaged.iter().filter_map(|copy| {
+            let hash = Block::claimed(&copy.bytes)?.hash;
+            self.links.get(&(copy.index + 1, hash)).copied()
+        })
+    }
+
+    /// These logs, and all of their prefixes that the tree shows.
+    pub fn ancestors(&self, tips: impl Iterator<Item = Tip>) -> BTreeSet<Tip> {
+        let mut found = BTreeSet::new();
+        for tip in tips {
+            let mut next = Some(tip);
+            while let Some(tip) = next.filter(|&tip| found.insert(tip)) {
+                next = self.links.get(&tip).map(parent);
+            }
+        }
+        found
     }
 
     /// The complete logs that extend `base`, including `base` itself.

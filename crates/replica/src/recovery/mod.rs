@@ -9,7 +9,8 @@
 //!
 //! 1. [`Survey::take`] reads one stopped disk, and summarizes the end of its log.
 //! 2. [`Plan::new`] is a pure function of some surveys. It chooses the log to keep, and gives a
-//!    [`Report`] of what is proven and what could be lost.
+//!    [`Report`] of what is proven and what could be lost. [`Plan::verify`] checks it against the
+//!    disks' history and the archive.
 //! 3. [`Plan::apply`] rewrites one disk's superblock, if that disk is still as it was surveyed.
 //!
 //! Recovery moves no log blocks between disks, and erases none. The new superblocks describe a view
@@ -21,13 +22,15 @@
 
 mod apply;
 mod chain;
+mod compare;
 mod plan;
 mod report;
 mod survey;
 
 use std::io;
 
-use mendlog_base::{Position, ReplicaId};
+use mendlog_archive::Outage;
+use mendlog_base::{Position, ReplicaId, ReplicaSet};
 
 pub use apply::Applied;
 pub use plan::{Plan, Token};
@@ -76,6 +79,22 @@ pub enum RecoveryError {
     /// Two disks have different committed entries at this position.
     #[error("replicas {0} and {1} disagree about the committed entry at position {2}")]
     Conflict(ReplicaId, ReplicaId, Position),
+    /// The first disk has the furthest commit point, and its hashes at the others' commit points are
+    /// pruned or damaged.
+    #[error(
+        "replica {0}'s disk has the longest committed log, but cannot show that it continues the logs of replicas \
+         {1:?}, because that part of its history is pruned or damaged"
+    )]
+    Unchecked(ReplicaId, ReplicaSet),
+    /// The store with this name holds committed entries that the plan would give up.
+    #[error("{0} holds committed entries that are not in the log that these disks would keep")]
+    ArchiveAhead(String),
+    /// The store with this name is empty, or holds another ledger.
+    #[error("{0} does not hold this ledger")]
+    OtherArchive(String),
+    /// A store could not be read.
+    #[error("cannot check the plan against the archive: {0}")]
+    ArchiveUnavailable(Outage),
     /// None of the disks holds any entries.
     #[error("none of these disks holds any of a ledger")]
     NoLedger,

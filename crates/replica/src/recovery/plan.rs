@@ -24,6 +24,12 @@ pub struct Plan {
     report: Report,
     token: Token,
     pub(super) steps: BTreeMap<ReplicaId, Step>,
+    /// The hashes of the kept log, by length in blocks, as far back as the surveys show.
+    pub(super) prefixes: BTreeMap<u64, Hash>,
+    /// The disks whose commit points are too far back for the surveys to place in the kept log.
+    pub(super) unplaced: ReplicaSet,
+    /// How many recoveries the disks had been through.
+    pub(super) previous_generation: u64,
 }
 
 /// A hash that identifies a plan and the state of the disks that it was made from. The operator
@@ -71,6 +77,15 @@ type Disks<'a> = BTreeMap<ReplicaId, &'a Evidence>;
 impl Plan {
     /// Plans the recovery of the cluster that these disks belong to. Their order does not matter.
     pub fn new(surveys: &[Survey]) -> Result<Self, RecoveryError> {
+        Self::with_unchecked(surveys, ReplicaSet::NONE)
+    }
+
+    /// Like [`new`](Self::new), if the operator accepts that the logs of the `unchecked` disks cannot
+    /// be compared with the kept log. Those disks are not witnesses.
+    pub fn with_unchecked(
+        surveys: &[Survey],
+        unchecked: ReplicaSet,
+    ) -> Result<Self, RecoveryError> {
         let (cluster, disks) = select_evidence(surveys)?;
         let quorums = Quorums::of(cluster.replicas);
         let newest = find_newest(&disks)?;
@@ -90,7 +105,7 @@ impl Plan {
             .map(|disk| disk.metadata.commit())
             .fold(Head::GENESIS, Head::max);
         let tree = BlockTree::new(ledger, committed, &evidence);
-        let candidates = candidates(&evidence);
+        let candidates = candidates(&evidence, &tree);
         let best =
             best_extension(&tree, &candidates, committed, committed.blocks).unwrap_or(Candidate {
                 view: View(0),
@@ -101,6 +116,7 @@ impl Plan {
             .iter()
             .filter(|(_, disk)| is_covered(disk, best, committed))
             .map(|(&id, _)| id)
+            .filter(|&id| !unchecked.contains(id))
             .collect();
         let verdict = match witnesses.len().checked_sub(quorums.witnesses()) {
             Some(old_disks_tolerated) => Verdict::Proven {
@@ -120,12 +136,20 @@ impl Plan {
 
         let prefixes = tree.prefixes(kept);
         check_commits(&ours, &prefixes, committed)?;
+        check_later_views(&ours, committed, quorums)?;
+        let is_placed = |commit| commit == Head::GENESIS || is_prefix(&prefixes, commit);
+        let unplaced = ours
+            .iter()
+            .filter(|(_, disk)| !is_placed(disk.metadata.commit()))
+            .map(|(&replica, _)| replica)
+            .collect();
         let steps: BTreeMap<_, _> = disks
             .iter()
-            .map(|(&replica, disk)| (replica, Step::new(disk, &prefixes, committed)))
+            .map(|(&replica, disk)| (replica, Step::new(disk, &tree, &prefixes, committed)))
             .collect();
         let token = Token(
-            Hash::of(&borsh::to_vec(&(cluster, &disks)).expect("a Vec takes any write")).short(),
+            Hash::of(&borsh::to_vec(&(cluster, &disks, unchecked)).expect("a Vec takes any write"))
+                .short(),
         );
         // Choose a generation (recovery count) higher than that of any earlier recovery that left a
         // trace on any disk. Otherwise a disk from an earlier recovery, left out of this one, could
@@ -153,6 +177,12 @@ impl Plan {
                 .collect(),
             committed,
             witnesses,
+            unchecked,
+            // If an earlier recovery was not proven, it may not have got as far as logging that.
+            refuses_old_cursors: verdict == Verdict::NotProven
+                || evidence
+                    .iter()
+                    .any(|it| Founding::follows_loss(it.highest_view())),
             witnesses_needed: quorums.witnesses(),
             verdict,
             disks: steps
@@ -162,13 +192,16 @@ impl Plan {
                 })
                 .collect(),
             left_out: quorums.everyone().minus(disks.keys().copied().collect()),
-            missing_blocks: missing_blocks(&evidence, &prefixes, committed),
+            missing_blocks: missing_blocks(&evidence, &tree, committed),
             disks_needed: quorums.majority().saturating_sub(disks.len()),
         };
         Ok(Self {
             report,
             token,
             steps,
+            prefixes,
+            unplaced,
+            previous_generation: generation_of(newest),
         })
     }
 
@@ -271,10 +304,10 @@ fn find_newest<'a>(disks: &Disks<'a>) -> Result<&'a Evidence, RecoveryError> {
     Ok(newest)
 }
 
-/// The logs to choose from. Each superblock gives one candidate, and so does each intact block that
-/// ends a batch. Such a block is ranked as if its view were a log view. That is valid because a
+/// The logs to choose from. Each superblock gives one candidate, and so does each intact or spliced
+/// block that ends a batch. Such a block is ranked as if its view were a log view. That is valid because a
 /// primary appends a block only after the whole log that its view started from.
-fn candidates(disks: &[&Evidence]) -> Vec<Candidate> {
+fn candidates(disks: &[&Evidence], tree: &BlockTree) -> Vec<Candidate> {
     let recorded = disks.iter().map(|disk| &disk.metadata.state);
     let recorded = recorded.map(|state| Candidate {
         view: state.critical.hard_state.log_view,
@@ -282,7 +315,7 @@ fn candidates(disks: &[&Evidence]) -> Vec<Candidate> {
     });
     let batch_ends = disks
         .iter()
-        .flat_map(|disk| &disk.links)
+        .flat_map(|disk| disk.links.iter().copied().chain(tree.spliced_on(disk)))
         .filter(|link| link.ends_batch);
     recorded
         .chain(batch_ends.map(|link| Candidate {
@@ -326,7 +359,7 @@ fn is_covered(disk: &Evidence, best: Candidate, committed: Head) -> bool {
 }
 
 /// Fails if two disks' commit points are not on the same hash chain. A commit point that is too far
-/// behind to appear in `prefixes` is checked later, by [`Plan::compare_commits`].
+/// behind to appear in `prefixes` is checked later, by [`Plan::verify`].
 fn check_commits(
     disks: &Disks,
     prefixes: &BTreeMap<u64, Hash>,
@@ -353,22 +386,52 @@ fn check_commits(
     }
 }
 
+/// Fails if disks have installed a later view than those with the furthest commit point, and yet lack
+/// what those have committed. A view starts with every committed entry, so one side is from a copy
+/// of the cluster, although no hash differs.
+fn check_later_views(
+    disks: &Disks,
+    committed: Head,
+    quorums: Quorums,
+) -> Result<(), RecoveryError> {
+    let hard_state = |disk: &Evidence| disk.metadata.state.critical.hard_state;
+    let intact = disks
+        .iter()
+        .filter(|(_, disk)| disk.metadata.superblock_status() == SuperblockStatus::Intact);
+    let (long, short): (Vec<_>, Vec<_>) =
+        intact.partition(|(_, disk)| disk.metadata.state.head.blocks >= committed.blocks);
+    let Some(&(&holder, _)) = long.iter().find(|it| it.1.metadata.commit() == committed) else {
+        return Ok(());
+    };
+    let log_view = long.iter().map(|(_, disk)| hard_state(disk).log_view).max();
+    let later: Vec<_> = short
+        .iter()
+        .filter(|(_, disk)| Some(hard_state(disk).log_view) > log_view)
+        .collect();
+    // A replica that crashed while it copied a view's log has a commit point from beyond its log
+    // view, and a replica that was down may lie between the two. But a majority cannot.
+    match later.first() {
+        Some(&&(&other, _)) if later.len() >= quorums.majority() => {
+            Err(RecoveryError::Conflict(other, holder, committed.position))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// The committed blocks that no disk appears to hold intact. Blocks that some disk has pruned are
 /// not included, since the archive has them.
-fn missing_blocks(
-    disks: &[&Evidence],
-    prefixes: &BTreeMap<u64, Hash>,
-    committed: Head,
-) -> Vec<Range<u64>> {
-    let may_be_committed = |link: &&Link| {
-        prefixes
-            .get(&link.head.blocks)
-            .is_none_or(|&it| it == link.head.hash)
-    };
+///
+/// A block beyond its own disk's commit point may have been abandoned, so it counts only if a chain
+/// of hashes leads to it from a committed block.
+fn missing_blocks(disks: &[&Evidence], tree: &BlockTree, committed: Head) -> Vec<Range<u64>> {
+    let lacking = disks.iter().flat_map(|disk| &disk.lacking);
+    let known = lacking.map(|&(index, hash)| (index + 1, hash));
+    let commits = disks.iter().map(|disk| tip(disk.metadata.commit()));
+    let confirmed = tree.ancestors(known.chain(commits));
     let links = disks
         .iter()
         .flat_map(|disk| &disk.links)
-        .filter(may_be_committed);
+        .filter(|link| confirmed.contains(&tip(link.head)));
     let mut held: Vec<Range<u64>> = links.map(|link| link.index()..link.head.blocks).collect();
     held.extend(disks.iter().flat_map(|disk| disk.held.iter().cloned()));
     held.push(committed.blocks..u64::MAX);
@@ -392,10 +455,17 @@ impl Step {
     /// Plans the change to one disk. Blocks before the commit point are never reported as dropped:
     /// such a block is either in the kept log, or a different block was committed in its place, in
     /// which case no client was ever told of it.
-    fn new(disk: &Evidence, prefixes: &BTreeMap<u64, Hash>, committed: Head) -> Self {
+    fn new(
+        disk: &Evidence,
+        tree: &BlockTree,
+        prefixes: &BTreeMap<u64, Hash>,
+        committed: Head,
+    ) -> Self {
         let batch_ends = disk
             .links
             .iter()
+            .copied()
+            .chain(tree.spliced_on(disk))
             .filter(|link| link.ends_batch)
             .map(|link| link.head);
         let reached = batch_ends

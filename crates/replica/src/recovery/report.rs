@@ -32,6 +32,11 @@ pub struct Report {
     /// The *witnesses*: the disks whose superblocks show that the kept log contains every committed
     /// entry that they acknowledged.
     pub witnesses: ReplicaSet,
+    /// The disks that the operator has excused from being compared with the kept log.
+    pub unchecked: ReplicaSet,
+    /// Whether the recovered cluster will log a `Restored` entry before any other, so that it refuses
+    /// cursors and returns that name a position beyond the kept log.
+    pub refuses_old_cursors: bool,
     /// How many witnesses are needed to prove that no acknowledged entry is lost. It is the
     /// smallest number of replicas that overlaps every majority.
     pub witnesses_needed: usize,

@@ -38,7 +38,7 @@ const STRIDE: u64 = 256;
 const MAX_DAMAGED_COPIES: usize = 4096;
 
 /// The size of the block cache, in blocks. It is enough for a manifest's Merkle tree.
-const CACHE_BLOCKS: usize = 16;
+pub(super) const CACHE_BLOCKS: usize = 16;
 
 /// The operator's statement of which cluster and replica a disk belongs to. The statement is
 /// checked against the disk's superblock if there is one, and is trusted otherwise.
@@ -73,6 +73,8 @@ pub(super) struct Evidence {
     /// The ranges of log blocks before the commit point that the disk appears to hold, or has
     /// pruned. For blocks before the checkpoint, only the presence of the files is checked.
     pub held: Vec<Range<u64>>,
+    /// The committed blocks that the disk lacks but knows the hash of, each by its index.
+    pub lacking: Vec<(u64, Hash)>,
     /// The intact blocks from the commit point on, in order. They need not form one chain.
     pub links: Vec<Link>,
     /// The damaged blocks from the commit point on.
@@ -329,7 +331,11 @@ impl Metadata {
             );
             return Some(walked.next).filter(|block| block.address == Address::Log(index));
         };
-        let segments = Manifest::read(store, checkpoint).ok()?.segments;
+        let manifest = Manifest::read_listing(store, checkpoint).ok()?;
+        let segments = match manifest.epochs.iter().find(|it| index < it.end.blocks) {
+            Some(epoch) => epoch.segments(store).ok()?,
+            None => manifest.segments,
+        };
         let segment = segments.iter().find(|segment| index < segment.end.blocks)?;
         segment.log_blocks(store, index..index + 1).ok()?.pop()
     }
@@ -397,6 +403,7 @@ impl Evidence {
         let mut evidence = Self {
             metadata,
             held: Vec::new(),
+            lacking: Vec::new(),
             links: Vec::new(),
             damaged: Vec::new(),
         };
@@ -406,6 +413,7 @@ impl Evidence {
         let history_end = checkpoint.map_or(0, |checkpoint| checkpoint.head.blocks);
         let unfetched = unfetched_history(store, &metadata.state);
         let file_blocks = u64::from(store.geometry().log_file_blocks);
+        let mut committed = Vec::new();
         evidence.hold(0..metadata.floor.blocks);
         for &file in files {
             let FileName::LogFile(number) = file else {
@@ -432,23 +440,23 @@ impl Evidence {
                     )));
                 }
                 for (index, block) in (first..).zip(found) {
-                    evidence.add(
-                        store,
-                        index,
-                        block.and_then(|it| LogBlock::parse(it).ok_or(Flaw::Garbled)),
-                    );
+                    let block = block.and_then(|it| LogBlock::parse(it).ok_or(Flaw::Garbled));
+                    if index < metadata.commit().blocks {
+                        committed.extend(block.ok().as_ref().map(Link::of));
+                    } else {
+                        evidence.add(store, index, block);
+                    }
                 }
             }
         }
+        evidence.add_committed(committed, history_end);
         Ok(evidence)
     }
 
     fn add(&mut self, store: &Store, index: u64, found: Result<LogBlock, Flaw>) {
-        let is_committed = index < self.metadata.commit().blocks;
         match found {
-            Ok(_) if is_committed => self.hold(index..index + 1),
             Ok(block) => self.links.push(Link::of(&block)),
-            Err(flaw) if is_committed || flaw == Flaw::Absent => {}
+            Err(Flaw::Absent) => {}
             Err(flaw) => {
                 let has_room = self.damaged.len() < MAX_DAMAGED_COPIES;
                 let bytes = has_room
@@ -461,6 +469,32 @@ impl Evidence {
                     bytes: bytes.into(),
                 });
             }
+        }
+    }
+
+    /// Records which of the intact blocks between the checkpoint and the commit point are held. A
+    /// block is not if its child names another parent, as after a lost write.
+    fn add_committed(&mut self, mut intact: Vec<Link>, history_end: u64) {
+        intact.sort_by_key(Link::index);
+        let commit = self.metadata.commit();
+        let mut expected = (commit.blocks, commit.hash);
+        let mut held = Vec::new();
+        for link in intact.iter().rev() {
+            let (blocks, hash) = expected;
+            if link.head.blocks == blocks && link.head.hash != hash {
+                continue;
+            }
+            if link.head.blocks < blocks {
+                self.lacking.push((blocks - 1, hash));
+            }
+            held.push(link.index());
+            expected = (link.index(), link.parent);
+        }
+        if expected.0 > history_end {
+            self.lacking.push((expected.0 - 1, expected.1));
+        }
+        for &index in held.iter().rev() {
+            self.hold(index..index + 1);
         }
     }
 

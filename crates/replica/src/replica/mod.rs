@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use mendlog_base::{Head, Instant, Level, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{IdWindow, WindowState};
+use mendlog_state::Query;
 use mendlog_store::superblock::{DirectoryId, Doubt, Writer};
 use mendlog_store::{Disk, Store};
 use mendlog_vsr::{self as vsr, BootId, LogState, Node, Quorums, Reason, RoleInfo};
@@ -42,7 +43,8 @@ use crate::message::{Alarms, Body, Gossip};
 use crate::notary::Notary;
 use crate::repair::{BucketSource, Cause, Repairer};
 use crate::request::{
-    Capacity, DiskActivity, Frontend, PrimaryState, QueryScheduler, Sequencer, TailReader,
+    Capacity, DiskActivity, Frontend, Lookup, PrimaryState, QueryScheduler, Sequencer, TailReader,
+    unlogged_recovery,
 };
 use crate::scrub::Scrubber;
 use crate::superblock::{
@@ -725,7 +727,15 @@ impl Replica {
             .frontend
             .next_ready_read(&mut self.cx, &self.node, readable)
         {
-            self.queries.submit(&self.cx, read);
+            match read {
+                // The server keeps the list of restores for as long as it runs, so it must not get
+                // one that is about to grow.
+                Lookup::Query(call, _, Query::Restores) if self.has_unlogged_recovery() => {
+                    let rejection = Rejection::Unavailable(Unavailability::Reloading);
+                    self.frontend.answer(&mut self.cx, call, Err(rejection));
+                }
+                _ => self.queries.submit(&self.cx, read),
+            }
         }
         if let Some(state_machine) = self.applier.checkpoints.state_machine() {
             let capacity = Capacity {
@@ -743,6 +753,12 @@ impl Replica {
             self.budget.observe_scans(self.queries.running_scans());
         }
         self.deliver_loopback();
+    }
+
+    fn has_unlogged_recovery(&self) -> bool {
+        let view = self.node.hard_state().view;
+        let state_machine = self.applier.checkpoints.state_machine();
+        state_machine.is_some_and(|it| unlogged_recovery(&self.cx, view, it).is_some())
     }
 
     /// The reason to give for a call that times out now.

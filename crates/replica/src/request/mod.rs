@@ -33,7 +33,7 @@ pub(crate) use batch_timer::DiskActivity;
 pub use fair_queue::PeakDelay;
 pub(crate) use frontend::Frontend;
 pub(crate) use queries::{Capacity, QueryScheduler};
-pub(crate) use sequencer::{PrimaryState, Sequencer};
+pub(crate) use sequencer::{PrimaryState, Sequencer, unlogged_recovery};
 pub(crate) use tail::TailReader;
 
 use crate::Rejection;

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_ledger::{
-    Control, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Transfer, TransferKind,
+    Control, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Restored, Transfer,
+    TransferKind,
 };
 use mendlog_state::{RequestResult, StateMachine, seal_control, seal_with_seed};
 use mendlog_store::Batch;
@@ -30,7 +31,7 @@ use crate::config::{EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANS
 use crate::context::Context;
 use crate::job::Finished;
 use crate::message::{Body, CallId};
-use crate::{Event, Lane, Overload, QueueStatus, Rejection, Unavailability};
+use crate::{Event, Founding, Lane, Overload, QueueStatus, Rejection, Unavailability};
 
 /// The writes at the primary of one view.
 pub(crate) struct Sequencer {
@@ -395,16 +396,21 @@ impl Sequencer {
         if !is_current {
             return None;
         }
-        let control = primary
-            .control
-            .or_else(|| self.id_window_control(primary))?;
-        let batch = seal_control(
-            cx.store.ledger(),
-            primary.head,
-            self.view,
-            self.time,
-            control,
-        );
+        let batch = if let Some(founding) = unlogged_recovery(cx, self.view, primary.state_machine)
+        {
+            self.seal_recovery(founding, primary)
+        } else {
+            let control = primary
+                .control
+                .or_else(|| self.id_window_control(primary))?;
+            seal_control(
+                cx.store.ledger(),
+                primary.head,
+                self.view,
+                self.time,
+                control,
+            )
+        };
         self.control_end = batch.head().blocks;
         let inflight_batch = InflightBatch {
             head: batch.head(),
@@ -415,6 +421,34 @@ impl Sequencer {
         self.inflight.push_back(inflight_batch);
         cx.counters.batches += 1;
         Some(batch)
+    }
+
+    /// Seals the `Restored` entry that follows a recovery which may have given up entries. Such an
+    /// entry closes the ledger, so the same request opens it again if it was open.
+    fn seal_recovery(&self, founding: Founding, primary: &PrimaryState) -> Batch {
+        let applied = primary.state_machine.stats();
+        let incarnation = founding.incarnation;
+        let restored = Control::Restored(Restored {
+            incarnation,
+            parent: applied.incarnation,
+            parent_hash: primary.head.hash,
+        });
+        let open = (!applied.closed).then_some(Control::Open { incarnation });
+        let controls: Vec<_> = [restored]
+            .into_iter()
+            .chain(open)
+            .map(Operation::Control)
+            .collect();
+        let request = Request::new(founding.restore_request(), &controls);
+        let requests = [request.expect("a recovered incarnation is not 0")];
+        mendlog_state::seal(
+            founding.ledger,
+            primary.head,
+            self.view,
+            self.time,
+            &requests,
+            &[],
+        )
     }
 
     /// Seals the operator's request to raise the level, if one is waiting. A request for a level
@@ -810,6 +844,20 @@ impl Sequencer {
             });
         }
     }
+}
+
+/// This replica's founding, if a recovery that may have given up entries made it, and the applied log
+/// does not say so yet. Until it does, cursors and returns from the lost entries would be accepted.
+pub(crate) fn unlogged_recovery(
+    cx: &Context,
+    view: View,
+    state_machine: &StateMachine,
+) -> Option<Founding> {
+    cx.founding.filter(|founding| {
+        founding.generation() > 0
+            && Founding::follows_loss(view)
+            && founding.incarnation != state_machine.stats().incarnation
+    })
 }
 
 /// Whether the ledger is closed to writes after a restore. Returns `None` if the primary cannot

@@ -5,9 +5,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mendlog_base::{Hash, Head, Level, Position};
-use mendlog_ledger::{
-    Caller, ClientId, Control, CursorLimits, Operation, Request, RequestId, Restored,
-};
+use mendlog_ledger::{Control, CursorLimits, Operation, Request, Restored};
 use mendlog_state::{Checkpoint, Manifest};
 use mendlog_store::{Batch, Geometry, LogBlock};
 
@@ -18,10 +16,6 @@ use super::search::{Findings, Found, Search, has_block, other_logs};
 use super::source::{Contents, Epochs, Source, Sources, expect_no_later_log};
 use super::{History, Host, RestoreError, Stage, map_in_waves};
 use crate::{Cluster, Founding};
-
-/// The high 64 bits of the client ID under which a `Restored` entry is logged. The low 64 bits are
-/// the new incarnation number, so the request's ID has never been used before.
-const RESTORE_CLIENT: u64 = u64::from_be_bytes(*b"restored");
 
 /// What the operator asks of a restore.
 #[derive(Clone, Debug, Default)]
@@ -548,12 +542,7 @@ fn parent_block(source: &Source, chain: &Chain, kept: Head) -> Result<Hash, Rest
 /// and not the present time. That way the same plan always gives the same bytes, and the entry does
 /// not make any hold overdue.
 fn seal_restored(founding: Founding, kept: Head, restored: Restored) -> Batch {
-    let client = ClientId(u128::from(RESTORE_CLIENT) << 64 | u128::from(founding.incarnation));
-    let id = RequestId {
-        caller: Caller::Operator,
-        client,
-        number: 1,
-    };
+    let id = founding.restore_request();
     let request = Request::new(id, &[Operation::Control(Control::Restored(restored))]);
     let request = request.expect("a new incarnation is not 0");
     mendlog_state::seal(

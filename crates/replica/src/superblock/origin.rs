@@ -37,6 +37,8 @@ pub(crate) struct LogOrigin {
     /// The ledger of each block that was sampled.
     ledgers: Vec<LedgerId>,
     marked_generation: u64,
+    /// The incarnation in the name of each file that a recovery or a restore has left.
+    marks: Vec<u64>,
     newest_view: View,
 }
 
@@ -58,6 +60,7 @@ impl LogOrigin {
                         incarnation,
                     }
                     .generation();
+                    origin.marks.push(incarnation);
                     origin.marked_generation = origin.marked_generation.max(generation);
                 }
                 FileName::LogFile(_) if files_read < NEWEST_FILES => {
@@ -134,11 +137,23 @@ impl LogOrigin {
 
     /// Whether this disk must not join `founding`, because joining could overwrite entries that do
     /// not belong to it. That is so if the log is of another ledger, or if the disk was left out of
-    /// the recovery that created the founding's incarnation.
+    /// the recovery that created the founding's incarnation, or has been through another one.
     pub fn excludes(&self, founding: Founding) -> bool {
         let logged_generation = Founding::generation_of(self.newest_view);
         let was_left_out = self.marked_generation.max(logged_generation) < founding.generation();
-        !self.ledgers.is_empty() && (!self.ledgers.contains(&founding.ledger) || was_left_out)
+        // Two recoveries from different disks can have the same generation, and so the same views.
+        let is_rival = |&incarnation: &u64| {
+            Founding {
+                incarnation,
+                ..founding
+            }
+            .generation()
+                == founding.generation()
+        };
+        let is_of_rival =
+            self.marks.iter().any(is_rival) && !self.marks.contains(&founding.incarnation);
+        let is_of_other = was_left_out || is_of_rival || logged_generation > founding.generation();
+        !self.ledgers.is_empty() && (!self.ledgers.contains(&founding.ledger) || is_of_other)
     }
 }
 

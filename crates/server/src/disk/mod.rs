@@ -34,6 +34,9 @@ use unflushed::Unflushed;
 
 use crate::config::{MAX_OPEN_DATA_FILES, SPACE_CHECK_PERIOD};
 use crate::receipt_key::RECEIPT_KEY_FILE;
+
+/// The file in a data directory that lists the stores with which its replica last ran.
+pub const ARCHIVE_URLS_FILE: &str = "archive-urls";
 pub(crate) use writer::Writer;
 pub use writer::{IoInUse, IoMode};
 
@@ -68,11 +71,11 @@ impl FileDisk {
     /// probably wrong.
     pub fn refuse_foreign(&self) -> Result<(), DirectoryError> {
         if self.list()?.is_empty()
-            && let Some(unrelated) = self
-                .directory
-                .names()?
-                .into_iter()
-                .find(|name| RecycledFiles::table(name).is_none() && name != RECEIPT_KEY_FILE)
+            && let Some(unrelated) = self.directory.names()?.into_iter().find(|name| {
+                RecycledFiles::table(name).is_none()
+                    && name != RECEIPT_KEY_FILE
+                    && name != ARCHIVE_URLS_FILE
+            })
         {
             return Err(DirectoryError::Foreign(unrelated));
         }

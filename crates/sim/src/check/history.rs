@@ -31,6 +31,8 @@ pub struct History {
     feeds: Vec<(Caller, Page)>,
     /// The highest log position that any client has been told of so far.
     seen: Position,
+    /// The incarnations that began with a recovery which may have given up entries.
+    recoveries: BTreeSet<u64>,
     /// The positions of the `Restored` entries. The restore tool logs them, so no client's request
     /// accounts for them.
     restores: BTreeSet<Position>,
@@ -116,6 +118,11 @@ impl History {
     /// has been reported yet, records `hash` and returns true.
     pub(crate) fn agrees_on_hash(&mut self, position: Position, hash: Hash) -> bool {
         *self.hashes.entry(position).or_insert(hash) == hash
+    }
+
+    /// Records that the cluster will itself log a `Restored` entry for this incarnation.
+    pub(crate) fn observe_recovery(&mut self, incarnation: u64) {
+        self.recoveries.insert(incarnation);
     }
 
     /// Records where a restore has logged its `Restored` entry.
@@ -378,6 +385,14 @@ impl Replay<'_> {
                     if self.history.restores.contains(&entry.position) =>
                 {
                     self.run(Caller::Operator, &[operation], coverage).len()
+                }
+                (id, Some((Operation::Control(Control::Restored(restored)), _)))
+                    if self.history.recoveries.contains(&restored.incarnation) =>
+                {
+                    let rest = self.log[self.done..].iter();
+                    let entries = rest.take_while(|entry| entry.request == id);
+                    let operations: Vec<_> = entries.filter_map(|it| Some(it.result?.0)).collect();
+                    self.run(Caller::Operator, &operations, coverage).len()
                 }
                 (Some(id), Some(_)) => self.run_request(id, coverage),
                 (None, Some((Operation::Control(control), _))) if control.is_cluster_written() => {

@@ -37,6 +37,18 @@ impl Cluster {
         )
     }
 
+    /// Checks a plan against its disks and the archive, as the command does before it shows a plan.
+    pub fn verify_recovery(&self, plan: &Plan) -> Result<ReplicaSet, RecoveryError> {
+        let members: Vec<_> = plan.report().disks.iter().map(|it| it.replica).collect();
+        let images: Vec<_> = members
+            .iter()
+            .map(|it| self.world.machines[it.index()].image())
+            .collect();
+        let sources = self.restore_sources(&images);
+        let disks: Vec<_> = members.into_iter().zip(sources.disks).collect();
+        plan.verify(&disks, &sources.buckets)
+    }
+
     /// Applies a plan to one disk. Before any replica starts, call
     /// [`accept_recovery`](Self::accept_recovery).
     pub fn apply_recovery(&mut self, plan: &Plan, replica: u8) -> Result<Applied, RecoveryError> {
@@ -126,6 +138,9 @@ impl World {
         }
 
         self.recovered = Some(report.founding);
+        if report.refuses_old_cursors {
+            self.history.observe_recovery(report.founding.incarnation);
+        }
         if let Some(first) = lost.first() {
             self.history.forget_from(first.stamp().first);
             self.real_time.forget_from(first.stamp().first);

@@ -28,10 +28,15 @@ use crate::{
 /// If a report is untrue, a guarantee is violated, or a replica panics.
 pub fn simulate_disaster(seed: u64, replicas: u8, trace: Trace) -> Run {
     let mut rng = Rng::new(seed.rotate_left(32) ^ u64::from(replicas));
-    let mut cluster = Cluster::formatted(Setup {
+    let mut setup = Setup {
         trace,
         ..Setup::draw(seed, replicas, &mut rng)
-    });
+    };
+    // Derive this from the seed, so that a seed's other choices stay as they were.
+    if seed % 3 == 2 {
+        setup.buckets = 1;
+    }
+    let mut cluster = Cluster::formatted(setup);
     cluster.start(cluster.all()).assert_serves();
     let mut entries_under_faults = 0;
     let mut slowest_recovery = Duration::ZERO;
@@ -177,7 +182,7 @@ impl Nemesis {
 
     /// Plans a recovery from a random majority or more of the disks, and applies it to each of
     /// them. After an interruption it starts again with a new plan. Returns the plan that was
-    /// completed, or `None` if those disks hold no ledger.
+    /// completed, or `None` if those disks hold no ledger, or less of it than the archive does.
     fn recover(&mut self, cluster: &mut Cluster) -> Option<Plan> {
         let everyone = cluster.world.setup.everyone();
         let quorum = cluster.world.setup.quorum();
@@ -207,6 +212,7 @@ impl Nemesis {
                     Guarantee::Live.broken(format_args!("no plan: {error}"))
                 }),
             };
+            let plan = verify(cluster, plan)?;
             members = self.rng.several(members.len(), members);
             if members
                 .iter()
@@ -302,6 +308,48 @@ impl Nemesis {
             cluster.world.coverage.reach(Mark::RecoveryLeftNoIntactCopy);
         }
         took
+    }
+}
+
+/// Checks a plan against the disks and the archive. Returns the plan to apply, or `None` if the
+/// operator must restore from the archive instead.
+fn verify(cluster: &mut Cluster, plan: Plan) -> Option<Plan> {
+    let kept = plan.report().kept;
+    let world = &cluster.world;
+    let archived = (0..world.buckets.len()).map(|nth| world.archived_blocks(nth));
+    let committed = world.truth.committed();
+    let last_archived = archived.max().and_then(|blocks| committed[..blocks].last());
+    let drops_archived = last_archived.is_some_and(|block| block.index() >= kept.blocks);
+    let last_kept = committed
+        .last()
+        .map(LogBlock::head)
+        .filter(|it| it.blocks <= kept.blocks);
+    let verified = cluster.verify_recovery(&plan);
+    ensure!(
+        !drops_archived || matches!(verified, Err(RecoveryError::ArchiveAhead(_))),
+        Guarantee::Durable,
+        "recovery gives up archived entries, and its check said {verified:?}"
+    );
+    match verified {
+        Ok(_) => Some(plan),
+        // Nothing had been archived yet, so the operator goes on without the archive.
+        Err(RecoveryError::OtherArchive(_)) => Some(plan),
+        Err(RecoveryError::ArchiveAhead(_)) if last_kept != Some(kept) => {
+            cluster
+                .world
+                .coverage
+                .reach(Mark::RecoveryRefusedForArchive);
+            None
+        }
+        // No disk in these runs is from a copy, so the operator vouches for them.
+        Err(RecoveryError::Unchecked(_, unchecked)) => {
+            let disks = plan.report().disks.iter();
+            let surveys: Result<Vec<_>, _> = disks.map(|it| cluster.survey(it.replica.0)).collect();
+            let plan = surveys.and_then(|surveys| Plan::with_unchecked(&surveys, unchecked));
+            cluster.world.coverage.reach(Mark::RecoveryLeftUnchecked);
+            verify(cluster, plan.expect("these disks have just been surveyed"))
+        }
+        Err(error) => Guarantee::Live.broken(format_args!("the plan was refused: {error}")),
     }
 }
 

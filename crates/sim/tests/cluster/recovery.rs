@@ -4,6 +4,7 @@
 //! assert only what is specific to them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use mendlog_base::{Position, ReplicaId};
 use mendlog_ledger::Operation;
@@ -12,12 +13,14 @@ use mendlog_replica::recovery::{
 };
 use mendlog_replica::{Event, OpenError};
 use mendlog_sim::{
-    Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Setup, Trace,
+    Cluster, Corruption, Coverage, CrashKind, Files, Mark, Messages, Outage, Setup, Trace, millis,
     replicas, seconds, simulate_disaster, transfer,
 };
+use mendlog_state::{Found, Query};
 use mendlog_store::FileName;
 
 use crate::fixtures::*;
+use crate::pruning::{archived, prune};
 
 const PROVEN_BY_THREE: Verdict = Verdict::Proven {
     old_disks_tolerated: 0,
@@ -726,4 +729,163 @@ fn recovery_reports_are_true_whatever_the_disaster() {
     for replicas in [1, 3, 5] {
         disasters(0..10, replicas);
     }
+}
+
+fn six_archived() -> Cluster {
+    Cluster::led_by(A, archived(6, Duration::ZERO))
+}
+
+#[test]
+fn a_recovery_is_refused_if_the_archive_has_more_than_the_disks() {
+    let mut cluster = six_archived();
+    cluster.assert_converges().stop([E, F]);
+    cluster.commit(transfer(1, 2, 100));
+    cluster.run_for(seconds(3)).crash(ALL);
+    let whole = cluster.plan_recovery(ALL).unwrap();
+    assert!(cluster.verify_recovery(&whole).is_ok());
+
+    let plan = cluster.wipe([A, B, C, D]).plan_recovery(ALL).unwrap();
+    let verified = cluster.verify_recovery(&plan);
+    assert!(
+        matches!(verified, Err(RecoveryError::ArchiveAhead(_))),
+        "{verified:?}"
+    );
+}
+
+#[test]
+fn a_recovery_is_refused_if_the_longest_log_has_pruned_the_others_commit_points() {
+    let mut copy = six_archived();
+    copy.commit(transfer(2, 1, 7));
+    prune(&mut copy, ALL, Position(32)).crash(ALL);
+    let mut cluster = six_archived();
+    cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().run_for(seconds(3)).crash(ALL);
+    cluster.mount_foreign([F], &ALL.map(|replica| copy.disk_image(replica)));
+
+    let verified = cluster.verify_recovery(&cluster.plan_recovery(ALL).unwrap());
+    let real = replicas([A, B, C, D, E]);
+    assert!(
+        matches!(verified, Err(RecoveryError::Unchecked(ReplicaId(F), it)) if it == real),
+        "{verified:?}"
+    );
+    let surveys = ALL.map(|replica| cluster.survey(replica).unwrap());
+    let plan = Plan::with_unchecked(&surveys, real).unwrap();
+    assert_eq!(plan.report().verdict, Verdict::NotProven);
+}
+
+#[test]
+fn a_recovery_finds_a_commit_point_from_pruned_history_in_the_archive() {
+    let mut cluster = six_archived();
+    cluster
+        .commit_blocks(3)
+        .assert_converges()
+        .run_for(millis(200))
+        .stop([F]);
+    prune(&mut cluster, [A, B, C, D, E], Position(32)).crash(ALL);
+
+    let plan = cluster.plan_recovery(ALL).unwrap();
+    assert!(cluster.verify_recovery(&plan).unwrap().is_empty());
+}
+
+#[test]
+fn a_recovery_does_not_keep_a_copys_payment_that_a_later_view_lacks() {
+    let mut copy = six();
+    copy.commit(transfer(2, 1, 7));
+    copy.assert_converges().run_for(millis(200)).crash(ALL);
+    let mut cluster = six();
+    cluster
+        .reboot([A])
+        .assert_converges()
+        .run_for(millis(200))
+        .crash(ALL);
+
+    cluster.mount_foreign([F], &ALL.map(|replica| copy.disk_image(replica)));
+    assert!(matches!(
+        cluster.plan_recovery(ALL),
+        Err(RecoveryError::Conflict(..))
+    ));
+}
+
+#[test]
+fn a_last_block_that_no_superblock_names_is_spliced_and_kept() {
+    let mut cluster = six();
+    let paid = cluster.commit(transfer(1, 2, 100));
+    cluster.assert_converges().crash(ALL).lose_superblocks(ALL);
+    for replica in ALL {
+        let (location, _) = cluster
+            .world
+            .find_entry(ReplicaId(replica), paid.position)
+            .unwrap();
+        cluster.tamper([replica], |drive| {
+            drive
+                .medium
+                .edit(location, |bytes| bytes[4095 - usize::from(replica)] ^= 1)
+        });
+    }
+
+    assert_eq!(cluster.recover(ALL).kept.position, paid.position);
+    cluster.start(ALL).assert_serves().assert_holds(paid);
+}
+
+#[test]
+fn a_deposed_primarys_stale_block_does_not_hide_that_the_committed_one_is_missing() {
+    let mut cluster = six();
+    cluster.assert_converges().run_for(millis(200));
+    cluster.write_uncommitted(A, [], transfer(2, 1, 7));
+    let lost = cluster.crash([A]).heal().commit(transfer(1, 2, 100));
+    cluster.commit_blocks(3).run_for(millis(200)).crash(ALL);
+    let missing = |cluster: &Cluster| {
+        let plan = cluster.plan_recovery([A, B, C, D]).unwrap();
+        plan.report().missing_blocks.len()
+    };
+    assert_eq!(missing(&cluster), 0);
+
+    cluster.damage([B, C, D], lost.position);
+    assert_eq!(missing(&cluster), 1);
+}
+
+#[test]
+fn a_disk_of_one_recovery_that_has_lost_its_superblock_does_not_join_another() {
+    let mut first = six();
+    first.crash(ALL).wipe([A, B, C, D]).recover(ALL);
+    first.start(ALL).commit(transfer(2, 1, 7));
+    first.assert_converges().lose_superblocks([F]);
+    let mut second = six();
+    second.crash(ALL).recover([A, B, C, D]);
+
+    second.mount_foreign([F], &ALL.map(|replica| first.disk_image(replica)));
+    let before = contents(&second, F);
+    second
+        .wipe([E])
+        .start(ALL)
+        .commit_blocks(4)
+        .run_for(seconds(5));
+    assert!(second.status(F).stopped.is_some());
+    assert!(contents(&second, F) == before);
+}
+
+#[test]
+fn a_recovery_that_gives_up_entries_refuses_cursors_from_beyond_the_kept_log() {
+    let mut cluster = six();
+    let kept = cluster.commit(transfer(1, 2, 1));
+    cluster.assert_converges().run_for(millis(200)).stop([E, F]);
+    let lost = cluster.commit(transfer(1, 2, 5000));
+    let report = cluster.crash(ALL).wipe([A, B, C, D]).recover(ALL);
+
+    let Found::Restores(restores) = cluster.start(ALL).read(Query::Restores) else {
+        panic!("that is not the list of restores");
+    };
+    assert!(restores.check_cursor(0, kept.position).is_ok());
+    assert!(restores.check_cursor(0, lost.position).is_err());
+    // A return's seal covers the incarnation at the payment's position.
+    assert_eq!(
+        restores.incarnation_at(lost.position),
+        report.founding.incarnation
+    );
+    cluster
+        .assert_serves()
+        .reboot(ALL)
+        .assert_serves()
+        .assert_holds(kept);
+    assert_eq!(cluster.status(A).restored_at, Some(lost.position));
 }

@@ -15,11 +15,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use mendlog_base::{Hash, ReplicaId};
-use mendlog_replica::recovery::{Assignment, Plan, RecoveryError, Survey};
+use mendlog_replica::recovery::{Assignment, Plan, RecoveryError, Survey, Verdict};
 use mendlog_replica::{Cluster, OpenError};
 use mendlog_server::{DirectoryError, FileDisk};
+use mendlog_store::Disk;
 use serde_json::json;
 
+use crate::archive::ArchiveFlags;
 use crate::data::{self, Member};
 use crate::error::{Context, Error, Exit, Result};
 use crate::output::Format;
@@ -73,8 +75,20 @@ pub struct Args {
     #[arg(long, value_name = "N", env = "MENDLOG_REPLICAS")]
     replicas: Option<usize>,
     #[command(flatten)]
+    archive: ArchiveFlags,
+    /// Do not check the plan against the archive, and give up any entries that only it holds
+    #[arg(long)]
+    no_archive: bool,
+    /// Go on although these replicas' logs cannot be compared with the kept log. They are then not
+    /// witnesses
+    #[arg(long, value_name = "I,..", value_delimiter = ',', value_parser = clap::value_parser!(u8).range(..i64::from(ReplicaId::LIMIT)))]
+    unchecked: Vec<u8>,
+    #[command(flatten)]
     format: Format,
 }
+
+const NO_ARCHIVE: &str =
+    "give --archive each store that still works; if all are gone for good, give --no-archive";
 
 /// A data directory on this machine.
 struct Directory {
@@ -111,22 +125,59 @@ pub fn run(args: Args) -> Result {
         sources.push((directory.survey.replica(), directory.path.clone()));
         surveys.push(directory.survey.clone());
     }
-    let plan = Plan::new(&surveys).map_err(explain)?;
-    for Directory { path, survey, .. } in &directories {
-        let disk = FileDisk::open_stopped(path).map_err(|error| unusable(path, error))?;
-        plan.compare_commits(Arc::new(disk), survey.replica())
-            .map_err(explain)?;
-    }
+    let unchecked = args.unchecked.iter().copied().map(ReplicaId).collect();
+    let plan = Plan::with_unchecked(&surveys, unchecked).map_err(explain)?;
+    let caveats = verify(&args, &plan, &directories)?;
     let sources: BTreeMap<_, _> = sources.into_iter().collect();
     args.format
         .print_one(&report::to_json(&plan, &sources), || {
             report::describe(&plan, &sources)
         })?;
+    caveats.iter().for_each(|caveat| eprintln!("\n{caveat}"));
 
     if !is_confirmed(&args, &plan, &directories)? {
         return Ok(());
     }
     apply(&plan, &directories, args.format)
+}
+
+/// Checks the plan against the archive and the local disks. Returns what could not be checked here.
+fn verify(args: &Args, plan: &Plan, directories: &[Directory]) -> Result<Vec<String>> {
+    let is_proven = plan.report().verdict != Verdict::NotProven;
+    let mut flags = args.archive.clone();
+    if args.no_archive {
+        flags.archive.clear();
+    } else if flags.urls()?.is_empty() && !is_proven {
+        let mut remembered = directories
+            .iter()
+            .map(|it| ArchiveFlags::remembered(&it.path));
+        flags = remembered
+            .find(|it| !it.archive.is_empty())
+            .unwrap_or_default();
+    }
+    let buckets = flags
+        .open_with_retries()
+        .map_err(|error| error.help(NO_ARCHIVE))?;
+    let mut disks = Vec::new();
+    for Directory { path, survey, .. } in directories {
+        let disk = FileDisk::open_stopped(path).map_err(|error| unusable(path, error))?;
+        disks.push((survey.replica(), Arc::new(disk) as Arc<dyn Disk>));
+    }
+    let unplaced = plan.verify(&disks, &buckets).map_err(explain)?;
+    let mut caveats = Vec::new();
+    if !unplaced.is_empty() {
+        caveats.push(format!(
+            "NOT COMPARED YET: the kept log is taken to continue those of replicas {unplaced:?}. That is checked on \
+             the machines that have the furthest commit point."
+        ));
+    }
+    if buckets.is_empty() && !is_proven {
+        caveats.push(
+            "NO ARCHIVE WAS READ. If the ledger has one, give --archive: it may hold entries that these disks lack."
+                .into(),
+        );
+    }
+    Ok(caveats)
 }
 
 fn load(path: &Path) -> Result<Survey> {
@@ -423,6 +474,18 @@ fn explain(error: RecoveryError) -> Error {
         RecoveryError::OtherFounding(..) | RecoveryError::Conflict(..) => failure
             .help("run `mendlog recover` on each alone to see what it holds")
             .help("move the wrong one aside, keep it, and give an empty directory in its place"),
+        RecoveryError::Unchecked(_, behind) => {
+            let numbers: Vec<_> = behind.iter().map(|replica| replica.to_string()).collect();
+            failure
+                .help("give --archive, if the ledger has one")
+                .help("a disk may be from a copy of the cluster: run `mendlog recover` on each alone to see what it holds")
+                .help(format!("only if they are all this cluster's own, give --unchecked {} on every machine", numbers.join(",")))
+        }
+        RecoveryError::ArchiveAhead(_) => failure
+            .help("keep them with `mendlog restore --archive URL --salvage DIR...`, which reads the disks too")
+            .help("if this plan has been applied to some disks, do not start their replicas"),
+        RecoveryError::OtherArchive(_) => failure.help("check the URL, and that the store is mounted").help(NO_ARCHIVE),
+        RecoveryError::ArchiveUnavailable(_) => failure.help(NO_ARCHIVE).exit(Exit::NoAnswer),
         RecoveryError::LeftOut { .. } => {
             failure.help("move that directory aside, keep it, and give an empty one in its place")
         }

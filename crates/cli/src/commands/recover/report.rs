@@ -62,6 +62,12 @@ pub fn describe(plan: &Plan, sources: &Sources) -> String {
         dropped(report),
     ];
     sections.extend(missing(report));
+    if !report.unchecked.is_empty() {
+        sections.push(format!(
+            "UNCHECKED: {}.\n  If the kept log does not continue theirs, it lacks what they have committed.",
+            replicas(report.unchecked)
+        ));
+    }
     if !report.left_out.is_empty() {
         sections.push(format!(
             "LEFT OUT: {}.\n  A disk that is left out cannot rejoin. Its replica will stop, and must be given an empty \
@@ -121,7 +127,11 @@ fn verdict(report: &Report) -> String {
             format!(
                 "  replica {}: {}",
                 disk.replica,
-                why_no_witness(disk.superblock)
+                if report.unchecked.contains(disk.replica) {
+                    "its log was not compared with the kept one"
+                } else {
+                    why_no_witness(disk.superblock)
+                }
             )
         }));
         lines.extend(
@@ -289,6 +299,7 @@ pub fn to_json(plan: &Plan, sources: &Sources) -> Value {
         "verdict": verdict,
         "old_disks_tolerated": old_disks_tolerated,
         "witnesses": numbers(report.witnesses),
+        "unchecked": numbers(report.unchecked),
         "witnesses_needed": report.witnesses_needed,
         "disks": report.disks.iter().map(disk).collect::<Vec<_>>(),
         "left_out": numbers(report.left_out),
