@@ -54,7 +54,8 @@ async fn four_carry_on_when_two_primaries_in_turn_are_killed() {
 
 #[tokio::test]
 async fn a_frozen_primary_is_replaced_and_gives_no_stale_answer_when_it_wakes() {
-    let mut cluster = Cluster::of(3).await;
+    // Of three replicas, two that have restarted could not form a view (rule 3).
+    let mut cluster = Cluster::of(6).await;
     let load = Load::start(&cluster).await;
     let primary = cluster.settle().await;
     let reader = cluster.client_of(primary);

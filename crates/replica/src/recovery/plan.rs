@@ -180,9 +180,9 @@ impl Plan {
             unchecked,
             // If an earlier recovery was not proven, it may not have got as far as logging that.
             refuses_old_cursors: verdict == Verdict::NotProven
-                || evidence
+                || surveys
                     .iter()
-                    .any(|it| Founding::follows_loss(it.highest_view())),
+                    .any(|it| Founding::follows_loss(it.current.highest_view())),
             witnesses_needed: quorums.witnesses(),
             verdict,
             disks: steps

@@ -414,7 +414,8 @@ async fn a_peer_joins_while_strangers_flood_its_port() {
     .map(|attack| Running::start(attack, &cluster, 0, 2..=2));
     tokio::time::sleep(Duration::from_millis(300)).await;
 
-    cluster.start([1]).settle().await;
+    // After a restart, a view needs all three, so both must get through to replica 0.
+    cluster.start([1, 2]).settle().await;
     cluster
         .client_as(HONEST)
         .pay(Transfer::new(AccountId(1), AccountId(2), 1))
