@@ -144,6 +144,9 @@ class Scenario:
     def _use(self, cluster: Cluster) -> None:
         self._cleanup.callback(cluster.__exit__, None)
         self._cluster = cluster
+        if len(cluster.addresses) > 1:
+            cluster.primary()
+            cluster.await_caught_up()
         self._primary = cluster.primary()
         self._connected: set[str] = set()
 

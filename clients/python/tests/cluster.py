@@ -104,6 +104,19 @@ class Cluster:
             time.sleep(0.02)
         raise TimeoutError("no replica became the primary")
 
+    def await_caught_up(self) -> None:
+        """Waits until every replica counts in quorums. Until then, three replicas cannot spare one."""
+        for address in self.addresses:
+            with self._channel(address) as channel:
+                ask: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(GET_STATUS)
+                for _ in range(3000):
+                    status = api.GetStatusResponse.FromString(ask(b"", timeout=60, wait_for_ready=True))
+                    if status.role in (api.ROLE_PRIMARY, api.ROLE_BACKUP):
+                        break
+                    time.sleep(0.02)
+                else:
+                    raise TimeoutError(f"{address} never caught up")
+
     def receipt_keys(self) -> str:
         """What `mendlog receipt keys` prints, once every replica has made its key."""
         own = self.tls("bank-1")

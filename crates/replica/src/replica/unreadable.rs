@@ -121,7 +121,8 @@ impl Unreadable {
 
     /// Whether it is safe to give up on the unreadable sectors and start with `hard_state`. It is
     /// safe if the replica would still count in quorums, or if its peers could form a view without
-    /// it.
+    /// its log, once every replica has answered. Replicas that wait here send nothing, so they must
+    /// not wait for each other.
     ///
     /// Starting cannot be undone: `hard_state` soon overwrites the superblock, even if the old one
     /// would later have become readable.
@@ -137,11 +138,10 @@ impl Unreadable {
                 .any(|peer| peer.rank >= (hard_state.log_view, max_acked_blocks))
         };
         let trust_levels = reachable.clone().map(|peer| peer.trust_level);
-        let hears_all = trust_levels.clone().count() == cx.peers().len();
         !hard_state.lost_state
             || hard_state.max_acked_blocks.is_some_and(is_covered)
             || cx.quorums.trust(trust_levels.clone(), true)
-            || hears_all && cx.quorums.trust_without_others(trust_levels)
+            || cx.quorums.trust_without_others(trust_levels)
     }
 
     /// Returns the state to start with, or `None` if the disk must be read again.

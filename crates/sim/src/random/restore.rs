@@ -55,6 +55,13 @@ impl Nemesis {
             cluster
                 .start(numbers(members))
                 .run_for(self.rng.span(millis(5), seconds(1)));
+            let setup = &cluster.world.setup;
+            if members.len() < setup.cold_start_quorum() {
+                // The first view needs the empty replicas too (rule 3). A message from the old
+                // cluster may lead one of them to join that instead, so the operator empties it.
+                cluster.start(cluster.all()).run_for(seconds(1));
+                self.replace_foreign_disks(&mut cluster.world, everyone);
+            }
             cluster.start(cluster.all()).open(&plan);
         }
         is_whole
