@@ -31,7 +31,9 @@ mod table;
 
 pub use address::{Address, FileName, TableKind, TableName};
 pub use batch::{Batch, BatchWriter, MAX_BATCH_BLOCKS};
-pub use block::{BLOCK_SIZE, BODY_SIZE, Block, BlockRef, ClaimedHeader, Damage, EndMark, Fault, Flaw};
+pub use block::{
+    BLOCK_SIZE, BODY_SIZE, Block, BlockRef, ClaimedHeader, Damage, EndMark, Fault, Flaw,
+};
 pub use chain_splicer::ChainSplicer;
 pub use disk::Disk;
 pub use durable_write::{DurableWrite, Extent};

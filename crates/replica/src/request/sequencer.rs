@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
 use mendlog_ledger::{
-    Control, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Restored, Transfer,
-    TransferKind,
+    Control, CursorLimits, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Restored,
+    Transfer, TransferKind,
 };
 use mendlog_state::{RequestResult, StateMachine, seal_control, seal_with_seed};
 use mendlog_store::Batch;
@@ -432,6 +432,7 @@ impl Sequencer {
             incarnation,
             parent: applied.incarnation,
             parent_hash: primary.head.hash,
+            cursors: CursorLimits::NONE,
         });
         let open = (!applied.closed).then_some(Control::Open { incarnation });
         let controls: Vec<_> = [restored]
