@@ -2,15 +2,53 @@
 
 use std::fmt::Write;
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
+use futures::future::join_all;
 use mendlog_client::{AccountId, Transfer};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 
-use crate::cluster::{Cluster, Ran, eventually};
+use crate::cluster::{Cluster, Ran, eventually, host, ports};
 use crate::payments::{balance, json_of, with_accounts};
 
 fn write(cluster: &Cluster, name: &str, text: &str) {
     fs::write(cluster.root().join(name), text).unwrap();
+}
+
+/// Starts a proxy to `replica`, and returns its address. The bytes that clients send are taken from
+/// `allowance`, and wait while it is used up.
+async fn metered(replica: String, allowance: Arc<AtomicI64>) -> String {
+    let listener = TcpListener::bind((host(), ports())).await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let relay = async |mut near: TcpStream, replica: String, allowance: Arc<AtomicI64>| {
+        let mut far = TcpStream::connect(replica).await?;
+        near.set_nodelay(true).and(far.set_nodelay(true))?;
+        let (mut requests, mut to_client) = near.split();
+        let (mut answers, mut to_replica) = far.split();
+        let forward = async {
+            let mut buffer = vec![0; 1 << 16];
+            while let length @ 1.. = requests.read(&mut buffer).await? {
+                while allowance.fetch_sub(length as i64, Relaxed) <= 0 {
+                    tokio::time::sleep(Duration::from_millis(1)).await;
+                }
+                to_replica.write_all(&buffer[..length]).await?;
+            }
+            Ok(0)
+        };
+        tokio::select! {
+            ended = forward => ended,
+            ended = tokio::io::copy(&mut answers, &mut to_client) => ended,
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(relay(near, replica.clone(), allowance.clone()));
+        }
+    });
+    address
 }
 
 #[tokio::test]
@@ -34,12 +72,19 @@ async fn an_import_that_is_killed_with_the_primary_is_finished_by_running_it_aga
     let primary = cluster.settle().await;
     let client = cluster.client();
 
+    // The import may send a megabyte, or about 5,000 lines, for each look at the balance. So it
+    // cannot finish first, however late the test is.
+    let allowance = Arc::<AtomicI64>::default();
+    let proxies = cluster.addresses().into_iter();
+    let proxies = join_all(proxies.map(|it| metered(it, allowance.clone()))).await;
     let mut import = cluster
         .command()
         .args(["import", "pay.csv", "--name", "may"])
+        .args(["--addresses", &proxies.join(",")])
         .spawn()
         .unwrap();
     let begun = async || {
+        allowance.store(1 << 20, Relaxed);
         client
             .account(AccountId(2))
             .await

@@ -16,6 +16,8 @@ pub fn dev(directory: &Path, flags: &[&str]) -> (Child, String) {
         .current_dir(directory)
         .arg("dev")
         .args(flags)
+        // What it suggests is run once, so a busy machine must not cause a view change meanwhile.
+        .env("MENDLOG_TIMEOUT", "10s")
         .stdout(Stdio::piped())
         .spawn()
         .unwrap();

@@ -62,8 +62,13 @@ impl Cluster {
         let accounts = (1..=3).map(|bank| {
             Account::new(AccountId(bank.into()), bank, "GBP").with_overdraft_limit(1 << 40)
         });
-        cluster
-            .client()
+        // A request that is sent again may leave placeholders, and tests count positions from here.
+        let patient = mendlog_client::Options {
+            attempt_timeout: crate::cluster::TEST_TIMEOUT,
+            ..cluster.options.clone()
+        };
+        mendlog_client::Client::new(cluster.addresses(), patient)
+            .unwrap()
             .create_accounts(accounts.collect())
             .await
             .unwrap()

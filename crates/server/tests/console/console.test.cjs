@@ -3,7 +3,7 @@
 // of the --http port, and `operator` that of the client port, in a browser that has the operator's certificate.
 
 const assert = require("node:assert/strict");
-const { execFileSync, spawn } = require("node:child_process");
+const { execFileSync, spawn, spawnSync } = require("node:child_process");
 const { once } = require("node:events");
 const fs = require("node:fs");
 const os = require("node:os");
@@ -207,7 +207,13 @@ test("it says when a replica falls silent, when writes stop, and when all is wel
 });
 
 test("it lists a view change, and says why it happened", async () => {
-  const reports = mendlog("status", "--json").trim().split("\n").map((line) => JSON.parse(line));
+  // A busy machine can cause a view change at any time, so wait until there is a primary.
+  let reports = [];
+  for (const end = Date.now() + 60_000; reports.filter((it) => it.status?.role === "ROLE_PRIMARY").length !== 1; ) {
+    assert.ok(Date.now() < end, JSON.stringify(reports));
+    const { stdout } = spawnSync(MENDLOG, ["status", "--json"], { env, encoding: "utf8" });
+    reports = stdout.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  }
   const primary = reports.findIndex((it) => it.status?.role === "ROLE_PRIMARY");
   process.kill(replicas[primary], "SIGSTOP");
   // This is answered only once another replica leads.
