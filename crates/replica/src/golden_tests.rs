@@ -797,6 +797,7 @@ fn superblock() -> Superblock {
                 commit: head(4),
                 scrubbed: 12,
             },
+            lost_in_archive: None,
         },
     }
 }

@@ -112,6 +112,7 @@ pub fn verify(disk: Arc<dyn Disk>) -> Result<Verification, OpenError> {
             critical,
             head,
             hints,
+            ..
         },
         reading,
     ) = open(disk)?;

@@ -236,6 +236,24 @@ impl Archiver {
         self.lost_block
     }
 
+    /// Takes up the loss that the superblock records, if any. It counts until the block is found.
+    pub fn resume_loss(&mut self, lost_block: Option<u64>) {
+        self.lost_block = lost_block.filter(|_| self.is_configured());
+    }
+
+    /// What to tell the operator about an archived index that has no intact copy.
+    pub fn warning(&self) -> Option<String> {
+        let mut passes = self.targets().iter().map(|target| &target.passes);
+        let (epoch, address) = passes.find_map(|passes| passes.lost_table())?;
+        if !self.targets().iter().all(Target::is_shared) {
+            return None;
+        }
+        Some(format!(
+            "no store has an intact copy of {address}, so reads that need it fail; no entry is \
+             lost; run `mendlog archive repair --epoch {epoch}`, and then `mendlog scrub`"
+        ))
+    }
+
     /// Whether some bucket can be read, and holds archived epochs.
     pub fn has_history(&self) -> bool {
         self.targets().iter().any(Target::has_history)

@@ -45,6 +45,9 @@ pub(super) struct Passes {
     missing: Option<(u32, Address)>,
     /// The number of the epoch whose recheck has just ended.
     rechecked: Option<u32>,
+    /// The epoch number and address of a block of a segment index or an epoch table that a pass has
+    /// given up since the last requested scrub.
+    lost_table: Option<(u32, Address)>,
 }
 
 #[derive(Default)]
@@ -95,6 +98,7 @@ impl Passes {
             to_patch: Vec::new(),
             missing: None,
             rechecked: None,
+            lost_table: None,
         }
     }
 
@@ -118,6 +122,7 @@ impl Passes {
     /// Starts a scrub of the whole archive, from the first epoch.
     pub fn request_scrub(&mut self) {
         self.is_scrub_requested = true;
+        self.lost_table = None;
         self.scrubbed = Some(0);
         self.slots[Goal::Scrub as usize]
             .pass
@@ -171,6 +176,11 @@ impl Passes {
         self.missing
     }
 
+    /// The epoch number and address of a block of a pruned table that no bucket has.
+    pub fn lost_table(&self) -> Option<(u32, Address)> {
+        self.lost_table
+    }
+
     /// The index of a log block that a pass has found to have no copy anywhere.
     pub fn lost_block(&self, cx: &Context, replica: ReplicaContext) -> Option<u64> {
         let passes = self.slots.iter().filter_map(|slot| slot.pass.as_ref());
@@ -221,7 +231,11 @@ impl Passes {
                 let is_accepted = obstacle.epoch.number < replica.marks().loss_accepted_epochs;
                 if is_accepted || obstacle.log_block.is_none() && is_lost(cx, replica, &obstacle) {
                     if pass.skip(cx.now) {
-                        cx.event(Event::ArchivedBlockGivenUp(obstacle.damage.block.address));
+                        let address = obstacle.damage.block.address;
+                        cx.event(Event::ArchivedBlockGivenUp(address));
+                        if !is_accepted && replica.checkpoints.floor.covers(address) {
+                            self.lost_table = Some((obstacle.epoch.number, address));
+                        }
                     }
                 } else {
                     self.missing

@@ -107,7 +107,7 @@ impl Plan {
             }
             Applied::Already => return Ok(applied),
         };
-        let superblock = Superblock {
+        let mut superblock = Superblock {
             cluster: survey.cluster,
             me: survey.replica,
             state,
@@ -119,6 +119,9 @@ impl Plan {
         ))?)
         .short();
         let reading = read_own_superblock(&*disk, Some((&superblock.cluster, superblock.me)))?;
+        if let Ok((old, _)) = Superblock::decode(&reading) {
+            superblock.state.lost_in_archive = old.state.lost_in_archive;
+        }
         let mut writer = Writer::resume(&reading, DirectoryId(fresh_id));
         superblock.write(&*disk, &mut writer, Change::Critical)?;
         superblock.write(&*disk, &mut writer, Change::AppendOnly)?;

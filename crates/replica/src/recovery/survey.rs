@@ -242,7 +242,11 @@ impl Metadata {
             (Err(error), _) => return Err(error.into()),
         };
         let mut metadata = Self {
-            state: superblock.state,
+            // A survey's file does not hold this field. Applying a plan keeps the disk's own value.
+            state: State {
+                lost_in_archive: None,
+                ..superblock.state
+            },
             has_superblock,
             sequence: reading.newest.as_ref().map_or(0, |copy| copy.sequence),
             ledger: superblock.state.critical.membership.ledger(),

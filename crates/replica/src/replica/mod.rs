@@ -241,13 +241,14 @@ impl Replica {
         mut cx: Context,
         superblock_writer: SuperblockWriter,
         founder: Founder,
-        archiver: Archiver,
+        mut archiver: Archiver,
         notary: Notary,
         used: UsedBlocks,
         wall: Timestamp,
     ) -> Self {
         let state = *superblock_writer.state();
         let log = Log::open(&mut cx, &state, used);
+        archiver.resume_loss(state.lost_in_archive);
         let mut repairer = Repairer::default();
         let mut scrubber = Scrubber::new(&cx, state.hints.scrubbed);
         if let Some(loss) = state.critical.loss {
@@ -989,6 +990,7 @@ impl Replica {
             critical,
             head: self.log.recordable(),
             hints,
+            lost_in_archive: self.archiver.lost_block(),
         }
     }
 }

@@ -76,7 +76,7 @@ impl Replica {
         let reachable = self.peers.detector.reachable(&self.cx);
         let logged = self.log.head().time;
         let clocks = self.clocks.warning(&self.cx, reachable, logged);
-        clocks.into_iter().collect()
+        clocks.into_iter().chain(self.archiver.warning()).collect()
     }
 
     /// Why this replica cannot take part, if its peers cannot compare its log with theirs (rule 17).

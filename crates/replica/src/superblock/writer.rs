@@ -206,7 +206,10 @@ impl SuperblockWriter {
     /// The kind of write that is needed to record `wanted`, or `None` if no write is due.
     fn change(&self, cx: &mut Context, wanted: &State) -> Option<Change> {
         let have = self.state();
-        if wanted.critical != have.critical || self.forced_writes == 2 {
+        if wanted.critical != have.critical
+            || wanted.lost_in_archive != have.lost_in_archive
+            || self.forced_writes == 2
+        {
             Some(Change::Critical)
         } else if wanted.head != have.head
             || self.forced_writes > 0

@@ -285,7 +285,7 @@ fn history_that_the_store_has_lost_since_its_read_back_is_uploaded_before_it_is_
 
 #[test]
 fn a_store_that_is_emptied_during_a_read_back_does_not_count_as_verified() {
-    for delay in (0..300).step_by(20) {
+    for delay in (0..900).step_by(30) {
         let setup = Setup {
             buckets: 1,
             ..archived(3, Duration::MAX)
@@ -299,11 +299,13 @@ fn a_store_that_is_emptied_during_a_read_back_does_not_count_as_verified() {
         cluster.run_for(millis(delay));
         bucket.remove("");
 
-        cluster.run_for(millis(500));
-        assert!(
-            bucket.keys("read-by").is_empty() || !bucket.keys("identity").is_empty(),
-            "a replica vouched for a store that was emptied after {delay} ms"
-        );
+        for _ in 0..20 {
+            cluster.run_for(millis(100));
+            assert!(
+                bucket.keys("read-by").is_empty() || cluster.world.archived_blocks(0) >= 16,
+                "a replica vouched for a store that was emptied after {delay} ms"
+            );
+        }
         cluster.assert_archived();
     }
 }
@@ -438,8 +440,16 @@ fn read_is_answered(cluster: &mut Cluster, paid: Paid) -> bool {
 fn the_operator_can_recompute_an_archived_table_that_is_lost() {
     for (table, epoch) in [("/segment-00000000-", 0), ("/epoch-00000008-", 1)] {
         let (mut cluster, paid) = pruned(2);
+        // Empty the caches, from which a replica could put the table back.
+        cluster.reboot(ALL).assert_archived();
         assert!(cluster.bucket(0).corrupt(table) > 0);
         assert!(!cluster.bucket(1).remove(table).is_empty());
+
+        cluster.scrub(C);
+        let advice = format!("archive repair --epoch {epoch}");
+        cluster.run_until("the status gives advice", |it| {
+            it.status(C).warnings.concat().contains(&advice)
+        });
 
         let check = ArchiveCheck::open(&cluster.restore_sources([]).buckets, None).unwrap();
         let scratch = Arc::new(MemoryDisk::default());
@@ -447,6 +457,8 @@ fn the_operator_can_recompute_an_archived_table_that_is_lost() {
 
         assert!((0..2).all(|nth| cluster.verify_archive(nth).is_empty()));
         assert!(read_is_answered(&mut cluster, paid));
+        cluster.scrub(C);
+        assert!(cluster.run_for(seconds(20)).status(C).warnings.is_empty());
     }
 }
 
@@ -478,4 +490,28 @@ fn known_bug_b40_a_cluster_on_old_disks_takes_no_payment_before_its_store_answer
         pay(&mut cluster).is_err(),
         "a payment was taken on the old disks"
     );
+}
+
+#[test]
+fn a_power_cut_does_not_make_the_cluster_forget_a_lost_archived_entry() {
+    let (mut cluster, paid) = pruned(1);
+    let objects = cluster.bucket(0).remove("/log/0000000000/000/");
+    cluster.scrub(C);
+    assert_eq!(pay(cluster.run_for(seconds(20))), Err(Rejection::DataLoss));
+
+    // The last replicas to stop are without a majority for a while, and the store is down at first.
+    cluster
+        .crash([A, B, C])
+        .run_for(seconds(5))
+        .crash([D, E, F]);
+    cluster.bucket(0).service().outage = Some(OutageCause::Refused);
+    cluster.start(ALL);
+
+    for _ in 0..6 {
+        assert_eq!(pay(cluster.run_for(seconds(3))), Err(Rejection::DataLoss));
+        cluster.bucket(0).heal();
+    }
+    assert!(cluster.status(B).trouble.contains("accept-loss --epochs 1"));
+    add_objects(cluster.crash(ALL), 0, objects);
+    cluster.start(ALL).assert_serves().assert_holds(paid);
 }

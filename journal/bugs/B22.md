@@ -1,0 +1,13 @@
+# B22: a restart forgets that an archived entry is lost
+
+**Status:** fixed
+
+**How it showed.** Writes got `DATA_LOSS`. After a restart of all six they were accepted, with nothing put back or accepted.
+
+**Cause.** The loss was kept only in a pass, in memory.
+
+**Fix.** The lost block's index is kept in the superblock, until a pass finds the block or the operator accepts the loss.
+
+**Test.** `a_power_cut_does_not_make_the_cluster_forget_a_lost_archived_entry`
+
+**Cost.** Eight bytes of the superblock that were zero. An earlier release ignores them, and clears them when it writes.
