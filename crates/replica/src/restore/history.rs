@@ -3,23 +3,27 @@
 //! A restored cluster reads old history from the archive, and the old disks may then be erased. So
 //! an object that the archive has lost since it was read back would otherwise be lost for good.
 
-use mendlog_archive::Archive;
+use mendlog_archive::{Archive, Outage};
 use mendlog_base::Head;
 use mendlog_state::{Checkpoint, Manifest, SegmentIndex};
-use mendlog_store::{Block, FileName, Table};
+use mendlog_store::{Block, BlockRef, FileName, Table};
 
 use super::extent::Extent;
 use super::source::Source;
 use super::{Host, RestoreError, Stage, map_in_waves};
 
+/// Says which of some blocks an archive has: [`Archive::listed`] or [`Archive::intact`].
+type Has = fn(&Archive, &[BlockRef]) -> Result<Vec<bool>, Outage>;
+
 /// Uploads to `archives` each block of the history before `base` that the disks have and that none
-/// of `parents` lists. Only keys are compared, since the disks may hold days of history.
-pub(super) fn upload_unlisted(
+/// of `parents` has.
+pub(super) fn upload_lacking(
     source: &Source,
     host: &dyn Host,
     base: Checkpoint,
     parents: &[Archive],
     archives: &[Archive],
+    has: Has,
 ) -> Result<(), RestoreError> {
     let extents = held_extents(source, base)?;
     map_in_waves(
@@ -31,13 +35,13 @@ pub(super) fn upload_unlisted(
             let Some(mut names) = unless_missing(extent.names(source))? else {
                 return Ok(());
             };
-            let mut is_listed = vec![false; names.len()];
+            let mut is_archived = vec![false; names.len()];
             for parent in parents {
-                let found = is_listed.iter_mut().zip(parent.listed(&names)?);
-                found.for_each(|(is_listed, is_here)| *is_listed |= is_here);
+                let found = is_archived.iter_mut().zip(has(parent, &names)?);
+                found.for_each(|(is_archived, is_here)| *is_archived |= is_here);
             }
-            let mut is_listed = is_listed.into_iter();
-            names.retain(|_| is_listed.next() == Some(false));
+            let mut is_archived = is_archived.into_iter();
+            names.retain(|_| is_archived.next() == Some(false));
             let mut blocks = Vec::new();
             for result in source.store().read_each(&names) {
                 blocks.extend(unless_missing(result.map_err(|it| source.explain(it)))?);

@@ -116,6 +116,29 @@ impl Plan {
         self.check_rivals(sources).map(drop)
     }
 
+    /// Whether the salvaged disks may hold history that a published plan leaves to the archive.
+    pub fn leaves_history_behind(&self, sources: &Sources) -> bool {
+        self.has_archive && !self.is_rehearsal && self.base.is_some() && !sources.disks.is_empty()
+    }
+
+    /// Reads back from the archive all the history that the salvaged disks hold, and uploads what
+    /// has no intact copy there. Only then may those disks be erased. It can take long, so it comes
+    /// after [`install`](Self::install), while the new cluster is already running.
+    pub fn secure_history(&self, sources: &Sources, host: &dyn Host) -> Result<(), RestoreError> {
+        let Some(base) = self.base.filter(|_| self.leaves_history_behind(sources)) else {
+            return Ok(());
+        };
+        let own = self.archives(sources, self.founding.incarnation);
+        history::upload_lacking(
+            &self.source(sources)?,
+            host,
+            base,
+            &own,
+            &own,
+            Archive::intact,
+        )
+    }
+
     /// Fails if the archive has another incarnation that is at least as new as this one. Otherwise
     /// returns the earlier incarnations, which must be told to stop. A rehearsal and a real
     /// incarnation are never compared with each other.
@@ -154,7 +177,9 @@ impl Plan {
         if let Some(base) = self.base.filter(|_| !sources.disks.is_empty()) {
             let used = sources.without_unused_stores()?;
             let parents = self.archives(&used, self.parent);
-            history::upload_unlisted(&self.source(&used)?, host, base, &parents, archives)?;
+            // Compare only keys here, since the disks may hold days of history.
+            let source = self.source(&used)?;
+            history::upload_lacking(&source, host, base, &parents, archives, Archive::listed)?;
         }
         let salvaged = self.runs(self.fork.blocks);
         map_in_waves(host, Stage::Publishing, &salvaged, Run::blocks, |run| {

@@ -530,3 +530,17 @@ fn a_damaged_origin_hides_nothing_from_a_restore_and_is_mended_by_its_cluster() 
     cluster.start(ALL).run_for(seconds(4));
     assert_eq!(objects.get(&key, None).unwrap(), intact);
 }
+
+#[test]
+fn a_salvage_replaces_archived_history_that_is_listed_but_damaged() {
+    let mut cluster = with_epochs(3600);
+    pass_epochs(&mut cluster, 4);
+    let old = cluster.assert_archived().destroy_all_disks();
+    assert!(cluster.bucket(0).corrupt("/log/0000000000/000/") > 0);
+
+    let plan = cluster.restore(&Settings::default(), &old[..3]);
+    assert_ne!(cluster.verify_archive(0), []);
+    let sources = cluster.restore_sources(&old[..3]);
+    plan.secure_history(&sources, &Sequential).unwrap();
+    assert_eq!(cluster.verify_archive(0), []);
+}

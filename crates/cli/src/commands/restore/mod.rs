@@ -245,7 +245,19 @@ pub fn run(args: Args) -> Result {
     args.format.print_one(
         &report::installed_json(&plan, &directories, &installed),
         || report::describe_installed(&plan, &directories, &installed),
-    )
+    )?;
+    if plan.leaves_history_behind(&sources) {
+        // Unlock the new directories, so that their replicas can start meanwhile.
+        drop(destinations);
+        eprintln!(
+            "\nChecking that the archive has the history that the salvaged disks hold. You may start the \
+             replicas now, but erase no old disk until this has finished."
+        );
+        plan.secure_history(&sources, &progress).map_err(explain)?;
+        progress.clear();
+        eprintln!("The check has finished.");
+    }
+    Ok(())
 }
 
 /// Asks through the archive whether any replica of the ledger is running, and waits for an answer.
