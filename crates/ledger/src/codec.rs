@@ -51,6 +51,13 @@ const CLOSE_CYCLE: u8 = 15;
 const RAISE_LEVEL: u8 = 16;
 const SET_ACCOUNT_RANGE: u8 = 17;
 
+/// Whether `bytes` are the encoding of a hold. This is quicker than decoding them.
+pub(crate) fn is_hold(bytes: &[u8]) -> bool {
+    bytes
+        .first()
+        .is_some_and(|kind| kind & !TRANSFER_FLAGS == HOLD)
+}
+
 /// The size in bytes of the longest encoding of an [`Original`].
 const MAX_ORIGINAL_SIZE: usize = 16 + 8 + 8 + 9 + 8;
 

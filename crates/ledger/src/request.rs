@@ -119,6 +119,11 @@ impl Request {
         controls.fold(Level::FIRST, Level::max)
     }
 
+    /// Whether any of the request's transfers is a hold.
+    pub fn has_holds(&self) -> bool {
+        self.items().any(crate::codec::is_hold)
+    }
+
     fn has_controls(&self) -> bool {
         matches!(self.operations().next(), Some(Operation::Control(_)))
     }

@@ -742,6 +742,10 @@ fn bodies() -> Vec<Body> {
             signature: Some(([3; 32], [4; 64])),
         })),
         Body::Archived { epochs: 1 },
+        Body::Clock {
+            sample: Box::new(gossip().clock_sample),
+            wants_reply: true,
+        },
     ];
     bodies.extend(protocol_messages().into_iter().map(Body::Protocol));
     bodies

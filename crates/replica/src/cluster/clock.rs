@@ -25,7 +25,7 @@ use mendlog_base::{Instant, ReplicaId, ReplicaSet, Timestamp};
 
 use crate::config::{CLOCK_JUMP_THRESHOLD, MAX_CLOCK_SKEW, MAX_CLOCK_STEP, MAX_CLOCK_UNCERTAINTY};
 use crate::context::Context;
-use crate::message::{ClockSample, Ping};
+use crate::message::{Body, ClockSample, Ping};
 use crate::{ClockBounds, Now, PeerClockStatus};
 
 const REPLICAS: usize = ReplicaId::LIMIT as usize;
@@ -176,6 +176,41 @@ impl Clocks {
             wall: self.own_earliest(),
             echoes: self.peers.each_ref().map(|peer| peer.echo),
         }
+    }
+
+    /// A message with this replica's clock sample, for when the next gossip would be too late.
+    pub fn message(&self, cx: &Context, wants_reply: bool) -> Body {
+        Body::Clock {
+            sample: Box::new(self.clock_sample(cx)),
+            wants_reply,
+        }
+    }
+
+    /// An upper bound on the time that rests only on readings taken after the instant `after`, or
+    /// `None` until there are enough of them. `time` is what all the readings give.
+    ///
+    /// This machine may have been suspended with both its clocks stopped, which nothing local
+    /// shows. Its earlier readings are then too low by the length of the pause.
+    pub fn latest_after(
+        &self,
+        cx: &Context,
+        reachable: ReplicaSet,
+        time: Time,
+        after: Instant,
+    ) -> Option<Timestamp> {
+        let read = |peer: ReplicaId| {
+            let readings = self.peers[peer.index()].at_most.iter().flatten();
+            let later = readings.filter(|reading| reading.instant > after);
+            later.map(|it| run_on(cx, it, u64::saturating_add)).min()
+        };
+        let mut clocks: Vec<_> = reachable.iter().filter_map(read).collect();
+        let have_all_answered = clocks.len() == reachable.len();
+        clocks.push(self.own.wall);
+        clocks.sort_unstable();
+        let latest = *clocks.get(cx.quorums.witnesses() - 1)?;
+        // The first answers may include a fast clock. Wait for more, rather than stamp late.
+        let is_settled = have_all_answered || latest - time.latest? <= CLOCK_JUMP_THRESHOLD;
+        (is_settled && latest - time.earliest <= MAX_CLOCK_UNCERTAINTY).then_some(latest)
     }
 
     /// Updates the bounds on a peer's clock from the sample in its gossip.

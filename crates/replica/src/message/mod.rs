@@ -120,6 +120,14 @@ pub(crate) enum Body {
     /// From the primary: how many epochs the committed log marks as archived. A backup whose disk is
     /// too full to follow the log needs this in order to prune.
     Archived { epochs: u32 } = 15,
+
+    /// A reading of the sender's clock, outside gossip. The primary asks for these before it stamps
+    /// a hold.
+    Clock {
+        sample: Box<ClockSample>,
+        /// Whether the receiver should send its own reading back at once.
+        wants_reply: bool,
+    } = 16,
 }
 
 impl Body {
@@ -141,7 +149,7 @@ impl Body {
             | Self::Announce(_)
             | Self::CommitHash(_) => WireVersion::FIRST,
             Self::TreeRoot(_) => WireVersion::RECEIPTS,
-            Self::Archived { .. } => WireVersion::SAFEGUARDS,
+            Self::Clock { .. } | Self::Archived { .. } => WireVersion::SAFEGUARDS,
         }
     }
 
@@ -308,6 +316,7 @@ impl Message {
             Body::CommitHash(_) => "commit-hash",
             Body::TreeRoot(_) => "tree-root",
             Body::Archived { .. } => "archived",
+            Body::Clock { .. } => "clock",
         }
     }
 }

@@ -253,6 +253,15 @@ impl Replica {
                 self.clocks.on_clock_sample(cx, from, gossip.clock_sample);
                 self.peers.on_gossip(cx, from, *gossip);
             }
+            Body::Clock {
+                sample,
+                wants_reply,
+            } => {
+                self.clocks.on_clock_sample(cx, from, *sample);
+                if wants_reply {
+                    cx.send(from, self.clocks.message(cx, false));
+                }
+            }
             Body::Forward { frontend, requests } => self.on_forward(from, frontend, requests),
             Body::Answer { frontend, answers } if frontend == cx.boot => {
                 for (call, answer) in answers {
@@ -350,6 +359,10 @@ impl Replica {
             .checkpoints
             .state_machine()
             .filter(|_| self.node.is_caught_up());
+        let requests =
+            sequencer
+                .hold_gate
+                .divert(&self.cx, from, frontend, requests, state_machine);
         for lookup in sequencer.admit(&mut self.cx, from, frontend, requests, state_machine) {
             self.queries.submit(&self.cx, lookup);
         }

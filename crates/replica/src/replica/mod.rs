@@ -705,6 +705,7 @@ impl Replica {
             self.frontend.forward(&mut self.cx, view, self.halt);
         }
         self.deliver_loopback();
+        self.admit_holds();
         self.seal_batches();
         let durable = self.superblock_writer.durable().head;
         let need = if self.sequencer.is_some() || self.frontend.expects_results() {
@@ -778,6 +779,22 @@ impl Replica {
             Unavailability::CutOff
         } else {
             Unavailability::NoPrimary
+        }
+    }
+
+    /// On the primary, admits the requests with holds that can now be stamped.
+    fn admit_holds(&mut self) {
+        let Some(sequencer) = &mut self.sequencer else {
+            return;
+        };
+        let state_machine = self.applier.checkpoints.state_machine();
+        let state_machine = state_machine.filter(|_| self.node.is_caught_up());
+        let reachable = self.peers.detector.reachable(&self.cx);
+        let logged = self.log.head().time;
+        for lookup in
+            sequencer.admit_holds(&mut self.cx, &self.clocks, reachable, logged, state_machine)
+        {
+            self.queries.submit(&self.cx, lookup);
         }
     }
 

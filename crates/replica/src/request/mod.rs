@@ -15,6 +15,7 @@ mod batch_slots;
 mod batch_timer;
 mod fair_queue;
 mod frontend;
+mod hold_gate;
 mod inflight_dedup;
 mod old_reads;
 mod queries;

@@ -9,7 +9,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mendlog_base::{Head, Instant, ReplicaId, Timestamp, View};
+use mendlog_base::{Head, Instant, ReplicaId, ReplicaSet, Timestamp, View};
 use mendlog_ledger::{
     Control, CursorLimits, IdWindow, MAX_DATE_LEAD, Operation, Request, RequestId, Restored,
     Transfer, TransferKind,
@@ -20,12 +20,13 @@ use mendlog_vsr::BootId;
 
 use super::batch_timer::{BatchTimer, DiskActivity};
 use super::fair_queue::{FairQueue, Tenant};
+use super::hold_gate::HoldGate;
 use super::inflight_dedup::InflightDedup;
 use super::rate_limits::RateLimits;
 use super::window::{Limits, ReplicationWindow};
 use super::{Answers, ByFrontend, Lookup, Origin, QueryScheduler};
 use crate::apply::Applied;
-use crate::cluster::clock::Time;
+use crate::cluster::clock::{Clocks, Time};
 use crate::cluster::gossip::Peers;
 use crate::config::{EXPIRY_BATCH_INTERVAL, FULL_BATCH_TRANSFERS, MAX_BATCH_TRANSFERS};
 use crate::context::Context;
@@ -36,6 +37,8 @@ use crate::{Event, Founding, Lane, Overload, QueueStatus, Rejection, Unavailabil
 /// The writes at the primary of one view.
 pub(crate) struct Sequencer {
     view: View,
+    /// The requests with holds that have yet to be admitted.
+    pub hold_gate: HoldGate,
     queue: FairQueue<(Origin, Request)>,
     /// The operator's request to raise the level. It bypasses the queue, because it is sealed in a
     /// batch of its own.
@@ -146,6 +149,7 @@ impl Sequencer {
         }
         Self {
             view,
+            hold_gate: HoldGate::default(),
             queue: FairQueue::default(),
             raise: None,
             refused_raises: Vec::new(),
@@ -255,8 +259,68 @@ impl Sequencer {
         lookups
     }
 
+    /// Admits the requests with holds for which the clocks have been read, and asks for the readings
+    /// that the others need. `logged` is the timestamp at the end of the log. Returns
+    /// look-ups, as [`Self::admit`] does.
+    pub fn admit_holds(
+        &mut self,
+        cx: &mut Context,
+        clocks: &Clocks,
+        reachable: ReplicaSet,
+        logged: Timestamp,
+        state_machine: Option<&StateMachine>,
+    ) -> Vec<Lookup> {
+        let mut lookups = Vec::new();
+        self.hold_gate.shed(cx);
+        if self.hold_gate.should_ask(cx) {
+            cx.broadcast(cx.peers(), clocks.message(cx, true));
+        }
+        let time = self
+            .hold_gate
+            .oldest()
+            .and_then(|_| clocks.time(cx, reachable, logged));
+        let Some(time) = time else {
+            return lookups;
+        };
+        while let Some(arrived) = self.hold_gate.oldest()
+            && let Some(latest) = clocks.latest_after(cx, reachable, time, arrived)
+            && time.latest.is_some()
+            && let Some(holds) = self.hold_gate.pop()
+        {
+            self.time = self.time.max(latest);
+            lookups.extend(self.admit(
+                cx,
+                holds.replica,
+                holds.frontend,
+                holds.requests,
+                state_machine,
+            ));
+        }
+        if time.latest.is_none() && matches!(self.doubt, Some((Doubt::Lasting, _))) {
+            self.refuse_holds(cx, Rejection::Unavailable(Unavailability::ClockInDoubt));
+        }
+        lookups
+    }
+
+    /// Rejects the requests that wait for readings of the clocks.
+    fn refuse_holds(&mut self, cx: &mut Context, rejection: Rejection) {
+        let mut answers = Answers::default();
+        while let Some(holds) = self.hold_gate.pop() {
+            for (call, _) in holds.requests {
+                let origin = Origin {
+                    replica: holds.replica,
+                    frontend: holds.frontend,
+                    call,
+                };
+                answers.add(origin, Err(rejection));
+            }
+        }
+        answers.send(cx);
+    }
+
     /// Rejects every queued request.
     pub fn refuse(&mut self, cx: &mut Context, rejection: Rejection) {
+        self.refuse_holds(cx, rejection);
         let waiting = self.queue.drain(cx.now).chain(self.raise.take());
         self.dismiss(cx, waiting, Some(rejection));
     }

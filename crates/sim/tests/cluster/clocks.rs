@@ -3,8 +3,10 @@
 
 use mendlog_base::ReplicaId;
 use mendlog_ledger::{Operation, Outcome, Transfer};
-use mendlog_replica::{Call, Event, Rejection, Reply, Unavailability};
-use mendlog_sim::{Clock, Cluster, Messages, RuleAction, hold, millis, seconds, transfer};
+use mendlog_replica::{Call, Event, Rejection, Release, Reply, Unavailability};
+use mendlog_sim::{
+    Clock, Cluster, Messages, RuleAction, Setup, account, hold, millis, seconds, transfer,
+};
 
 use crate::fixtures::*;
 
@@ -233,6 +235,7 @@ fn case_13_clock_samples_from_before_a_suspension_are_not_trusted_when_their_pee
         .run_for(seconds(10))
         .heal()
         .lose(Messages::of("gossip").from([E, F]))
+        .lose(Messages::of("clock").from([E, F]))
         .commit(transfer(1, 2, 1));
 
     let request = cluster.run_for(millis(50)).request(hold(1, 2, 100, 4));
@@ -479,18 +482,27 @@ fn the_status_says_that_the_logs_time_is_ahead_of_the_clocks() {
 /// One site is down, so the primary cannot be replaced while its machine is suspended. Both its
 /// clocks stand still. When it wakes, a hold reaches it before its peers' messages do.
 #[test]
-#[should_panic(expected = "a hold of 15 s expired after 2 s")]
-fn known_bug_c19_a_hold_that_a_suspended_primary_stamps_on_waking_lasts_its_timeout() {
-    let mut cluster = six();
-    cluster.stop([E, F]).commit(transfer(1, 2, 1));
-    cluster.run_for(seconds(1)).cut([B, C, D], [A]).settle();
-    cluster.pause([A]).run_for(seconds(20)).jump_clock([A], -20);
-    let token = cluster.submit(A, hold(1, 2, 100, 15));
-    cluster.run_for(millis(1)).world.resume(ReplicaId(A), true);
-    cluster.run_for(millis(10)).heal().response(token).unwrap();
+fn a_hold_that_reaches_a_suspended_primary_as_it_wakes_lasts_its_timeout() {
+    // Peers of the previous release send their clocks only in gossip.
+    let previous = Release::ALL[Release::ALL.len() - 2];
+    for (phase, release) in (0..10).flat_map(|it| [(it, Release::NEWEST), (it, previous)]) {
+        let mut cluster = Cluster::formatted(Setup::of(6));
+        for replica in [B, C, D] {
+            cluster.world.machine(ReplicaId(replica)).release = release;
+        }
+        cluster.nominate(A).start(ALL).run_until_leading(A).heal();
+        cluster.commit_all([1, 2].map(|id| Operation::Account(account(id))));
+        cluster.stop([E, F]).run_for(seconds(1) + millis(7) * phase);
+        cluster.cut([B, C, D], [A]).settle();
+        cluster.pause([A]).run_for(seconds(20)).jump_clock([A], -20);
+        let token = cluster.submit(A, hold(1, 2, 100, 15));
+        cluster.run_for(millis(1)).world.resume(ReplicaId(A), true);
+        cluster.run_for(millis(10)).heal().response(token).unwrap();
 
-    let open_holds = cluster.run_for(seconds(2)).status(B).open_holds;
-    assert_eq!(open_holds, 1, "a hold of 15 s expired after 2 s");
+        let open_holds = cluster.run_for(seconds(13)).status(B).open_holds;
+        assert_eq!(open_holds, 1, "the hold expired early");
+        assert_eq!(cluster.run_for(seconds(3)).status(B).open_holds, 0);
+    }
 }
 
 #[test]
