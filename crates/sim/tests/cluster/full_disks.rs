@@ -7,6 +7,7 @@ use mendlog_sim::{
     transfer,
 };
 use mendlog_state::Query;
+use mendlog_store::{FileName, TableKind};
 
 use crate::fixtures::*;
 
@@ -200,28 +201,33 @@ fn a_random_run_fails_if_disks_that_stayed_full_take_a_write() {
 
 #[test]
 fn a_restart_on_full_disks_replays_all_the_segments_since_the_checkpoint() {
-    let mut cluster = six_tiny();
+    let mut setup = Setup::of(3);
+    setup.geometry.segment_blocks = 32;
+    let mut cluster = Cluster::led_by(A, setup);
     // So many accounts make a snapshot large, and checkpoints several segments apart.
-    let accounts = (100..6100).map(|id| Operation::Account(account(id)));
-    cluster.commit_all(accounts);
-    let segment_blocks = cluster.world.setup.geometry.segment_blocks as u64;
-    let entries_since_checkpoint = |cluster: &Cluster| {
-        let status = cluster.status(A);
-        status.commit - status.checkpoint
+    for first in (100..200_000).step_by(10_000) {
+        cluster.commit_all((first..first + 10_000).map(|id| Operation::Account(account(id))));
+    }
+    let segments_since_checkpoint = |cluster: &Cluster| {
+        let end = |kind| match newest(cluster, A, kind) {
+            FileName::Table(name) => name.end,
+            file => panic!("{file} is not a table"),
+        };
+        end(TableKind::SegmentIndex) - end(TableKind::Manifest)
     };
-    cluster.run_for(seconds(2));
-    for _ in 0..200 {
-        if entries_since_checkpoint(&cluster) > segment_blocks * 3 {
+    for _ in 0..50 {
+        cluster.commit_all([Operation::Transfer(transfer(3, 4, 1)); 3000]);
+        if segments_since_checkpoint(cluster.run_for(seconds(2))) >= 8 {
             break;
         }
-        cluster.commit_blocks(1).run_for(millis(200));
     }
     let x = cluster.commit(transfer(1, 2, 100));
-    assert!(entries_since_checkpoint(cluster.run_for(seconds(1))) > segment_blocks * 3);
+    assert!(segments_since_checkpoint(cluster.run_for(seconds(1))) >= 8);
 
     let reserve = cluster.world.setup.tuning.reserve_bytes;
-    cluster.stop(ALL).leave_room(ALL, reserve / 4).start(ALL);
-    assert_eq!(cluster.run_for(seconds(3)).status(A).applied, x.position);
+    let all = [A, B, C];
+    cluster.stop(all).leave_room(all, reserve / 4).start(all);
+    assert_eq!(cluster.run_for(seconds(10)).status(A).applied, x.position);
     assert_eq!(cluster.balance(2), 100);
 }
 
